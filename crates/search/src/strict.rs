@@ -24,6 +24,9 @@ use crate::{
 pub(crate) const MAX_UNRESOLVED_VIOLATION: f64 = 1e-11;
 /// From this factor on, the tolerance of one row or bound is worth 0.01 in another row.
 const MIN_STRICT_AMPLIFICATION: f64 = 1e4;
+/// From this factor on, the tolerance of a single row or bound covers 1e-5 in another row, so that such a difference
+/// is within the tolerance and no margin.
+const MAX_WIDE_MARGIN_AMPLIFICATION: f64 = 10.0;
 /// A number with more significant digits may be rounded, by at most [`MAX_RELATIVE_ROUNDING_ERROR`].
 const MAX_EXACT_DIGIT_COUNT: i32 = 5;
 const MAX_RELATIVE_ROUNDING_ERROR: f64 = 1e-5;
@@ -110,7 +113,10 @@ impl StrictRule {
             let amplification = estimate_amplification(problem);
             // The factor covers the rounding of the estimate.
             if amplification.absolute * (1.0 + 1e-9) < MIN_STRICT_AMPLIFICATION {
-                if problem.ignores_margins || !problem.has_wide_margin() {
+                if problem.ignores_margins
+                    || amplification.absolute >= MAX_WIDE_MARGIN_AMPLIFICATION
+                    || !problem.has_wide_margin()
+                {
                     return None;
                 }
                 has_strict_inequality = true;

@@ -60,5 +60,5 @@ def test_many_rows_undo_margin_in_rounded_model(directory, is_control):
 
 @pytest.mark.xfail(reason="Its rays cover 9.9e-7, so the proof needs a search", strict=False)
 def test_wider_ray_stalls_infeasible_model(directory):
-    job = solve_model(directory, DATA_DIRECTORY / "infeasible_stall.mps", "--node-limit", 2000)
+    job = solve_model(directory, DATA_DIRECTORY / "infeasible_stall.mps", "--time-limit", 5)
     assert job["status"] == "infeasible"
