@@ -26,7 +26,9 @@ def test_rounded_fixing_erases_real_shortage(directory, is_control, is_relaxed):
     cost, term = ("", "") if is_relaxed else ("+ 10000 shortage", "+ shortage")
     model_path.write_text(MODEL.format(shortage_cost=cost, shortage=term))
     values = [0.25, 0.25, 0.5] if is_control else [0.333333] * 3
-    fix_path.write_text("".join(f"{name} {value}\n" for name, value in zip("abc", values)))
+    fix_path.write_text(
+        "".join(f"{name} {value}\n" for name, value in zip("abc", values, strict=True))
+    )
     options = ["--relax-rows", "demand=10000"] if is_relaxed else []
     job = solve_model(directory, model_path, "--fix", fix_path, *options)
     assert job["objective"] == pytest.approx(630, abs=0.01), job["plan"]
