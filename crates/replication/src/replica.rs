@@ -191,7 +191,6 @@ impl<M: StateMachine> Replica<M> {
                     format_blob_id(&reference.id)
                 )));
             }
-            self.node.checked_blobs.record_proposal(&reference.id);
         }
         let proposal = Proposal { command: encoded.into(), blobs };
         self.proposals
@@ -264,9 +263,9 @@ impl<M: StateMachine> Replica<M> {
                 let byte_count = data.len() as u64;
                 let reference = node.storage.blobs.write_blob(data).await;
                 let reference = reference.map_err(|error| convert_disk_error(&node, error))?;
-                check_majority_space(&node, reference.id, byte_count).await?;
+                let guard = check_majority_space(&node, reference.id, byte_count).await?;
                 node.storage.blobs.retain_blob(&reference.id, node.blob_retention);
-                Ok(reference.id)
+                Ok((reference.id, guard))
             };
             sender.send(store_blob.await).ok();
         });
@@ -277,7 +276,12 @@ impl<M: StateMachine> Replica<M> {
         tokio::select! {
             biased;
             result = receiver => match result {
-                Ok(result) => result,
+                Ok(result) => result.map(|(id, guard)| {
+                    if let Some(guard) = guard {
+                        guard.retain_until_proposal(&self.node);
+                    }
+                    id
+                }),
                 Err(_) => Err(explain_refusal(&self.node)),
             },
             () = wait_for_handover => Err(explain_refusal(&self.node)),

@@ -3,21 +3,30 @@
 //! Once a read or a proposal of a request is confirmed, the applied state includes everything that
 //! was acknowledged before the request began. So its later reads are linearizable without a quorum,
 //! whatever the clock says. The time limit only keeps the detection of a lost quorum prompt.
+//!
+//! The scope also owns the space guards of the blobs that the request has stored.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use tokio::time::Instant;
 
 use crate::node::Node;
+use crate::space_check::SpaceGuard;
 
 tokio::task_local! {
     static CONFIRMED_AT: Cell<Option<Instant>>;
+    static SPACE_GUARDS: RefCell<Vec<SpaceGuard>>;
 }
 
 /// Runs `request`, which must serve one client request on one replica. A read that follows a
 /// confirmation of the same request within one round trip does not ask the quorum again.
 pub async fn run_in_request_scope<T>(request: impl Future<Output = T>) -> T {
-    CONFIRMED_AT.scope(Cell::new(None), request).await
+    CONFIRMED_AT.scope(Cell::new(None), SPACE_GUARDS.scope(RefCell::default(), request)).await
+}
+
+/// Keeps `guard` until the current request ends or is abandoned. Returns false outside a request.
+pub(crate) fn add_space_guard(guard: SpaceGuard) -> bool {
+    SPACE_GUARDS.try_with(|guards| guards.borrow_mut().push(guard)).is_ok()
 }
 
 pub(crate) fn record_confirmation() {

@@ -19,11 +19,14 @@ use crate::error::ReplicaError;
 use crate::messages::{Reply, Request};
 use crate::node::Node;
 use crate::peer_client::PeerClient;
+use crate::request_scope::add_space_guard;
 
 /// A smaller blob fits into the reserve that a full disk releases.
 const MIN_CHECKED_BYTES: u64 = 256 << 10;
 /// A worker repeats a refused upload, which then causes no further write.
 const REFUSED_BLOB_RETENTION: Duration = Duration::from_secs(10);
+/// Outside a request scope, the writer of a blob proposes it at once or never.
+const UNSCOPED_GUARD_DURATION: Duration = Duration::from_secs(1);
 
 /// The blobs that this boot has checked. A peer needs space for all of them that it lacks.
 #[derive(Default)]
@@ -31,23 +34,35 @@ pub(crate) struct CheckedBlobs(Mutex<BTreeMap<BlobId, CheckedBlob>>);
 
 struct CheckedBlob {
     byte_count: u64,
-    is_proposed: bool,
+    guard: SpaceGuard,
+}
+
+/// While a clone of this exists, the checks of other blobs count its blob as about to be proposed.
+#[derive(Clone, Default)]
+pub(crate) struct SpaceGuard(Arc<()>);
+
+impl SpaceGuard {
+    /// Keeps this guard until the current request ends, or else for [`UNSCOPED_GUARD_DURATION`].
+    pub fn retain_until_proposal(self, node: &Arc<Node>) {
+        if !add_space_guard(self.clone()) {
+            node.spawn_task(async move {
+                tokio::time::sleep(UNSCOPED_GUARD_DURATION).await;
+                drop(self);
+            });
+        }
+    }
 }
 
 impl CheckedBlobs {
-    pub fn record_proposal(&self, id: &BlobId) {
-        if let Some(blob) = self.0.lock().get_mut(id) {
-            blob.is_proposed = true;
-        }
+    fn create_guard(&self, id: BlobId, byte_count: u64) -> SpaceGuard {
+        let blob = CheckedBlob { byte_count, guard: SpaceGuard::default() };
+        self.0.lock().entry(id).or_insert(blob).guard.clone()
     }
 
     /// Returns the sizes of the blobs that the log refers to, or that still await their proposal.
     fn list_required_blobs(&self, store: &BlobStore) -> Vec<(BlobId, u64)> {
         let mut blobs = self.0.lock();
-        blobs.retain(|id, blob| match blob.is_proposed {
-            true => store.is_pinned(id),
-            false => store.contains_blob(id),
-        });
+        blobs.retain(|id, blob| Arc::strong_count(&blob.guard.0) > 1 || store.is_pinned(id));
         blobs.iter().map(|(id, blob)| (*id, blob.byte_count)).collect()
     }
 }
@@ -57,14 +72,13 @@ pub(crate) async fn check_majority_space(
     node: &Arc<Node>,
     id: BlobId,
     byte_count: u64,
-) -> Result<(), ReplicaError> {
+) -> Result<Option<SpaceGuard>, ReplicaError> {
     if byte_count < MIN_CHECKED_BYTES || node.disk.get_free_bytes().await.is_none() {
-        return Ok(());
+        return Ok(None);
     }
-    let Some(metrics) = node.get_metrics() else { return Ok(()) };
+    let Some(metrics) = node.get_metrics() else { return Ok(None) };
     let membership = metrics.membership_config.membership();
-    let blob = CheckedBlob { byte_count, is_proposed: false };
-    let previous_blob = node.checked_blobs.0.lock().insert(id, blob);
+    let guard = node.checked_blobs.create_guard(id, byte_count);
     let request = Request::CheckSpace(node.checked_blobs.list_required_blobs(&node.storage.blobs));
     let peer_ids = membership.voter_ids().filter(|id| *id != node.id);
     let mut replies: FuturesUnordered<_> = (peer_ids.filter_map(|id| membership.get_node(&id)))
@@ -79,9 +93,6 @@ pub(crate) async fn check_majority_space(
             None if shortages.is_empty() => break,
             None => {
                 node.storage.blobs.retain_blob(&id, REFUSED_BLOB_RETENTION);
-                let mut blobs = node.checked_blobs.0.lock();
-                blobs.remove(&id);
-                blobs.extend(previous_blob.map(|blob| (id, blob)));
                 let causes =
                     shortages.iter().map(|(id, bytes)| format!("replica {id} lacks {bytes} bytes"));
                 let message = format!(
@@ -94,7 +105,7 @@ pub(crate) async fn check_majority_space(
             }
         }
     }
-    Ok(())
+    Ok(Some(guard))
 }
 
 async fn fetch_missing_bytes(node: &Arc<Node>, member: &Member, request: &Request) -> Option<u64> {
