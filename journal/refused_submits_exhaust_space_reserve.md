@@ -14,7 +14,7 @@ retrying. They still report `outcome_unknown` if an earlier attempt may commit.
 
 **Tests.** `test_refused_submits_exhaust_space_reserve.py`.
 
-**Cost.** In that state, `update`, `resume` and a repeated submit are refused too, and a write that is invalid gets `no_quorum` instead of its own error.
+**Cost.** In that state, `update` and `resume` are refused too, and a write that is invalid gets `no_quorum` instead of its own error.
 
 **Still open.** Another process can take the released reserve (`test_other_process_takes_released_reserve`). Preallocating the log would not be enough:
 a start and a snapshot replace their files atomically, which needs free blocks. Nothing is lost, and the cluster continues once the operator frees space.

@@ -125,7 +125,7 @@ impl Service {
         };
         let guard = acquire_before_deadline(self.change_lock.lock(), self.get_round_trip()).await?;
         if self.lacks_space_for(&operation) {
-            return Ok((self.find_committed_reply(key).await?, guard));
+            return Ok((self.find_committed_reply(key, &operation).await?, guard));
         }
         let action = Action::Request(Box::new(Request { key, operation }));
         Ok((self.coordinator.propose(action).await.map_err(convert_error)?, guard))
@@ -149,11 +149,19 @@ impl Service {
             && !may_free_space()
     }
 
-    /// Returns the result of an earlier attempt with `key`, without a new entry. Otherwise the error
-    /// is `no_quorum`, which leaves the outcome of the other attempts open.
-    async fn find_committed_reply(&self, key: Option<RequestKey>) -> Result<Reply, ApiError> {
+    /// Returns the result of an earlier attempt with `key`, or the job that a repeated submit has matched,
+    /// without a new entry. Otherwise the error is `no_quorum`, which leaves the outcome of the other attempts open.
+    async fn find_committed_reply(
+        &self,
+        key: Option<RequestKey>,
+        operation: &Operation,
+    ) -> Result<Reply, ApiError> {
         let find_result = |ledger: &Ledger| ledger.find_request_result(key?);
-        match self.coordinator.read(find_result).await.map_err(convert_error)? {
+        let existing_job = match operation {
+            Operation::RecordResult(Ok(Reply::Submitted(id))) => Some(Ok(Reply::Submitted(*id))),
+            _ => None,
+        };
+        match self.coordinator.read(find_result).await.map_err(convert_error)?.or(existing_job) {
             Some(result) => result.map_err(convert_error),
             None => {
                 let message =

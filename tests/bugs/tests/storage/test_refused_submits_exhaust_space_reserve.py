@@ -109,3 +109,16 @@ def test_other_process_takes_released_reserve(request, directory, is_control):
         for replica_id in cluster.replica_ids:
             cluster.start_coordinator(replica_id)
         assert wait_until(lambda: delete_job(cluster), 15), "cannot delete job 1"
+
+
+def test_full_disks_refuse_submit_whose_job_exists(request, directory):
+    if rerun_in_mount_namespace(request, directory):
+        return
+    with Cluster(directory) as cluster:
+        restart_on_full_disks(request, cluster)
+        request_id = cluster.run_command("status", 1)["options"]["request_id"]
+        # Each refusal adds an entry, until the log has 16 KiB.
+        errors = (cluster.run_command("delete", 99)["error"] for _ in range(400))
+        require("no_quorum" in errors, "the log has not reached its limit")
+        result = cluster.run_command("submit", directory / "large.mps", "--request-id", request_id)
+        assert result.get("job_id") == "1", result
