@@ -11,5 +11,5 @@ cannot be told from it.
 
 **Test.** `test_report_omits_fixed_variable_without_rows.py`.
 
-**Cost.** A start that omits another such variable needs a repair, as in 6533434. So does a start that omits the constant, if `update` or `resume` adds it to a job with `--fix`,
+**Cost.** A start that omits another such variable needs a repair, as in 6533434. So does a start that omits the constant, if `update` or `resume` adds it as a new one to a job with `--fix`,
 since a stored job does not always list its fixed columns.

@@ -112,9 +112,16 @@ impl Service {
         let upload = Upload { file_name: "start".to_owned(), content: content.into() };
         // A stored job does not always list the columns that it fixes.
         let has_fixings = JobMetadata::decode(&record)?.model.fixed_count > 0;
+        let listed_blobs = Vec::from_iter(record.starts.iter().map(|start| start.blob));
         let prepare = move |_: &_| {
-            parse_upload(&upload, &model.linear)
-                .map(|named| prepare_start(&model, &named, |_| has_fixings))
+            parse_upload(&upload, &model.linear).map(|named| {
+                let start = prepare_start(&model, &named, |_| false);
+                // A submit knows those columns, so its result for the same start takes precedence.
+                match has_fixings && !listed_blobs.contains(&BlobHash::hash_bytes(&start.blob)) {
+                    true => prepare_start(&model, &named, |_| true),
+                    false => start,
+                }
+            })
         };
         let start = run_preparation(prepare).await?;
         let (name_match, warnings) = (start.name_match.clone(), start.warnings.clone());
