@@ -82,7 +82,15 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
     let submit = async {
         let job = submit_or_resume(&service, submission, &directory.path, output).await?;
         // The solution file must not get a stored solution that the upgrade refuses.
-        service.upgrade_running_job().await?;
+        let cancel_on_stop = async {
+            stop.cancelled().await;
+            service.cancel_job(&job.job_id, None).await
+        };
+        tokio::select! {
+            biased;
+            result = service.upgrade_running_job() => result?,
+            result = cancel_on_stop, if job.objective.is_none() => return result,
+        }
         service.spawn_job_upgrades();
         Ok(job)
     };

@@ -59,7 +59,9 @@ pub use rule_check::{
 pub use search_pool::SearchPool;
 pub use settings::Settings;
 use shunter_propagate as domain;
-pub use solve::{SolveOptions, SolveResult, SolveStatus, solve, solve_small_problem};
+pub use solve::{
+    SolveOptions, SolveResult, SolveStatus, solve, solve_small_problem, solve_until_stopped,
+};
 pub use sub_mip::presolve_proof;
 pub use task_context::run_with_task_context;
 pub use undercut::{StartAccuracy, check_start_accuracy};

@@ -85,6 +85,15 @@ pub struct SolveResult {
 
 /// Presolves and searches `problem` on a [`SearchPool`].
 pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
+    solve_until_stopped(problem, options, &|| false)
+}
+
+/// As [`solve`]. Once `should_stop` is true, the search ends as at its time limit.
+pub fn solve_until_stopped(
+    problem: &Problem,
+    options: &SolveOptions,
+    should_stop: &dyn Fn() -> bool,
+) -> SolveResult {
     let (start, problem) = (Instant::now(), &problem.normalize_integer_parts());
     let SolveOptions { thread_count, is_counting, gap, objective_limit, .. } = *options;
     let prepare_options = PrepareOptions { is_counting };
@@ -124,7 +133,7 @@ pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
     let mut result = SolveResult::create_unfinished();
     let time_limit = options.time_limit.unwrap_or(Duration::MAX);
     let (mut policy, mut report_at) = (Policy::new(Duration::ZERO), get_report_interval(1));
-    while start.elapsed() < time_limit {
+    while start.elapsed() < time_limit && !should_stop() {
         let now = start.elapsed();
         if now >= report_at {
             report_at = now + get_report_interval(1);

@@ -9,10 +9,11 @@ use shunter_model::{Array, DecodeError, Logic, Problem, decode_row_blocks};
 use shunter_reformulate::JobModel;
 use shunter_search::{
     SolveOptions, SolveStatus, StartAccuracy, amplifies_tolerance, check_start_accuracy,
-    find_amplified_violations, find_strict_violations, solve,
+    find_amplified_violations, find_strict_violations, solve_until_stopped,
 };
 use shunter_tree::is_bound_undercut;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use super::{
     Service,
@@ -73,7 +74,11 @@ impl Service {
                     *checked_id = Some(id);
                 }
                 Some(upgrade) => {
-                    let action = match self.needs_unfixed_bounds(&record, upgrade.model).await? {
+                    let needs_bounds = tokio::select! {
+                        result = self.needs_unfixed_bounds(&record, upgrade.model) => result?,
+                        () = self.wait_for_job_stop(id) => continue,
+                    };
+                    let action = match needs_bounds {
                         true => Action::Fail(id, MISSING_BOUNDS_MESSAGE.into()),
                         false => Action::UpgradeJob(id, upgrade),
                     };
@@ -160,6 +165,13 @@ impl Service {
         record.filter(|_| self.is_leader())
     }
 
+    /// Returns once job `id` no longer awaits its upgrade by this replica.
+    async fn wait_for_job_stop(&self, id: JobId) {
+        while self.find_job_to_upgrade(None).is_some_and(|record| record.id == id) {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
     fn is_scheduler_before_presolve(&self, id: JobId) -> bool {
         let summary = self.coordinator.get_summary();
         summary.job.as_ref().is_some_and(|job| job.job_id == id && job.phase == Phase::Presolve)
@@ -177,8 +189,9 @@ impl Service {
         }
         let blob = Array::from_owner(self.get_blob(model).await?);
         let values = self.load_values(record).await?;
-        let check_rule = move |_: &_| {
-            Problem::decode_blob(blob).map(|problem| is_rule_undecided(&problem, values))
+        let check_rule = move |cancellation: &_| {
+            Problem::decode_blob(blob)
+                .map(|problem| is_rule_undecided(&problem, values, cancellation))
         };
         run_preparation(check_rule).await.map_err(ApiError::failed)
     }
@@ -233,7 +246,11 @@ fn is_solution_valid(
 
 /// Returns whether `problem` amplifies the tolerance, and may have only solutions that break that rule.
 /// The solutions of the model without the fixings then decide whether it applies.
-fn is_rule_undecided(problem: &Problem, values: Option<Vec<f64>>) -> bool {
+fn is_rule_undecided(
+    problem: &Problem,
+    values: Option<Vec<f64>>,
+    cancellation: &CancellationToken,
+) -> bool {
     let meets_rule = |values: &[f64]| {
         check_start_accuracy(problem, values, &AtomicBool::new(false)) != StartAccuracy::Unconfirmed
     };
@@ -243,7 +260,8 @@ fn is_rule_undecided(problem: &Problem, values: Option<Vec<f64>>) -> bool {
     let objective = vec![0.0; problem.column_count()].into();
     let feasibility_problem = Problem { objective, objective_offset: 0.0, ..problem.clone() };
     let options = SolveOptions { time_limit: Some(RULE_SEARCH_TIMEOUT), ..SolveOptions::default() };
-    let result = solve(&feasibility_problem, &options);
+    let result =
+        solve_until_stopped(&feasibility_problem, &options, &|| cancellation.is_cancelled());
     match result.values {
         Some(solution) => !meets_rule(&solution),
         None => values.is_some() || result.status != SolveStatus::Infeasible,
