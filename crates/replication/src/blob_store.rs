@@ -68,6 +68,8 @@ pub(crate) struct BlobStore {
     /// The blob of which only that file is intact, until [`Self::repair_snapshot`].
     damaged_snapshot_id: Option<BlobId>,
     temporary_file_count: AtomicU64,
+    /// The blob and the written bytes of each open [`BlobWriter`], by its file name.
+    partial_blobs: Mutex<BTreeMap<String, (BlobId, u64)>>,
     written_bytes: AtomicU64,
 }
 
@@ -136,6 +138,7 @@ impl BlobStore {
             snapshot_copy_id: snapshot_copy_id.into(),
             damaged_snapshot_id,
             temporary_file_count: AtomicU64::new(0),
+            partial_blobs: Default::default(),
             written_bytes: AtomicU64::new(0),
         })
     }
@@ -172,6 +175,17 @@ impl BlobStore {
 
     pub fn contains_blob(&self, id: &BlobId) -> bool {
         self.index.lock().contains_key(id)
+    }
+
+    /// Returns how many of the `byte_count` bytes of the blob `id` are not yet on the disk.
+    pub fn count_unwritten_bytes(&self, id: &BlobId, byte_count: u64) -> u64 {
+        let partial_bytes = (self.partial_blobs.lock().values())
+            .filter_map(|(partial_id, bytes)| (partial_id == id).then_some(*bytes))
+            .max();
+        match self.contains_blob(id) {
+            true => 0,
+            false => byte_count.saturating_sub(partial_bytes.unwrap_or(0)),
+        }
     }
 
     pub fn is_pinned(&self, id: &BlobId) -> bool {
@@ -228,16 +242,17 @@ impl BlobStore {
             }
             tracing::warn!(name, "replacing a damaged blob with the same upload");
         }
-        let mut writer = self.create_writer();
+        let mut writer = self.create_writer(reference.id);
         while data.len() > SYNC_INTERVAL_BYTES {
             writer.write_chunk(data.split_to(SYNC_INTERVAL_BYTES)).await?;
         }
         writer.finish_blob(data, reference.id).await
     }
 
-    pub fn create_writer(self: &Arc<Self>) -> BlobWriter {
+    pub fn create_writer(self: &Arc<Self>, id: BlobId) -> BlobWriter {
         let number = self.temporary_file_count.fetch_add(1, Ordering::Relaxed);
         let name = format!("{TEMPORARY_PREFIX}{BLOB_PREFIX}{number}");
+        self.partial_blobs.lock().insert(name.clone(), (id, 0));
         BlobWriter { store: self.clone(), name, has_file: false, unsynced_bytes: 0 }
     }
 
@@ -295,15 +310,21 @@ impl BlobWriter {
         if is_synced {
             self.unsynced_bytes = 0;
         }
-        self.store.written_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
+        let byte_count = chunk.len() as u64;
+        self.store.written_bytes.fetch_add(byte_count, Ordering::Relaxed);
         let append =
             self.store.disk.append_to_file(&self.name, chunk, AppendMode { is_new, is_synced });
-        self.store.stop_signal.stop_on_error(append.await)
+        self.store.stop_signal.stop_on_error(append.await)?;
+        if let Some((_, bytes)) = self.store.partial_blobs.lock().get_mut(&self.name) {
+            *bytes += byte_count;
+        }
+        Ok(())
     }
 }
 
 impl Drop for BlobWriter {
     fn drop(&mut self) {
+        self.store.partial_blobs.lock().remove(&self.name);
         if let (true, Ok(runtime)) = (self.has_file, tokio::runtime::Handle::try_current()) {
             let (disk, name) = (self.store.disk.clone(), std::mem::take(&mut self.name));
             // If this fails, the next boot removes the file.

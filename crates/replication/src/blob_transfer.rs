@@ -34,7 +34,7 @@ pub(crate) async fn receive_blob(
     id: BlobId,
 ) -> io::Result<BlobReference> {
     let length: u64 = connection.receive_message(TRANSFER_STEP_TIMEOUT).await?;
-    let (mut writer, mut hasher) = (store.create_writer(), blake3::Hasher::new());
+    let (mut writer, mut hasher) = (store.create_writer(id), blake3::Hasher::new());
     let chunk = loop {
         let chunk: bytes::Bytes = connection.receive_message(TRANSFER_STEP_TIMEOUT).await?;
         if hasher.update(&chunk).count() >= length {

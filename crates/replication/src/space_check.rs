@@ -118,7 +118,8 @@ async fn fetch_missing_bytes(node: &Arc<Node>, member: &Member, request: &Reques
 
 /// Returns how much more free space this replica needs to hold `blobs`, given with their sizes.
 pub(crate) async fn compute_missing_bytes(node: &Node, blobs: &[(BlobId, u64)]) -> u64 {
-    let absent_blobs = blobs.iter().filter(|(id, _)| !node.storage.blobs.contains_blob(id));
-    let required_bytes: u64 = absent_blobs.map(|(_, byte_count)| byte_count).sum();
+    let store = &node.storage.blobs;
+    let required_bytes: u64 =
+        blobs.iter().map(|(id, byte_count)| store.count_unwritten_bytes(id, *byte_count)).sum();
     required_bytes.saturating_sub(node.disk.get_free_bytes().await.unwrap_or(u64::MAX))
 }
