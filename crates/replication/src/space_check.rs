@@ -19,6 +19,7 @@ use crate::error::ReplicaError;
 use crate::messages::{Reply, Request};
 use crate::node::Node;
 use crate::peer_client::PeerClient;
+use crate::replica::confirm_leadership;
 use crate::request_scope::add_space_guard;
 
 /// A smaller blob fits into the reserve that a full disk releases.
@@ -80,17 +81,25 @@ pub(crate) async fn check_majority_space(
     let membership = metrics.membership_config.membership();
     let guard = node.checked_blobs.create_guard(id, byte_count);
     let request = Request::CheckSpace(node.checked_blobs.list_required_blobs(&node.storage.blobs));
-    let peer_ids = membership.voter_ids().filter(|id| *id != node.id);
-    let mut replies: FuturesUnordered<_> = (peer_ids.filter_map(|id| membership.get_node(&id)))
-        .map(|member| async { (member.id, fetch_missing_bytes(node, member, &request).await) })
-        .collect();
+    let query_peers = |confirmed_ids: &[_]| -> FuturesUnordered<_> {
+        let peer_ids = membership.voter_ids().filter(|id| !confirmed_ids.contains(id));
+        (peer_ids.filter_map(|id| membership.get_node(&id)))
+            .map(|member| async { (member.id, fetch_missing_bytes(node, member, &request).await) })
+            .collect()
+    };
     let (mut confirmed_ids, mut shortages) = (vec![node.id], BTreeMap::new());
+    let (mut replies, mut is_repeated) = (query_peers(&confirmed_ids), false);
     while !membership.get_joint_config().iter().all(|voters| is_majority(&confirmed_ids, voters)) {
         match replies.next().await {
             Some((peer_id, Some(0))) => confirmed_ids.push(peer_id),
             Some((peer_id, Some(bytes))) => _ = shortages.insert(peer_id, bytes),
             Some((_, None)) => {}
-            None if shortages.is_empty() => break,
+            // A voter that serves Raft but not this query must not prevent every proposal.
+            None if shortages.is_empty() && is_repeated => break,
+            None if shortages.is_empty() => {
+                Box::pin(confirm_leadership(node)).await?;
+                (replies, is_repeated) = (query_peers(&confirmed_ids), true);
+            }
             None => {
                 node.storage.blobs.retain_blob(&id, REFUSED_BLOB_RETENTION);
                 let causes =
