@@ -6,7 +6,7 @@
 
 **Cause.** The fixing becomes a bound that has the form of a margin, so the job got the strict rule, although its model has no strict inequality.
 
-**Fix.** If only the fixings give a job a strict inequality, its model blob has the unfixed bounds, as that of a model that amplifies the tolerance does. Either job ignores margins.
+**Fix.** If only the fixings give a job a strict inequality, and [they are a complete solution](fixed_threshold_is_undone.md), its model blob has the unfixed bounds, as that of a model that amplifies the tolerance does. Either job ignores margins.
 
 **Rejected.** If no fixed value were a margin, a fixing at the bound 0.150001 would remove that strict inequality from the user's model.
 

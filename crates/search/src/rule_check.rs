@@ -21,7 +21,8 @@ pub fn amplifies_tolerance(problem: &Problem) -> bool {
     StrictRule::from_problem(problem).is_some_and(|rule| !rule.has_strict_inequality)
 }
 
-/// Returns whether only the fixings of a job give its `problem` a strict inequality, as a value of 1.500001 does.
+/// Returns whether only the fixings of a job give its `problem` a strict inequality, as a value of 1.500001 does,
+/// and they are a complete solution. A partial fixing may supply the threshold of a strict inequality.
 pub fn has_only_fixed_margins(problem: &Problem, unfixed_bounds: &UnfixedBounds) -> bool {
     let is_strict = |problem: &Problem| {
         StrictRule::from_problem(problem).is_some_and(|rule| rule.has_strict_inequality)
@@ -29,6 +30,15 @@ pub fn has_only_fixed_margins(problem: &Problem, unfixed_bounds: &UnfixedBounds)
     !unfixed_bounds.is_empty()
         && is_strict(problem)
         && !is_strict(&remove_fixings(problem, unfixed_bounds))
+        && find_fixed_solution(problem).is_some()
+}
+
+/// Returns the point in which each column is nearest to 0, if it passes the verifier. That is the solution
+/// whose file, which omits zeros, has fixed the other columns.
+pub(crate) fn find_fixed_solution(problem: &Problem) -> Option<Vec<f64>> {
+    let bounds = problem.column_lower.iter().zip(&*problem.column_upper);
+    let mut values = Vec::from_iter(bounds.map(|(&lower, &upper)| lower.max(0.0).min(upper)));
+    problem.verify_solution(&mut values).is_ok().then_some(values)
 }
 
 pub(crate) fn remove_fixings(problem: &Problem, unfixed_bounds: &UnfixedBounds) -> Problem {

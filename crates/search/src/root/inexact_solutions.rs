@@ -20,6 +20,7 @@ use crate::{
     nested_search::search_without_limit,
     polish::is_accurate,
     pool::{Shared, ThreadContext},
+    rule_check::find_fixed_solution,
     sub_mip::SubMipSearch,
     undercut::iterate_numbers,
 };
@@ -31,16 +32,14 @@ const MAX_RELATIVE_LIMIT_DISTANCE: f64 = 1e-3;
 /// In estimated microseconds.
 const WIDENED_WORK_LIMIT: f64 = 5e5;
 
-/// Submits the point in which each column is nearest to 0, if it needs the tolerance. That is the solution
-/// whose file, which omits zeros, has fixed the other columns.
+/// Submits the result of [`find_fixed_solution`], if it needs the tolerance.
 pub(super) fn submit_fixed_solution(shared: &Shared) {
     let problem = &shared.original;
-    let bounds = problem.column_lower.iter().zip(&*problem.column_upper);
-    if !bounds.clone().any(|(&lower, &upper)| lower == upper && lower != 0.0) {
+    let mut bounds = problem.column_lower.iter().zip(&*problem.column_upper);
+    if !bounds.any(|(&lower, &upper)| lower == upper && lower != 0.0) {
         return;
     }
-    let mut values = Vec::from_iter(bounds.map(|(&lower, &upper)| lower.max(0.0).min(upper)));
-    if problem.verify_solution(&mut values).is_ok()
+    if let Some(values) = find_fixed_solution(problem)
         && problem.compute_largest_violation(&values) > 0.0
     {
         shared.submit_original_solution(values);
