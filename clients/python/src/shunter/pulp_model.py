@@ -13,7 +13,7 @@ from urllib.parse import quote
 
 import pulp
 
-from .plugins import INVISIBLE_CHARACTERS, SOLVER_SIDE_TOLERANCE, round_computed_side
+from .plugins import INVISIBLE_CHARACTERS, SOLVER_SIDE_TOLERANCE, is_computed, round_computed_side
 
 IS_PULP_4 = hasattr(pulp, "LpSolveStats")
 ROW_TYPES = {pulp.LpConstraintLE: "L", pulp.LpConstraintEQ: "E", pulp.LpConstraintGE: "G"}
@@ -75,7 +75,8 @@ def subtract_constants(row: pulp.LpConstraint) -> float:
     decimal_side = float(Context(prec=40).subtract(Decimal(right_text), Decimal(left_text)))
     is_error = float(left_text) == left and abs(decimal_side - side) >= SOLVER_SIDE_TOLERANCE
     # A computed constant can have 15 digits too, and its error would then resemble a margin.
-    return decimal_side if is_error and decimal_side.is_integer() else side
+    is_typed = not (is_computed(left) or is_computed(float(right_text)))
+    return decimal_side if is_error and (is_typed or decimal_side.is_integer()) else side
 
 
 def get_side(row: pulp.LpConstraint) -> float:

@@ -27,6 +27,8 @@ RELATIVE_ERROR = 1e-15
 MAX_ROUNDING_ERROR = 0.01
 EXACT_STEP = 0.125
 DECIMAL_DIGIT_COUNT = 40
+# An epoch time in microseconds has 16 digits.
+MAX_TYPED_PLACE_COUNT = 6
 # An arbitrary number equals a fraction within this limit with a probability below 1e-6.
 MAX_FRACTION_TERM_PRODUCT = 10**9
 POLYNOMIAL_TYPES = (SumExpression, NegationExpression, ProductExpression)
@@ -37,7 +39,7 @@ def correct_side(constraint: Any, bound: Any, side: float, has_integer_coefficie
     """Return the number that `side` denotes, which Pyomo wrote for `bound` of `constraint`."""
     if is_computed(side):
         decimal_side = compute_decimal_side(constraint.body, bound, is_rounded=False)
-        # An integer result shows that long numbers, such as times in microseconds, are exact.
+        # An integer result shows that the long numbers are exact, or do not matter.
         is_integer = min(decimal_side % 1, -decimal_side % 1) < SOLVER_SIDE_TOLERANCE
         if not is_integer and has_rounded_leaf([constraint.body, bound]):
             decimal_side = compute_decimal_side(constraint.body, bound, is_rounded=True)
@@ -116,7 +118,8 @@ def has_rounded_leaf(expressions: list[Any]) -> bool:
             stack.extend(node.args)
         elif is_fixed(node):
             number = float(value(node, exception=False) or 0)
-            if is_computed(number) and find_fraction(number) is None:
+            is_typed = not is_computed(number) or round(number, MAX_TYPED_PLACE_COUNT) == number
+            if not is_typed and find_fraction(number) is None:
                 return True
     return False
 
