@@ -129,8 +129,9 @@ async fn is_invalid_without_fixings(
         let mut matched = model.match_solution(&solution);
         matched.assign_fixed_columns(&model.problem);
         let values = matched.to_dense();
-        let job_model = reformulate_model(model, &logic, &options).map_err(ApiError::failed)?;
-        Ok(!find_job_model_violations(&job_model, values).is_empty())
+        // Without the fixings, the model may have no linear form, and thus no such rule.
+        let job_model = reformulate_model(model, &logic, &options);
+        Ok(job_model.is_ok_and(|model| !find_job_model_violations(&model, values).is_empty()))
     })
     .await
 }
