@@ -13,3 +13,10 @@
 **Cost.** Such a job has another model hash than before, so repeating its submit is refused as a different model. Stored jobs keep the strict rule.
 
 **Tests.** `test_fix_of_checked_highs_solution_is_infeasible`, and `fixed_margins.rs`.
+
+**Still open.** The tester of the later fixes showed two more cases, beside a partial fixing. No fix was tried for them.
+
+| Test | Cause (from the code) |
+|---|---|
+| `test_complete_fix_with_logic_is_infeasible` | The added binaries of an SOS or a semicontinuous variable are taken as 0, so the fixing counts as partial |
+| `test_wide_margin_refuses_checked_fix` | An unrelated margin of 1e-4 makes the model strict without the fixings |

@@ -18,6 +18,6 @@ so the row has the user's numbers. It is stored as the existing `Definition::Dec
 
 One schedule with 8 jobs reached its limit of 8 s before the fix, and another after it. The second stalls for some seeds in both versions.
 
-**Cost.** One column and one row before presolve for each such indicator. A stored job keeps its linear form.
+**Cost.** One column and one row before presolve for each such indicator. A stored job keeps its linear form. A local solve of 6533434 resumes, but one of an unreleased commit is refused as a different model.
 
 **Test.** `test_indicator_big_m_gains_from_rounding`.

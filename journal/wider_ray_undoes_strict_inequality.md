@@ -23,3 +23,6 @@ The data do not tell such a side from a rounded number. A model with sides such 
 **Tests.** `test_wider_ray_undoes_strict_inequality.py`, `ray_without_rounded_numbers_covers_half_the_tolerance` and `wide_margin_requires_other_numbers_with_at_most_three_places`.
 
 **Cost.** One more pass over the rows of a ray (not measured).
+
+**Also open.** The wide rays do not close every case that they were meant for. One blend with 18 columns ends at 1850.88, as in 6533434, and at 1682.89 from a start that
+uses violations of 9.9e-7 (`test_start_improves_optimum_of_rounded_blend`). With narrow rays, the search happened to find that plan. The cause was not traced.

@@ -62,3 +62,10 @@ def test_many_rows_undo_margin_in_rounded_model(directory, is_control):
 def test_wider_ray_stalls_infeasible_model(directory):
     job = solve_model(directory, DATA_DIRECTORY / "infeasible_stall.mps", "--time-limit", 5)
     assert job["status"] == "infeasible"
+
+
+@pytest.mark.xfail(reason="The better plan needs violations of 9.9e-7", strict=False)
+def test_start_improves_optimum_of_rounded_blend(directory):
+    model_path, start_path = (DATA_DIRECTORY / f"missed_blend.{name}" for name in ("mps", "sol"))
+    expected = solve_model(directory, model_path, "--start", start_path)["objective"]
+    assert solve_model(directory, model_path)["objective"] == pytest.approx(expected, rel=1e-6)
