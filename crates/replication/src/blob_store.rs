@@ -90,7 +90,7 @@ pub(crate) fn parse_file_name(name: &str, prefix: &str) -> Option<BlobId> {
     Some(blake3::Hash::from_hex(name.strip_prefix(prefix)?).ok()?.into())
 }
 
-async fn compute_hash(data: Bytes) -> BlobId {
+pub(crate) async fn compute_hash(data: Bytes) -> BlobId {
     if data.len() <= MAX_INLINE_HASH_BYTES {
         return blake3::hash(&data).into();
     }

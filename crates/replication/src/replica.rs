@@ -24,7 +24,7 @@ use crate::node::Node;
 use crate::proposals::{QueuedProposal, Responder, forward_proposals};
 use crate::readiness::ReadinessChecker;
 use crate::request_scope::{has_recent_confirmation, record_confirmation};
-use crate::space_check::check_majority_space;
+use crate::space_check::write_checked_blob;
 use crate::state_machine::{ApplyObserver, StateMachine};
 use crate::types::{Proposal, Raft};
 use crate::{membership, monitor, peer_server};
@@ -260,10 +260,7 @@ impl<M: StateMachine> Replica<M> {
         // A task of its own, so that a stalled write stays visible after its caller has given up.
         self.node.spawn_task(async move {
             let store_blob = async {
-                let byte_count = data.len() as u64;
-                let reference = node.storage.blobs.write_blob(data).await;
-                let reference = reference.map_err(|error| convert_disk_error(&node, error))?;
-                let guard = check_majority_space(&node, reference.id, byte_count).await?;
+                let (reference, guard) = write_checked_blob(&node, data).await?;
                 node.storage.blobs.retain_blob(&reference.id, node.blob_retention);
                 Ok((reference.id, guard))
             };
@@ -353,7 +350,7 @@ impl<M: StateMachine> Replica<M> {
     }
 }
 
-fn convert_disk_error(node: &Node, error: io::Error) -> ReplicaError {
+pub(crate) fn convert_disk_error(node: &Node, error: io::Error) -> ReplicaError {
     node.stop_signal.get_error().unwrap_or(ReplicaError::Rejected(error.to_string()))
 }
 

@@ -7,19 +7,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shunter_transport::Member;
 
 use crate::barrier::is_majority;
-use crate::blob_store::{BlobId, BlobStore};
+use crate::blob_store::{BlobId, BlobReference, BlobStore, compute_hash};
 use crate::disk::Disk;
 use crate::error::ReplicaError;
 use crate::messages::{Reply, Request};
 use crate::node::Node;
 use crate::peer_client::PeerClient;
-use crate::replica::confirm_leadership;
+use crate::replica::{confirm_leadership, convert_disk_error};
 use crate::request_scope::add_space_guard;
 
 /// A smaller blob fits into the reserve that a full disk releases.
@@ -31,7 +32,11 @@ const UNSCOPED_GUARD_DURATION: Duration = Duration::from_secs(1);
 
 /// The blobs that this boot has checked. A peer needs space for all of them that it lacks.
 #[derive(Default)]
-pub(crate) struct CheckedBlobs(Mutex<BTreeMap<BlobId, CheckedBlob>>);
+pub(crate) struct CheckedBlobs {
+    blobs: Mutex<BTreeMap<BlobId, CheckedBlob>>,
+    /// Held from the query of the local free space until the blob is written and has its guard.
+    write_lock: tokio::sync::Mutex<()>,
+}
 
 struct CheckedBlob {
     byte_count: u64,
@@ -57,37 +62,71 @@ impl SpaceGuard {
 impl CheckedBlobs {
     fn create_guard(&self, id: BlobId, byte_count: u64) -> SpaceGuard {
         let blob = CheckedBlob { byte_count, guard: SpaceGuard::default() };
-        self.0.lock().entry(id).or_insert(blob).guard.clone()
+        self.blobs.lock().entry(id).or_insert(blob).guard.clone()
     }
 
     /// Returns the sizes of the blobs that the log refers to, or that still await their proposal.
     fn list_required_blobs(&self, store: &BlobStore) -> Vec<(BlobId, u64)> {
-        let mut blobs = self.0.lock();
+        let mut blobs = self.blobs.lock();
         blobs.retain(|id, blob| Arc::strong_count(&blob.guard.0) > 1 || store.is_pinned(id));
         blobs.iter().map(|(id, blob)| (*id, blob.byte_count)).collect()
     }
 }
 
-/// Fails if a voter lacks the space for the stored blob `id`, and no majority confirms that space.
-pub(crate) async fn check_majority_space(
+/// Stores `data` on this replica. Fails if it fits on no majority of the voters.
+pub(crate) async fn write_checked_blob(
+    node: &Arc<Node>,
+    data: Bytes,
+) -> Result<(BlobReference, Option<SpaceGuard>), ReplicaError> {
+    let (store, byte_count) = (&node.storage.blobs, data.len() as u64);
+    let convert_error = |error| convert_disk_error(node, error);
+    // A standalone replica has no operator to wait for, so its full disk must end the solve.
+    if byte_count < MIN_CHECKED_BYTES
+        || node.is_standalone
+        || node.disk.get_free_bytes().await.is_none()
+    {
+        return Ok((store.write_blob(data).await.map_err(convert_error)?, None));
+    }
+    let exclusive = node.checked_blobs.write_lock.lock().await;
+    if node.disk.get_free_bytes().await.is_some_and(|free_bytes| free_bytes < byte_count) {
+        // The write would stop this replica, which is useful only if the others can continue.
+        let id = compute_hash(data.clone()).await;
+        let missing_bytes = compute_missing_bytes(node, &[(id, byte_count)]).await;
+        if missing_bytes > 0 {
+            drop(exclusive);
+            let guard = node.checked_blobs.create_guard(id, byte_count);
+            check_majority_space(node, id, byte_count, missing_bytes).await?;
+            return Ok((store.write_blob(data).await.map_err(convert_error)?, Some(guard)));
+        }
+    }
+    let reference = store.write_blob(data).await.map_err(convert_error)?;
+    let guard = node.checked_blobs.create_guard(reference.id, byte_count);
+    drop(exclusive);
+    check_majority_space(node, reference.id, byte_count, 0).await?;
+    Ok((reference, Some(guard)))
+}
+
+/// Fails if a voter lacks the space for the guarded blob `id`, and no majority confirms that space.
+async fn check_majority_space(
     node: &Arc<Node>,
     id: BlobId,
     byte_count: u64,
-) -> Result<Option<SpaceGuard>, ReplicaError> {
-    if byte_count < MIN_CHECKED_BYTES || node.disk.get_free_bytes().await.is_none() {
-        return Ok(None);
-    }
-    let Some(metrics) = node.get_metrics() else { return Ok(None) };
+    own_missing_bytes: u64,
+) -> Result<(), ReplicaError> {
+    let Some(metrics) = node.get_metrics() else { return Ok(()) };
     let membership = metrics.membership_config.membership();
-    let guard = node.checked_blobs.create_guard(id, byte_count);
     let request = Request::CheckSpace(node.checked_blobs.list_required_blobs(&node.storage.blobs));
     let query_peers = |confirmed_ids: &[_]| -> FuturesUnordered<_> {
-        let peer_ids = membership.voter_ids().filter(|id| !confirmed_ids.contains(id));
+        let peer_ids =
+            membership.voter_ids().filter(|id| *id != node.id && !confirmed_ids.contains(id));
         (peer_ids.filter_map(|id| membership.get_node(&id)))
             .map(|member| async { (member.id, fetch_missing_bytes(node, member, &request).await) })
             .collect()
     };
-    let (mut confirmed_ids, mut shortages) = (vec![node.id], BTreeMap::new());
+    let (mut confirmed_ids, mut shortages) = match own_missing_bytes {
+        0 => (vec![node.id], BTreeMap::new()),
+        bytes => (Vec::new(), BTreeMap::from([(node.id, bytes)])),
+    };
     let (mut replies, mut is_repeated) = (query_peers(&confirmed_ids), false);
     while !membership.get_joint_config().iter().all(|voters| is_majority(&confirmed_ids, voters)) {
         match replies.next().await {
@@ -114,7 +153,7 @@ pub(crate) async fn check_majority_space(
             }
         }
     }
-    Ok(Some(guard))
+    Ok(())
 }
 
 async fn fetch_missing_bytes(node: &Arc<Node>, member: &Member, request: &Request) -> Option<u64> {

@@ -4,6 +4,7 @@ A supervisor restarts each replica that stops. With --control, the disks are lar
 """
 
 import contextlib
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -22,6 +23,10 @@ def submit_model(cluster, seed):
 
 def restart_exited_replicas(cluster):
     return [cluster.start_coordinator(index) for index in cluster.list_exited_replicas()]
+
+
+def is_refusal_logged(directory):
+    return any("too full" in path.read_text() for path in directory.glob("*.log"))
 
 
 def check_delete_frees_disks(request, directory, is_control, free_bytes):
@@ -45,7 +50,17 @@ def check_delete_frees_disks(request, directory, is_control, free_bytes):
             limit_free_space(path, 100 << 20 if is_control else free_bytes)
         # The presolved model of job 3 does not fit.
         cluster.start_worker()
-        if not is_control:
+        if not is_control and free_bytes > 0:
+            wait_until(
+                lambda: is_refusal_logged(directory), 120, "the refusal of the presolved model"
+            )
+            assert not cluster.list_exited_replicas()
+            # The replicas must also be able to start on these disks.
+            for replica_id in cluster.replica_ids:
+                cluster.stop_node(replica_id, signal.SIGKILL)
+            for replica_id in cluster.replica_ids:
+                cluster.start_coordinator(replica_id)
+        elif not is_control:
             wait_until(lambda: len(cluster.list_exited_replicas()) >= 2, 120, "two full disks")
 
         def wait_with_supervisor(predicate):
@@ -170,11 +185,11 @@ def test_presolved_model_waits_for_space_on_followers(request, directory):
         for path in paths:
             limit_free_space(path, 1 << 20)
         cluster.start_worker()
-
-        def is_refusal_logged():
-            return any("too full" in path.read_text() for path in directory.glob("*.log"))
-
-        wait_until(lambda: is_refusal_logged() or cluster.list_exited_replicas(), 120, "a presolve")
+        wait_until(
+            lambda: is_refusal_logged(directory) or cluster.list_exited_replicas(),
+            120,
+            "a presolve",
+        )
         assert not cluster.list_exited_replicas()
         for path in paths:
             limit_free_space(path, 100 << 20)
