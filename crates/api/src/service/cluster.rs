@@ -1,6 +1,10 @@
 //! The replicas and the workers.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use shunter_client::{
     ApiError, ClusterStatus, ErrorCode, MachineStatus, NewReplica, ReplicaStatus, WorkerLoss,
@@ -8,6 +12,7 @@ use shunter_client::{
 use shunter_ledger::{Operation, Reply, RequestKey};
 use shunter_replication::{Health, Leadership, PeerHealth, ReplicaError};
 use shunter_transport::{Member, split_address};
+use tokio::sync::Mutex;
 
 use super::{
     Service,
@@ -124,6 +129,8 @@ impl Service {
 
     /// Runs the idempotent `change`, unless or until another attempt with `key` has a result. The
     /// result is committed before the reply, so no attempt takes effect after that.
+    ///
+    /// The attempts run one at a time, so that none changes the membership while a refusal is queued.
     async fn change_members_once(
         &self,
         key: Option<RequestKey>,
@@ -131,6 +138,7 @@ impl Service {
     ) -> Result<(), ApiError> {
         let Some(key) = key else { return change.await.map_err(convert_error) };
         self.confirm_leader().await?;
+        let exclusive = self.get_membership_lock(key).lock_owned().await;
         let replica = self.coordinator.get_replica();
         let mut applied_index = replica.watch_applied_index();
         let wait_for_result = async {
@@ -145,10 +153,24 @@ impl Service {
         };
         let is_changed = result.is_ok();
         let operation = result.map(|()| Operation::RecordResult(Ok(Reply::Done)));
-        match self.commit_request(Some(key), operation).await {
+        let service = self.clone();
+        // A proposal outlives a request whose client disconnects, so the lock must do so too.
+        let commit = tokio::spawn(async move {
+            let _exclusive = exclusive;
+            service.commit_request(Some(key), operation).await.map(drop)
+        });
+        match commit.await.map_err(|error| ApiError::new(ErrorCode::OutcomeUnknown, error))? {
             Err(error) if is_changed => Err(convert_error_after_commit(error)),
-            result => result.map(drop),
+            result => result,
         }
+    }
+
+    fn get_membership_lock(&self, key: RequestKey) -> Arc<Mutex<()>> {
+        let mut locks = self.membership_locks.lock();
+        locks.retain(|_, lock| lock.strong_count() > 0);
+        let lock = locks.get(&key.id_hash).and_then(Weak::upgrade).unwrap_or_default();
+        locks.insert(key.id_hash, Arc::downgrade(&lock));
+        lock
     }
 }
 

@@ -22,7 +22,11 @@ mod tests;
 mod upgrade;
 mod variable_keys;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -49,6 +53,8 @@ pub struct Service {
     start_checks: Arc<start_checks::StartChecks>,
     /// Held from the proposal of a client's change until its reply has been read.
     change_lock: Arc<tokio::sync::Mutex<()>>,
+    /// The lock of each membership request in progress, by the hash of its id.
+    membership_locks: Arc<Mutex<BTreeMap<BlobHash, Weak<tokio::sync::Mutex<()>>>>>,
     /// The job whose inherited search this replica has last checked. An upgrade holds the lock.
     checked_inherited_job: Arc<tokio::sync::Mutex<Option<JobId>>>,
 }
@@ -74,6 +80,7 @@ impl Service {
             cached_plans: Arc::default(),
             start_checks: Arc::default(),
             change_lock: Arc::default(),
+            membership_locks: Arc::default(),
             checked_inherited_job: Arc::default(),
         }
     }
