@@ -6,6 +6,6 @@
 
 **Cause.** Without a new entry, only an earlier attempt of the same command could supply the reply.
 
-**Fix.** A submit that matches its job and adds no start gets that job. It changes nothing, so it needs no entry.
+**Fix.** A submit that matches its job and adds no start gets that job. At first it had no entry, which was [another bug](full_disks_forget_answered_submit.md).
 
 **Test.** `test_full_disks_refuse_submit_whose_job_exists`.

@@ -83,6 +83,12 @@ def limit_free_space(path, free_bytes):
     subprocess.run(["mount", *options, path], check=True)
 
 
+def fill_disk(path):
+    with contextlib.suppress(OSError), open(path / "filler", "ab", buffering=0) as file:
+        while file.write(bytes(4096)):
+            pass
+
+
 def rerun_with_unshare(request, flags):
     command = ["unshare", flags, sys.executable, "-m", "pytest", "-q", "-n0", "--runxfail"]
     # Concurrent pytest runs can remove each other's numbered default directories.

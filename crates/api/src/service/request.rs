@@ -14,6 +14,8 @@ pub const MAX_LABEL_BYTES: usize = 256;
 const MAX_REFUSAL_BYTES: usize = 4096;
 /// While the disks are full, the log may grow this far before only requests that free space commit.
 const MAX_FULL_DISK_LOG_BYTES: u64 = 16 << 10;
+/// That limit for the result of a repeated submit, which gives its client the existing job.
+const MAX_FULL_DISK_RESUBMIT_LOG_BYTES: u64 = 64 << 10;
 
 pub fn validate_label(option: &str, label: &str) -> Result<(), ApiError> {
     let length = label.len();
@@ -53,6 +55,14 @@ pub fn convert_error_after_commit(error: ApiError) -> ApiError {
     match error.is_transient() {
         true => ApiError::new(ErrorCode::OutcomeUnknown, "quorum was lost after the change"),
         false => error,
+    }
+}
+
+/// Returns the existing job, if `operation` is a repeated submit that does not change it.
+fn get_matched_job(operation: &Operation) -> Option<JobId> {
+    match operation {
+        Operation::RecordResult(Ok(Reply::Submitted(id))) => Some(*id),
+        _ => None,
     }
 }
 
@@ -124,7 +134,7 @@ impl Service {
             _ => None,
         };
         let guard = acquire_before_deadline(self.change_lock.lock(), self.get_round_trip()).await?;
-        if self.lacks_space_for(&operation) {
+        if self.lacks_space_for(key, &operation) {
             return Ok((self.find_committed_reply(key, &operation).await?, guard));
         }
         let action = Action::Request(Box::new(Request { key, operation }));
@@ -132,7 +142,7 @@ impl Service {
     }
 
     /// Returns whether the entry of `operation` would use the reserve that `delete` needs.
-    fn lacks_space_for(&self, operation: &Operation) -> bool {
+    fn lacks_space_for(&self, key: Option<RequestKey>, operation: &Operation) -> bool {
         let replica = self.coordinator.get_replica();
         let is_active = |id: &JobId| {
             replica.with_state(|state| Some(state.0.get_job(*id).ok()?.record.status.is_active()))
@@ -144,23 +154,27 @@ impl Service {
             Operation::RecordResult(result) => matches!(result, Ok(Reply::Done)),
             _ => false,
         };
+        let is_unrecorded =
+            |key| replica.with_state(|state| state.0.find_request_result(key).is_none());
+        let max_log_bytes = match get_matched_job(operation) {
+            Some(_) if key.is_some_and(is_unrecorded) => MAX_FULL_DISK_RESUBMIT_LOG_BYTES,
+            _ => MAX_FULL_DISK_LOG_BYTES,
+        };
         replica.is_out_of_space()
-            && replica.get_health().log_bytes > MAX_FULL_DISK_LOG_BYTES
+            && replica.get_health().log_bytes > max_log_bytes
             && !may_free_space()
     }
 
-    /// Returns the result of an earlier attempt with `key`, or the job that a repeated submit has matched,
-    /// without a new entry. Otherwise the error is `no_quorum`, which leaves the outcome of the other attempts open.
+    /// Returns the result of an earlier attempt with `key`, or the job that a submit without a `key` has matched.
+    /// Neither needs an entry. Otherwise the error is `no_quorum`, which leaves the outcome of the other attempts open.
     async fn find_committed_reply(
         &self,
         key: Option<RequestKey>,
         operation: &Operation,
     ) -> Result<Reply, ApiError> {
         let find_result = |ledger: &Ledger| ledger.find_request_result(key?);
-        let existing_job = match operation {
-            Operation::RecordResult(Ok(Reply::Submitted(id))) => Some(Ok(Reply::Submitted(*id))),
-            _ => None,
-        };
+        let existing_job =
+            get_matched_job(operation).filter(|_| key.is_none()).map(|id| Ok(Reply::Submitted(id)));
         match self.coordinator.read(find_result).await.map_err(convert_error)?.or(existing_job) {
             Some(result) => result.map_err(convert_error),
             None => {

@@ -4,19 +4,11 @@ exhausts the released reserve, after which no replica runs and `delete` is impos
 With --control, the script makes 10 attempts.
 """
 
-import contextlib
-
 import pytest
 import shunter
 
-from support.base import mount_tmpfs, require, rerun_in_mount_namespace, wait_until
+from support.base import fill_disk, mount_tmpfs, require, rerun_in_mount_namespace, wait_until
 from support.command_cluster import Cluster, require_success, run_shunter
-
-
-def fill_disk(path):
-    with contextlib.suppress(OSError), open(path / "filler", "ab", buffering=0) as file:
-        while file.write(bytes(4096)):
-            pass
 
 
 def restart_on_full_disks(request, cluster):
@@ -122,3 +114,28 @@ def test_full_disks_refuse_submit_whose_job_exists(request, directory):
         require("no_quorum" in errors, "the log has not reached its limit")
         result = cluster.run_command("submit", directory / "large.mps", "--request-id", request_id)
         assert result.get("job_id") == "1", result
+
+
+def test_repeated_submits_leave_the_reserve_to_delete(request, directory):
+    if rerun_in_mount_namespace(request, directory):
+        return
+    model_path = directory / "model.lp"
+    model_path.write_text("Minimize\n x\nSubject To\n c: x >= 3\nEnd\n")
+    with Cluster(directory) as cluster:
+        paths = {index: cluster.get_data_directory(index) for index in cluster.replica_ids}
+        for path in paths.values():
+            mount_tmpfs(request, path, 20)
+        cluster.bootstrap_cluster()
+        arguments = [model_path, "--request-id", "week-12"]
+        require_success(cluster.run_command("cancel", cluster.submit_job(*arguments)))
+        for replica_id, path in paths.items():
+            wait_until((path / "space-reserve").exists, 20, "a reserve")
+            cluster.stop_node(replica_id)
+            fill_disk(path)
+        for replica_id in paths:
+            cluster.start_coordinator(replica_id)
+        cluster.wait_until_healthy()
+        results = (cluster.run_command("submit", *arguments) for _ in range(5000))
+        refusal = next((result for result in results if result.get("job_id") != "1"), {})
+        assert refusal.get("error") == "no_quorum" and "are full" in refusal["message"], refusal
+        assert wait_until(lambda: delete_job(cluster), 15), "cannot delete job 1"
