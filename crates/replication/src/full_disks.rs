@@ -6,40 +6,50 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use openraft::Instant as _;
 use shunter_transport::ReplicaId;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::barrier::is_majority;
 use crate::disk::Disk;
+use crate::health::compute_contact_timeout;
 use crate::messages::Request;
 use crate::node::Node;
 use crate::peer_client::PeerClient;
-use crate::types::Raft;
+use crate::types::{Metrics, Raft};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Node {
     pub fn is_disk_full(&self) -> bool {
-        self.full_disk_ids.lock().contains(&self.id)
+        self.full_disk_ids.lock().contains_key(&self.id)
     }
 
     pub fn record_disk_state(&self, id: ReplicaId, is_full: bool) {
         match is_full {
-            true => self.full_disk_ids.lock().insert(id),
-            false => self.full_disk_ids.lock().remove(&id),
+            true => _ = self.full_disk_ids.lock().entry(id).or_insert_with(Instant::now),
+            false => _ = self.full_disk_ids.lock().remove(&id),
         };
     }
 
-    /// Returns whether every quorum has a replica with a full disk.
+    /// Returns whether every quorum has a replica with a full disk. A leader that reaches a quorum
+    /// counts only the replicas that it reaches: one that lacks the space for a blob of the log
+    /// never passes the barrier, although its disk is not full.
     pub fn is_out_of_space(&self) -> bool {
         let full_ids = self.full_disk_ids.lock().clone();
-        !full_ids.is_empty()
-            && self.get_metrics().is_some_and(|metrics| {
-                let voter_sets = metrics.membership_config.membership().get_joint_config();
-                !voter_sets
-                    .iter()
-                    .all(|voters| is_majority(&Vec::from_iter(voters - &full_ids), voters))
-            })
+        let Some(reported_at) = full_ids.values().max() else { return false };
+        let Some(metrics) = self.get_metrics() else { return false };
+        let membership = metrics.membership_config.membership();
+        let is_quorum =
+            |ids: &[_]| membership.get_joint_config().iter().all(|voters| is_majority(ids, voters));
+        // Submits can use up a reserve within the contact timeout of a replica that stopped earlier.
+        let max_age = reported_at.elapsed().min(compute_contact_timeout(self));
+        let mut ids = list_acknowledging_ids(&metrics, max_age);
+        if !is_quorum(&ids) {
+            ids = membership.voter_ids().collect();
+        }
+        ids.retain(|id| !full_ids.contains_key(id));
+        !is_quorum(&ids)
     }
 
     pub async fn release_reserve_if_full(&self) {
@@ -47,6 +57,14 @@ impl Node {
             self.disk.update_reserve(true).await;
         }
     }
+}
+
+/// Returns this replica, and the peers that have acknowledged it as their leader within `max_age`.
+fn list_acknowledging_ids(metrics: &Metrics, max_age: Duration) -> Vec<ReplicaId> {
+    let peers = metrics.heartbeat.iter().flatten().filter(|(id, time)| {
+        **id != metrics.id && time.is_some_and(|time| time.elapsed() < max_age)
+    });
+    peers.map(|(id, _)| *id).chain([metrics.id]).collect()
 }
 
 /// Keeps the reserve at its size, and notices when a full disk has space again. Never returns.
@@ -66,15 +84,17 @@ pub(crate) async fn watch_disk_space(node: &Arc<Node>, raft: &Raft) {
             if !is_compacted && node.leadership.borrow().leader.is_some() {
                 is_compacted = raft.trigger().snapshot().await.is_ok();
             }
-            poll_full_peers(node).await;
         }
+        // An outdated report would count as soon as another replica fails.
+        poll_full_peers(node).await;
         sleep(CHECK_INTERVAL).await;
     }
 }
 
 async fn poll_full_peers(node: &Arc<Node>) {
     let (contacts, full_ids) = (node.contacts.borrow().clone(), node.full_disk_ids.lock().clone());
-    for (id, address) in contacts.into_iter().filter(|(id, _)| full_ids.contains(id)) {
+    let is_full_voter = |id: &ReplicaId| full_ids.contains_key(id) && node.has_voter(*id);
+    for (id, address) in contacts.into_iter().filter(|(id, _)| is_full_voter(id)) {
         let mut client = PeerClient::new(node.clone(), id, address);
         if let Ok(report) = client.request_report(&Request::Poll).await {
             node.record_disk_state(id, report.is_disk_full);

@@ -61,7 +61,8 @@ pub(crate) struct Node {
     pub is_standalone: bool,
     pub api_token_hash: Option<TokenHash>,
     /// The replicas, this one included, that started on a full disk and have reported no space since.
-    pub full_disk_ids: Mutex<BTreeSet<ReplicaId>>,
+    /// Each has the time at which this replica learned that.
+    pub full_disk_ids: Mutex<BTreeMap<ReplicaId, Instant>>,
     pub storage: Storage,
     pub blob_retention: Duration,
     pub checked_blobs: CheckedBlobs,
@@ -224,10 +225,10 @@ impl Node {
             saved_admissions = decode_admissions(&disk.read_file(ADMISSIONS_FILE_NAME).await?)?;
             storage.log.merge_admissions(&saved_admissions);
         }
-        let mut full_disk_ids = BTreeSet::new();
+        let mut full_disk_ids = BTreeMap::new();
         if !options.is_standalone && disk.is_full().await {
             tracing::warn!("the disk is full; `shunter delete` frees the space of a job");
-            full_disk_ids.insert(options.id);
+            full_disk_ids.insert(options.id, Instant::now());
         }
         Ok(Self {
             id: options.id,
