@@ -123,7 +123,11 @@ class ClientPool:
         job_id: str | None = None,
         request: JsonObject | None = None,
     ) -> Operation:
-        return self._record(client.send(generator.choice(self._addresses), kind, job_id, request))
+        address = generator.choice(self._list_target_addresses())
+        return self._record(client.send(address, kind, job_id, request))
+
+    def _list_target_addresses(self) -> list[str]:
+        return self._addresses
 
     def _send_until_answered(self, send: Callable[[], Operation]) -> Operation | None:
         while not self._is_stopped.is_set():

@@ -5,14 +5,15 @@ Each job has one owner, which therefore knows what its options must be. Another 
 counting job in the queue, so that the small jobs stay active while they are changed.
 """
 
+import math
 import random
 from collections import Counter
 from contextlib import suppress
 from dataclasses import asdict
 from functools import partial
 
-from .client import HttpClient
-from .history import WRITE_KINDS, JsonObject, Operation
+from .client import REQUEST_TIMEOUT_SECONDS, HttpClient
+from .history import WRITE_KINDS, JsonObject, Operation, get_time
 from .models import ModelSpec
 from .plan_models import RELAXED_ROW_PATTERN, PlanModel, PlanSpec, create_plan_model
 from .unreliable_writer import DELIVERY_FAULTS, UnreliableWriter
@@ -27,6 +28,8 @@ FUTURE_DEADLINE, PAST_DEADLINE = "2999-01-01T00:00:00Z", "2001-01-01T00:00:00Z"
 class RequestWorkload(Workload):
     def start(self, addresses: list[str]) -> None:
         self._write_counts = Counter[str]()
+        self._last_timeout_times: dict[str, float] = {}
+        self._write_expectation_start = math.inf
         for address in addresses:
             self.add_address(address)
         self._owner_threads.append(self._start_client("blocker", self._block_queue))
@@ -42,6 +45,28 @@ class RequestWorkload(Workload):
 
         self.expect("availability", "each kind of write has met each fault", is_covered)
         super().drain()
+
+    def expect_write(self, situation: str) -> None:
+        self._write_expectation_start = get_time()
+        super().expect_write(situation)
+        self._write_expectation_start = math.inf
+
+    def _record(self, operation: Operation) -> Operation:
+        if operation.end - operation.start >= REQUEST_TIMEOUT_SECONDS:
+            self._last_timeout_times[operation.address] = operation.end
+        return super()._record(operation)
+
+    def _list_target_addresses(self) -> list[str]:
+        """Omits an address at which a request has timed out during the current `expect_write`.
+
+        Each client reads several times between two writes, so a paused replica could otherwise
+        block all clients before any of them sends a write to the majority.
+        """
+        return [
+            address
+            for address in self._addresses
+            if self._last_timeout_times.get(address, 0.0) < self._write_expectation_start
+        ] or self._addresses
 
     def _block_queue(self, generator: random.Random, client: HttpClient) -> None:
         send = partial(self._send, generator, client)
@@ -91,7 +116,7 @@ class RequestWorkload(Workload):
         send = partial(self._send, generator, client)
         writer = UnreliableWriter(
             self._credentials,
-            lambda: self._addresses,
+            self._list_target_addresses,
             self._record,
             self._recorder,
             self._is_stopped,
