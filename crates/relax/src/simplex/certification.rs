@@ -3,7 +3,10 @@
 use shunter_model::{FEASIBILITY_TOLERANCE, Problem};
 
 use super::{DUAL_TOLERANCE, Limits, LpStatus, Simplex};
-use crate::{CertifiedBound, Precision, ReducedCosts, widen_problem, work_vector::WorkVector};
+use crate::{
+    CertifiedBound, CoveredTolerances, Precision, ReducedCosts, widen_problem,
+    work_vector::WorkVector,
+};
 
 /// Pruning ignores what the tolerance of rounded rows gains, if the gain or the change that it causes
 /// in each integer column is at most this.
@@ -79,25 +82,47 @@ impl Simplex {
             })
     }
 
-    /// Returns whether the tolerance of the rounded rows admits other integer values than the basic
-    /// solution has. That happens if two rows are parallel up to their rounding. With widened tolerances, the duals
-    /// can be a multiple of an uncertified ray, so the change of a continuous column counts too.
+    /// Returns whether the tolerance admits other integer values than the basic solution has.
     fn does_tolerance_move_integer_column(&mut self) -> bool {
+        let changes = self.compute_column_changes(self.rounded_rows.get_pruning_cover().clone());
+        if changes.is_empty() {
+            return false;
+        }
+        // A large coefficient, as in `quantity = 7164 share`, changes a column at every basis. If that
+        // sufficed, no tied node would close. So the change has to make a fractional value integral.
+        let reaches_integer = |&(column, change): &(usize, f64)| {
+            let value = self.column_values[column];
+            (FEASIBILITY_TOLERANCE..=change).contains(&(value - value.round()).abs())
+        };
+        if !self.widened_tolerances.is_empty() || changes.iter().any(reaches_integer) {
+            return true;
+        }
+        // Two rows can be parallel up to their rounding, so any change from rounded numbers counts.
+        let rounded = self.rounded_rows.rounded.clone();
+        rounded.compute_objective_gain(self.certifier.get_multipliers()) > NEGLIGIBLE_GAIN
+            && !self.compute_column_changes(rounded).is_empty()
+    }
+
+    /// Returns each basic integer column that `covered` changes by more than [`NEGLIGIBLE_CHANGE`], with
+    /// the magnitude of its change. With widened tolerances, the duals can be a multiple of an
+    /// uncertified ray, so continuous columns count too.
+    fn compute_column_changes(&mut self, covered: CoveredTolerances) -> Vec<(usize, f64)> {
         self.ensure_factorized();
         let (column_scales, row_scales) = self.scaled.scales.split_at(self.column_count());
-        let covered = self.rounded_rows.get_pruning_cover();
         let mut change = WorkVector::new(row_scales.len());
         for (row, &dual) in self.certifier.get_multipliers().iter().enumerate() {
             let tolerance = if dual == 0.0 { 0.0 } else { covered.get_tolerance(row) };
             change.push(row, tolerance.copysign(dual) / row_scales[row]);
         }
         self.solver.solve_column(&mut change);
-        change.iter().any(|(position, value)| {
+        let get_column_change = |(position, value): (usize, f64)| {
             let column = self.basic_variables[position] as usize;
-            (self.scaled.problem.is_integer.get(column))
-                .is_some_and(|&is_integer| is_integer || !self.widened_tolerances.is_empty())
-                && (value * column_scales[column]).abs() > NEGLIGIBLE_CHANGE
-        })
+            let is_integer = *self.scaled.problem.is_integer.get(column)?;
+            let magnitude = (value * column_scales[column]).abs();
+            ((is_integer || !self.widened_tolerances.is_empty()) && magnitude > NEGLIGIBLE_CHANGE)
+                .then_some((column, magnitude))
+        };
+        change.iter().filter_map(get_column_change).collect()
     }
 
     /// Returns what the tolerance of rounded rows adds to their combination with `multipliers`.
