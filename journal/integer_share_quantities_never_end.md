@@ -35,10 +35,10 @@ Otherwise pruning uses the certified bound of the exactly feasible points. The b
 ## What remains
 
 Of 800 new sourcing, lot sizing and reservoir models, 43 reached a limit of 3 s before the fix, 2 after it, and 8 with 6533434. No optimum changed.
-One of the two, a lot sizing model, stalls 2e-3 from its objective in all three versions. The other, a reservoir model, stalls in about 1 of 40 runs on 2 threads.
-Both do so under the second option too, and their causes were not traced.
+One of the two is [a lot sizing model](lot_sizing_with_large_rate_stalls.md) that stalls in all three versions. The other is a reservoir model. In 1 of 40 further runs on 2 threads
+its solution stayed 3e-3 from the optimum for 6 s. That also happens under the second option, and its cause was not traced.
 
-One of the 3,000 models ends at 72833.25 or at 72829.62 on 2 threads, about equally often, before and after the fix.
+One of the 3,000 models [has two optima](start_improves_optimum_of_share_limits.md), before and after the fix.
 
 ## Tests
 
