@@ -3,7 +3,7 @@
 //! The followers would stop at that entry, and could not pass the recovery barrier without copying
 //! it. The check only prevents a proposal, so safety does not depend on its result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shunter_transport::Member;
+use tokio::time::Instant;
 
 use crate::barrier::is_majority;
 use crate::blob_store::{BlobId, BlobReference, BlobStore, compute_hash};
@@ -29,6 +30,8 @@ const MIN_CHECKED_BYTES: u64 = 256 << 10;
 const REFUSED_BLOB_RETENTION: Duration = Duration::from_secs(10);
 /// Outside a request scope, the writer of a blob proposes it at once or never.
 const UNSCOPED_GUARD_DURATION: Duration = Duration::from_secs(1);
+/// Over slow links the checks can outlast an attempt of a request, so the next attempt reuses their result.
+const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(15);
 
 /// The blobs that this boot has checked. A peer needs space for all of them that it lacks.
 #[derive(Default)]
@@ -36,6 +39,8 @@ pub(crate) struct CheckedBlobs {
     blobs: Mutex<BTreeMap<BlobId, CheckedBlob>>,
     /// Held from the query of the local free space until the blob is written and has its guard.
     write_lock: tokio::sync::Mutex<()>,
+    /// When a majority last confirmed its space, and the blobs that it can hold together.
+    last_confirmation: Mutex<Option<(Instant, BTreeSet<BlobId>)>>,
 }
 
 struct CheckedBlob {
@@ -63,6 +68,12 @@ impl CheckedBlobs {
     fn create_guard(&self, id: BlobId, byte_count: u64) -> SpaceGuard {
         let blob = CheckedBlob { byte_count, guard: SpaceGuard::default() };
         self.blobs.lock().entry(id).or_insert(blob).guard.clone()
+    }
+
+    fn has_recent_confirmation(&self, ids: &BTreeSet<BlobId>) -> bool {
+        self.last_confirmation.lock().as_ref().is_some_and(|(time, confirmed_ids)| {
+            time.elapsed() < CONFIRMATION_LIFETIME && ids.is_subset(confirmed_ids)
+        })
     }
 
     /// Returns the sizes of the blobs that the log refers to, or that still await their proposal.
@@ -115,7 +126,12 @@ async fn check_majority_space(
 ) -> Result<(), ReplicaError> {
     let Some(metrics) = node.get_metrics() else { return Ok(()) };
     let membership = metrics.membership_config.membership();
-    let request = Request::CheckSpace(node.checked_blobs.list_required_blobs(&node.storage.blobs));
+    let required_blobs = node.checked_blobs.list_required_blobs(&node.storage.blobs);
+    let required_ids = required_blobs.iter().map(|(id, _)| *id).collect();
+    if own_missing_bytes == 0 && node.checked_blobs.has_recent_confirmation(&required_ids) {
+        return Ok(());
+    }
+    let request = Request::CheckSpace(required_blobs);
     let query_peers = |confirmed_ids: &[_]| -> FuturesUnordered<_> {
         let peer_ids =
             membership.voter_ids().filter(|id| *id != node.id && !confirmed_ids.contains(id));
@@ -134,7 +150,7 @@ async fn check_majority_space(
             Some((peer_id, Some(bytes))) => _ = shortages.insert(peer_id, bytes),
             Some((_, None)) => {}
             // A voter that serves Raft but not this query must not prevent every proposal.
-            None if shortages.is_empty() && is_repeated => break,
+            None if shortages.is_empty() && is_repeated => return Ok(()),
             None if shortages.is_empty() => {
                 Box::pin(confirm_leadership(node)).await?;
                 (replies, is_repeated) = (query_peers(&confirmed_ids), true);
@@ -153,6 +169,7 @@ async fn check_majority_space(
             }
         }
     }
+    *node.checked_blobs.last_confirmation.lock() = Some((Instant::now(), required_ids));
     Ok(())
 }
 
