@@ -33,6 +33,8 @@ const PRE_VOTE_INTERVAL: Duration = Duration::from_millis(300);
 /// This many terms without a leader are ordinary split votes.
 const UNDELAYED_TERM_COUNT: u32 = 2;
 const MAX_BACKOFF: Duration = Duration::from_secs(128);
+/// The request of a handover, and then the vote requests of its target, need new connections.
+const HANDOVER_ROUND_TRIP_COUNT: u32 = 2 * (CONNECT_ROUND_TRIP_COUNT + 1);
 
 /// Returns how long a contact keeps a leader in office. An acknowledgement counts from the sending
 /// of its heartbeat, so it is two round trips old when the next one arrives.
@@ -57,6 +59,17 @@ pub(crate) fn would_grant_vote(node: &Node, raft: &Raft, last_log_id: Option<Log
         && !*node.disk.is_stalled.borrow()
         && !node.storage.log.is_saving_vote()
         && node.storage.log.with_image(|image| image.get_last_log_id() <= last_log_id)
+}
+
+/// Keeps this leader from campaigning against its successor. A repeated handover of one term keeps
+/// the first deadline, so that retries cannot prolong a failed one.
+pub(crate) fn set_handover_deadline(node: &Node, raft: &Raft) {
+    let term = raft.metrics().borrow_watched().current_term;
+    let timeout = HANDOVER_ROUND_TRIP_COUNT * node.round_trips.get_maximum();
+    let mut deadline = node.handover_deadline.lock();
+    if deadline.is_none_or(|(previous_term, _)| previous_term != term) {
+        *deadline = Some((term, Instant::now() + timeout));
+    }
 }
 
 /// Campaigns whenever the timer has expired and a quorum would grant the vote. Never returns.
@@ -163,7 +176,12 @@ impl<'a> ElectionTimer<'a> {
             )
         };
         // openraft's own timer ends a handover that its target does not complete.
-        self.raft.runtime_config().elect(is_leader);
+        let is_handover_pending = self
+            .node
+            .handover_deadline
+            .lock()
+            .is_some_and(|(_, deadline)| Instant::now() < deadline);
+        self.raft.runtime_config().elect(is_leader && !is_handover_pending);
         let vote = self.node.storage.log.with_image(|image| image.vote);
         let get_term = |vote: Option<Vote>| vote.map(|vote| vote.leader_id().term);
         if get_term(vote) != get_term(self.vote) {

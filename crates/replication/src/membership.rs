@@ -12,6 +12,7 @@ use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::barrier::{Report, is_majority};
+use crate::elections::set_handover_deadline;
 use crate::error::ReplicaError::{self, MembershipConflict, Rejected};
 use crate::health::{PeerHealth, list_peers};
 use crate::history::{History, HistoryId};
@@ -426,6 +427,7 @@ pub(crate) async fn hand_over(
     let successor = peers.max_by_key(|peer| {
         (peer.is_reachable, !has_handed_over(peer.member.id), peer.matched_index)
     })?;
+    set_handover_deadline(node, raft);
     raft.trigger().transfer_leader(successor.member.id).await.ok()?;
     wait_for_leader(node, ELECTION_WAIT, |leader| leader.id != node.id).await
 }

@@ -92,6 +92,8 @@ pub(crate) struct Node {
     pub has_accepted_connection: AtomicBool,
     /// When each replica last announced that it hands the leadership over.
     pub handover_times: Mutex<BTreeMap<ReplicaId, Instant>>,
+    /// The last term that this replica handed over, and when it may campaign again in that term.
+    pub handover_deadline: Mutex<Option<(u64, Instant)>>,
     /// Held while the log is replaced, which both recovery and the bootstrap do.
     pub image_lock: tokio::sync::Mutex<()>,
     /// Held from a bootstrap's first check until it has written the log.
@@ -257,6 +259,7 @@ impl Node {
             impairment: Default::default(),
             has_accepted_connection: Default::default(),
             handover_times: Default::default(),
+            handover_deadline: Default::default(),
             image_lock: Default::default(),
             bootstrap_lock: Default::default(),
             is_damaged: log.is_damaged.into(),
