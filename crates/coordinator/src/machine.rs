@@ -27,6 +27,10 @@ impl StateMachine for LedgerMachine {
         command.is_deletion()
     }
 
+    fn is_refusal(reply: &Self::Reply) -> bool {
+        reply.is_err()
+    }
+
     fn list_blobs(&self) -> Vec<BlobId> {
         self.0.list_blobs().into_iter().map(|hash| hash.0).collect()
     }

@@ -37,6 +37,11 @@ pub trait StateMachine: Clone + Send + Sync + Serialize + DeserializeOwned + 'st
         false
     }
 
+    /// Returns whether the command with this `reply` was refused, and so has released no blobs.
+    fn is_refusal(_reply: &Self::Reply) -> bool {
+        false
+    }
+
     /// Returns the blobs that the state refers to. Each was listed by an applied command.
     fn list_blobs(&self) -> Vec<BlobId>;
 
@@ -63,7 +68,7 @@ type SerializeState = Box<dyn FnOnce() -> io::Result<(Vec<u8>, Vec<BlobId>)> + S
 
 /// A [`StateMachine`] without its type, so that Raft is compiled once.
 pub(crate) trait ErasedState: Send + Sync {
-    /// Returns the reply, and [`StateMachine::releases_blobs`].
+    /// Returns the reply, and [`StateMachine::releases_blobs`] unless the command was refused.
     fn apply_command(&self, command: &[u8]) -> io::Result<(Box<dyn Any + Send + Sync>, bool)>;
     fn capture_state(&self) -> SerializeState;
     fn restore_state(&self, data: &[u8]) -> io::Result<()>;
@@ -80,7 +85,9 @@ impl<M: StateMachine> ErasedState for RwLock<M> {
     fn apply_command(&self, command: &[u8]) -> io::Result<(Box<dyn Any + Send + Sync>, bool)> {
         let command = decode_message(command)?;
         let releases_blobs = M::releases_blobs(&command);
-        Ok((Box::new(self.write().apply(command)), releases_blobs))
+        let reply = self.write().apply(command);
+        let is_refused = M::is_refusal(&reply);
+        Ok((Box::new(reply), releases_blobs && !is_refused))
     }
 
     fn list_undeleted_blobs(

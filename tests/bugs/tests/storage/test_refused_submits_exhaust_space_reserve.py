@@ -4,6 +4,8 @@ exhausts the released reserve, after which no replica runs and `delete` is impos
 With --control, the script makes 10 attempts.
 """
 
+import time
+
 import pytest
 import shunter
 
@@ -139,3 +141,18 @@ def test_repeated_submits_leave_the_reserve_to_delete(request, directory):
         refusal = next((result for result in results if result.get("job_id") != "1"), {})
         assert refusal.get("error") == "no_quorum" and "are full" in refusal["message"], refusal
         assert wait_until(lambda: delete_job(cluster), 15), "cannot delete job 1"
+
+
+def test_refused_deletes_bypass_full_disk_log_limit(request, directory):
+    if rerun_in_mount_namespace(request, directory):
+        return
+    with Cluster(directory) as cluster:
+        restart_on_full_disks(request, cluster)
+
+        def delete_unknown_job():
+            # At this rate, the log gains less than 16 KiB in the 5 s until the snapshot of a deletion.
+            time.sleep(0.1)
+            return cluster.run_command("delete", 99)["error"]
+
+        errors = (delete_unknown_job() for _ in range(400))
+        assert "no_quorum" in errors, "every refusal has an entry"
