@@ -22,15 +22,19 @@ pub fn amplifies_tolerance(problem: &Problem) -> bool {
 }
 
 /// Returns whether only the fixings of a job give its `problem` a strict inequality, as a value of 1.500001 does,
-/// and they are a complete solution. A partial fixing may supply the threshold of a strict inequality.
+/// and they are a complete solution that breaks the strict rule. A partial fixing may supply the threshold of a
+/// strict inequality, and it looks complete if the other columns can be 0.
 pub fn has_only_fixed_margins(problem: &Problem, unfixed_bounds: &UnfixedBounds) -> bool {
-    let is_strict = |problem: &Problem| {
-        StrictRule::from_problem(problem).is_some_and(|rule| rule.has_strict_inequality)
+    let find_strict_rule = |problem: &Problem| {
+        StrictRule::from_problem(problem).filter(|rule| rule.has_strict_inequality)
+    };
+    let refuses_fixed_solution = |rule: StrictRule| {
+        find_fixed_solution(problem)
+            .is_some_and(|values| rule.tolerances.compute_excess(problem, &values) > 0.0)
     };
     !unfixed_bounds.is_empty()
-        && is_strict(problem)
-        && !is_strict(&remove_fixings(problem, unfixed_bounds))
-        && find_fixed_solution(problem).is_some()
+        && find_strict_rule(problem).is_some_and(refuses_fixed_solution)
+        && find_strict_rule(&remove_fixings(problem, unfixed_bounds)).is_none()
 }
 
 /// Returns the point in which each column is nearest to 0, if it passes the verifier. That is the solution
