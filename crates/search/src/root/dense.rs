@@ -24,6 +24,9 @@ use crate::{
 const SUB_MIP_PROOF_WORK: f64 = 3_000.0;
 const SEQUENTIAL_PROOF_WORK: f64 = 20_000.0;
 const CONCURRENT_PROOF_WORK: f64 = 300_000.0;
+/// Within the dense engine's integrality tolerance, an integer column with this multiple of another column's
+/// coefficient relaxes its row by many units of that column.
+const MIN_BIG_M_RATIO: f64 = 1e5;
 
 /// Returns the bytes that the process could still take at the start of the search. They are rounded down
 /// to a power of two, so that small differences leave the search unchanged.
@@ -77,7 +80,8 @@ fn is_precision_sufficient(problem: &Problem) -> bool {
         !problem.is_integer[column]
             && problem.get_column(column).values.iter().any(|value| value.abs() > 1e5)
     };
-    let is_big_m_unresolved = has_big_m_row(problem) && has_wide_integer_column(problem);
+    let is_big_m_unresolved = has_big_m_row(problem) && has_wide_integer_column(problem)
+        || has_row_with_several_big_m_terms(problem);
     !has_huge_bound(problem)
         && !has_huge_penalty(problem)
         && !is_big_m_unresolved
@@ -129,17 +133,27 @@ fn has_bound_above(problem: &Problem, column: usize, limit: f64) -> bool {
     bounds.iter().any(|bound| bound.is_finite() && bound.abs() > limit)
 }
 
-/// Returns whether the coefficient of an integer column is over 1e5 times all others of its row. Within
-/// the dense engine's integrality tolerance, that column relaxes the row by many units. The engine then
-/// does not branch on it, and enumerates the values of any wide integer column instead.
+/// Returns whether the coefficient of an integer column is over [`MIN_BIG_M_RATIO`] times all others of its row.
+/// The dense engine then does not branch on it, and enumerates the values of any wide integer column instead.
 fn has_big_m_row(problem: &Problem) -> bool {
     (0..problem.row_count()).map(|row| problem.get_row(row)).any(|row| {
         let largest = row.iter().max_by(|a, b| a.1.abs().total_cmp(&b.1.abs()));
         largest.is_some_and(|(largest_column, largest_value)| {
             let is_dominated = |(column, value): (usize, f64)| {
-                column == largest_column || largest_value.abs() > 1e5 * value.abs()
+                column == largest_column || largest_value.abs() > MIN_BIG_M_RATIO * value.abs()
             };
             problem.is_integer[largest_column] && row.len() > 1 && row.iter().all(is_dominated)
+        })
+    })
+}
+
+/// Returns whether several integer columns have over [`MIN_BIG_M_RATIO`] times each continuous coefficient of
+/// one row. Nearly every node of the dense engine then looks integral, and costs the LP of a repair.
+fn has_row_with_several_big_m_terms(problem: &Problem) -> bool {
+    (0..problem.row_count()).map(|row| problem.get_row(row)).any(|row| {
+        let continuous_entries = row.iter().filter(|entry| !problem.is_integer[entry.0]);
+        continuous_entries.map(|entry| entry.1.abs()).reduce(f64::max).is_some_and(|largest| {
+            row.values.iter().filter(|value| value.abs() > MIN_BIG_M_RATIO * largest).count() > 1
         })
     })
 }
