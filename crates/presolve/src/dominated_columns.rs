@@ -207,8 +207,9 @@ impl WorkingProblem<'_> {
         for row in self.list_active_rows() {
             let sign = if self.rows[row].lower.is_finite() { -1.0 } else { 1.0 };
             let activity = self.compute_activity(row);
-            let shortfall = activity.get_maximum_bound(sign) + activity.bound_tolerance
-                - self.rows[row].get_side(sign);
+            let excess =
+                Number::from(activity.get_maximum_bound(sign)) - self.rows[row].get_side(sign);
+            let shortfall = excess.add_error(activity.bound_tolerance).get_upper_bound();
             for (column, value) in self.iterate_row(row) {
                 let cost = self.columns[column].cost;
                 if is_candidate[column] && value.abs() >= shortfall && cost < cheapest[row].0 {

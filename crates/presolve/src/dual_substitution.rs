@@ -1,5 +1,7 @@
 //! Replaces a column by the binary that switches its only obstructing row on and off.
 
+use shunter_propagate::get_representation_error;
+
 use crate::{
     activity::ActivityCache,
     number::Number,
@@ -13,6 +15,11 @@ fn add_upward(first: f64, second: f64) -> f64 {
     let added = sum - first;
     let error = (first - (sum - added)) + (second - added);
     if error > 0.0 { sum.next_up() } else { sum }
+}
+
+/// Returns a lower bound on the magnitude of the decimal number that `value` stands for.
+fn get_minimum_magnitude(value: f64) -> f64 {
+    -add_upward(get_representation_error(value), -value.abs())
 }
 
 impl WorkingProblem<'_> {
@@ -56,7 +63,7 @@ impl WorkingProblem<'_> {
         let state = &self.columns[column];
         // The weight that a binary needs to make the row redundant, and to leave the column no room.
         let room = if state.is_integral() {
-            value.abs() - 2.0 * activity.tolerance
+            -add_upward(2.0 * activity.tolerance, -get_minimum_magnitude(value))
         } else {
             -activity.carried_tolerance
         };
@@ -66,7 +73,9 @@ impl WorkingProblem<'_> {
         }
         self.work += self.rows[row].entries.len() as u64;
         let is_switch = |&(other, value): &(usize, f64)| {
-            other != column && value.abs() >= weight && self.columns[other].is_binary()
+            other != column
+                && get_minimum_magnitude(value) >= weight
+                && self.columns[other].is_binary()
         };
         let (binary, binary_value) = self.iterate_row(row).find(is_switch)?;
         let (better, worse) =

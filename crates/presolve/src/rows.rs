@@ -2,7 +2,7 @@
 
 use num_integer::gcd;
 
-use shunter_propagate::derive_bound;
+use shunter_propagate::{derive_bound, get_representation_error};
 
 use crate::{
     activity::{BOUND_LIMIT, EPSILON, EXACT_LIMIT, FEASIBILITY_TOLERANCE, RowActivity, is_integer},
@@ -13,14 +13,28 @@ use crate::{
 /// Multipliers that make the usual decimal and fractional coefficients integral.
 const DENOMINATORS: [f64; 4] = [1.0, 60.0, 6720.0, 240_000.0];
 
+/// Returns `value` as a decimal number with up to 5 places. Any other may be a rounded fraction.
+fn convert_to_short_decimal(value: f64) -> Option<Decimal> {
+    Decimal::from_float(value).filter(|decimal| decimal.place_count <= 5)
+}
+
 /// Returns a multiplier that turns `values` into coprime integers, up to representation error.
 pub fn find_integral_scale(values: impl Iterator<Item = f64> + Clone) -> Option<(f64, f64)> {
     DENOMINATORS.into_iter().find_map(|denominator| {
         let mut divisor = 0;
-        for value in values.clone().map(|value| value.abs() * denominator) {
+        // A large product can round to an integer although it is none.
+        let keeps_fraction = |Decimal { mantissa, place_count }| {
+            mantissa * denominator as i128 % 10i128.pow(place_count) != 0
+        };
+        for coefficient in values.clone() {
+            let value = coefficient.abs() * denominator;
             let is_close =
                 || denominator > 1.0 && (value - value.round()).abs() <= 4e-16 * value.min(1e9);
-            if value >= EXACT_LIMIT || !is_integer(value) && !is_close() {
+            if value >= EXACT_LIMIT
+                || !is_integer(value) && !is_close()
+                || denominator > 1.0
+                    && convert_to_short_decimal(coefficient).is_some_and(keeps_fraction)
+            {
                 return None;
             } else if divisor != 1 {
                 divisor = gcd((value + 0.5) as u64, divisor);
@@ -95,22 +109,27 @@ impl WorkingProblem<'_> {
             return Ok(());
         }
         // A coefficient that is no decimal number changes by its representation error.
-        let get_scaling_error = |(column, value): (usize, f64)| match Decimal::from_float(value) {
-            Some(decimal) if decimal.place_count <= 5 => 0.0,
-            _ => 4e-16 * value.abs() * self.columns[column].get_term_error(1.0).min(BOUND_LIMIT),
-        };
+        let get_scaling_error =
+            |(column, value): (usize, f64)| match convert_to_short_decimal(value) {
+                Some(_) => 0.0,
+                None => {
+                    4e-16 * value.abs() * self.columns[column].get_term_error(1.0).min(BOUND_LIMIT)
+                }
+            };
         let mut tolerance = FEASIBILITY_TOLERANCE + std::mem::take(&mut self.rows[row].error);
         if denominator > 1.0 {
             tolerance += self.iterate_row(row).map(get_scaling_error).sum::<f64>();
         }
         let scale_side = |side: f64| {
             let step = divisor / denominator;
+            let is_exact_integer =
+                is_integer(side) && (denominator == 1.0 || get_representation_error(side) == 0.0);
             match (Number::from(side) * denominator / divisor).get_exact_value() {
                 _ if side.is_infinite() => side,
                 Some(scaled) if is_integer(scaled) && tolerance < step => scaled,
-                // `derive_bound` would add a whole step for its rounding error from 1.5e15 on.
-                _ if denominator == 1.0 && is_integer(side) && tolerance < 1.0 => {
-                    (side as i128).div_euclid(divisor as i128) as f64
+                // The rounding error that `derive_bound` adds would admit further integers beside a large side.
+                _ if is_exact_integer && tolerance * denominator < 1.0 => {
+                    (side as i128 * denominator as i128).div_euclid(divisor as i128) as f64
                 }
                 _ => derive_bound(0.0, step, side + tolerance, true),
             }
@@ -149,6 +168,9 @@ impl WorkingProblem<'_> {
             return;
         }
         let excess = -self.sum_finite_minimum_terms(row, -sign) - side;
+        if excess.error > EPSILON {
+            return;
+        }
         let weight = excess.value + activity.bound_tolerance;
         for (column, value) in entries {
             self.set_coefficient(row, column, weight.copysign(value));
