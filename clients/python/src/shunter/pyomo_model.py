@@ -91,10 +91,12 @@ class ModelFile:
         path.write_text(insert_labels(text), encoding="utf-8")
         # The second row of a range is an alias.
         symbol_map = self.symbol_map
-        symbol_map.bySymbol = {insert_labels(k): item for k, item in symbol_map.bySymbol.items()}
+        # Labels are unique only within a component type, so variables take precedence.
+        entries = sorted(symbol_map.bySymbol.items(), key=lambda entry: get_ctype(entry[1]) is Var)
+        symbol_map.bySymbol = {insert_labels(k): item for k, item in entries}
         symbol_map.aliases = {insert_labels(k): item for k, item in symbol_map.aliases.items()}
         symbol_map.byObject = {id(item): label for label, item in symbol_map.bySymbol.items()}
-        symbols = symbol_map.bySymbol | symbol_map.aliases
+        symbols = symbol_map.aliases | symbol_map.bySymbol
         self.variables = {label: item for label, item in symbols.items() if get_ctype(item) is Var}
         for variable in self.variables.values():
             check_domain(variable)
