@@ -331,7 +331,7 @@ async fn submit_or_resume(
     submission.options.audit = job.options.audit;
     submission.options.seed = job.options.seed;
     submission.options.name = job.options.name;
-    service.replace_job(&job.job_id, submission).await
+    service.replace_job_keeping_solution(&job.job_id, submission).await
 }
 
 /// Runs the worker until the job ends. After `stop`, it commits the frontier and cancels the job.

@@ -8,8 +8,12 @@ use shunter_ledger::{
 };
 use shunter_model::{FEASIBILITY_TOLERANCE, Problem, decode_solution, write_named_values};
 use shunter_reformulate::JobModel;
-use shunter_search::{StartAccuracy, check_start_accuracy, move_start_to_limit};
+use shunter_search::{
+    StartAccuracy, amplifies_tolerance, check_start_accuracy, find_strict_violations,
+    move_start_to_limit,
+};
 use shunter_transport::run_blocking;
+use shunter_tree::is_bound_undercut;
 use tokio::sync::Semaphore;
 
 use super::{
@@ -23,6 +27,7 @@ use super::{
 
 /// A submit has up to two starts, and clients wait 300 s for its reply. They repeat a change for 150 s.
 pub(super) const START_CHECK_TIMEOUT: Duration = Duration::from_secs(100);
+const ACCEPTED_START_MESSAGE: &str = "feasible as given";
 
 /// Bounds the memory in which solution files are built. Further requests wait.
 static SOLUTION_PERMITS: Semaphore = Semaphore::const_new(4);
@@ -75,6 +80,16 @@ async fn meet_objective_limit(
         false => values,
     };
     run_with_timeout(timeout, move_values).await
+}
+
+/// Returns whether `values` passes the verifier, which rounds its integer columns, and meets `objective_limit`.
+pub(super) fn is_feasible_within_limit(
+    problem: &Problem,
+    values: &mut [f64],
+    objective_limit: Option<f64>,
+) -> bool {
+    problem.verify_solution(values).is_ok()
+        && objective_limit.is_none_or(|limit| problem.is_objective_within(values, limit))
 }
 
 impl Service {
@@ -150,7 +165,7 @@ impl Service {
         let given_objective = problem.compute_objective(&values);
         let (values, (outcome, message)) = match accuracy {
             StartAccuracy::Accurate => {
-                (values, (StartOutcome::Accepted, "feasible as given".to_owned()))
+                (values, (StartOutcome::Accepted, ACCEPTED_START_MESSAGE.to_owned()))
             }
             StartAccuracy::GainsFromTolerance { gain, values } => {
                 let message =
@@ -180,6 +195,49 @@ impl Service {
             return Ok(CheckedStart::create_beyond_cutoff(blob));
         }
         Ok(CheckedStart { start: Start { blob, outcome, message }, solution: Some(solution) })
+    }
+
+    /// As [`Self::check_start`], for the solution of `replaced_job`, which has the same model files. Clients have
+    /// seen that solution, so it keeps what it gains from the feasibility tolerance, unless it breaks a strict rule.
+    /// Also returns a warning if that gain may exceed the optimality tolerance.
+    pub(super) async fn check_stored_solution(
+        &self,
+        spec: &JobSpec,
+        start: PreparedStart,
+        replaced_job: JobId,
+    ) -> Result<(CheckedStart, Option<String>), ApiError> {
+        let (problem, limit) = (start.problem.clone(), spec.options.objective_limit);
+        // A start drops charges below the tolerance, so it serves only if the auxiliary columns differ.
+        let stored_values = self.load_values(&self.read_record(replaced_job).await?).await?;
+        let candidates = [stored_values, start.feasible_values.clone()];
+        let mut checked = self.check_start(spec, start, START_CHECK_TIMEOUT).await?;
+        let has_completion = checked.start.outcome != StartOutcome::Pending;
+        let select_values = move || {
+            (candidates.into_iter().flatten())
+                .filter(|values| values.len() == problem.column_count())
+                .find_map(|mut values| {
+                    is_feasible_within_limit(&problem, &mut values, limit).then_some(values)
+                })
+                .filter(|_| has_completion || !amplifies_tolerance(&problem))
+                .filter(|values| find_strict_violations(&problem, values).is_empty())
+        };
+        let Some(values) = run_blocking(select_values).await else { return Ok((checked, None)) };
+        let verdict = self.coordinator.build_incumbent(spec.model, None, values).await;
+        let start_objective = checked.solution.as_ref().map(|solution| solution.objective);
+        let Some(solution) = (verdict.map_err(convert_error)?.ok())
+            .filter(|solution| start_objective.is_none_or(|other| solution.objective < other))
+        else {
+            return Ok((checked, None));
+        };
+        let has_gain =
+            start_objective.is_none_or(|other| is_bound_undercut(other, solution.objective));
+        let warning = has_gain.then(|| {
+            format!("keeping the solution of job {replaced_job}, which depends on the feasibility tolerance")
+        });
+        checked.start.outcome = StartOutcome::Accepted;
+        checked.start.message = ACCEPTED_START_MESSAGE.to_owned();
+        checked.solution = Some(solution);
+        Ok((checked, warning))
     }
 
     async fn load_incumbent(&self, incumbent: &Incumbent) -> Result<Vec<f64>, ApiError> {

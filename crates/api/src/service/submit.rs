@@ -52,6 +52,15 @@ pub struct Submission {
     pub variable_keys: Option<Upload>,
 }
 
+/// What a new job does with the solution of its `start_job`.
+#[derive(Clone, Copy, PartialEq)]
+enum StoredSolution {
+    /// Solves its continuous columns again, which can make it worse.
+    UseAsStart,
+    /// Never reports a worse solution, if this one is valid. That needs its default penalty too.
+    Keep,
+}
+
 /// A submission after matching and encoding.
 struct PreparedJob {
     model_blob: Bytes,
@@ -70,6 +79,12 @@ impl Submission {
         self.model.model.name = name;
         let (fix, decomposition) = (get_content(&self.fix), get_content(&self.decomposition));
         hash_parts(&[&model, logic.as_bytes(), fix, decomposition])
+    }
+
+    fn set_replaced_job(&mut self, job_id: &str) {
+        let options = &mut self.options;
+        (options.request_id, options.start_job) = (None, Some(job_id.to_owned()));
+        options.replace = true;
     }
 
     /// Returns whether the reference of the change penalty is the solution of `start_job`.
@@ -118,7 +133,7 @@ impl Service {
         if start.is_some() && options.start_job.is_some() && options.change_penalty.is_none() {
             return Err(ApiError::bad_input("give start or start_job, not both"));
         }
-        self.create_job(submission, attempt_id).await
+        self.create_job(submission, attempt_id, StoredSolution::UseAsStart).await
     }
 
     /// Creates a job in place of `job_id`. It starts from that job's solution and from its own start.
@@ -127,16 +142,26 @@ impl Service {
         job_id: &str,
         mut submission: Submission,
     ) -> Result<JobStatus, ApiError> {
-        let options = &mut submission.options;
-        (options.request_id, options.start_job) = (None, Some(job_id.to_owned()));
-        options.replace = true;
-        self.create_job(submission, None).await
+        submission.set_replaced_job(job_id);
+        self.create_job(submission, None, StoredSolution::UseAsStart).await
+    }
+
+    /// As [`Self::replace_job`], but the default penalty stays, and a valid solution keeps what it gains
+    /// from the feasibility tolerance. `submission` must have the model files of `job_id`.
+    pub async fn replace_job_keeping_solution(
+        &self,
+        job_id: &str,
+        mut submission: Submission,
+    ) -> Result<JobStatus, ApiError> {
+        submission.set_replaced_job(job_id);
+        self.create_job(submission, None, StoredSolution::Keep).await
     }
 
     async fn create_job(
         &self,
         mut submission: Submission,
         attempt_id: Option<&str>,
+        stored_solution: StoredSolution,
     ) -> Result<JobStatus, ApiError> {
         validate_options(&submission.options)?;
         let (files_hash, mut submission) =
@@ -160,7 +185,9 @@ impl Service {
             loop {
                 let retry = submission.options.replace.then(|| submission.clone());
                 let mut findings = None;
-                let operation = self.prepare_submit(submission, files_hash, &mut findings).await;
+                let operation = self
+                    .prepare_submit(submission, files_hash, stored_solution, &mut findings)
+                    .await;
                 let file_operation = operation.as_ref().ok().filter(|_| has_start_file).cloned();
                 match (self.commit_request(key, operation).await?, retry) {
                     ((Reply::Submitted(id), mut _guard), _) => {
@@ -224,6 +251,7 @@ impl Service {
         &self,
         mut submission: Submission,
         files_hash: BlobHash,
+        stored_solution: StoredSolution,
         findings: &mut Option<StartFindings>,
     ) -> Result<Operation, ApiError> {
         let options = submission.options.clone();
@@ -265,6 +293,7 @@ impl Service {
         }
         let version_0_model = earlier_job.as_ref().and_then(JobRecord::get_version_0_model);
         let is_version_0 = version_0_model.is_some();
+        let replaced_id = start_job.filter(|_| stored_solution == StoredSolution::Keep);
         let earlier_model = match &earlier_job {
             Some(job)
                 if is_version_0
@@ -277,7 +306,10 @@ impl Service {
                     false => None,
                 }
             }
-            _ => None,
+            _ => match replaced_id.filter(|_| !options.relax_rows.is_empty()) {
+                Some(id) => Some(self.load_model(&self.read_record(id).await?).await?),
+                None => None,
+            },
         };
         let prepare = move |cancellation: &_| {
             prepare_job(submission, job_solution, earlier_model, is_version_0, cancellation)
@@ -303,6 +335,15 @@ impl Service {
         let mut job = NewJob::from_spec(build_spec(model, &metadata)?);
         (job.submission_hash, job.replaced_job) =
             (submission_hash, start_job.filter(|_| options.replace));
+        let mut starts = starts.into_iter();
+        if let Some(id) = replaced_id.filter(|_| start_objective.is_some())
+            && let Some(start) = starts.next()
+        {
+            let (checked, warning) = self.check_stored_solution(&job.spec, start, id).await?;
+            job.starts.push(checked);
+            metadata.warnings.extend(warning);
+            job.spec = build_spec(model, &metadata)?;
+        }
         for start in starts {
             let checked = self.check_start(&job.spec, start, START_CHECK_TIMEOUT).await?;
             job.starts.push(checked);

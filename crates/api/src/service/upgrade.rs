@@ -19,6 +19,7 @@ use super::{
     Service,
     error::convert_error,
     parse_job_id,
+    solution::is_feasible_within_limit,
     start::run_preparation,
     status::{JobMetadata, convert_state, get_sense},
 };
@@ -238,8 +239,7 @@ fn is_solution_valid(
     mut values: Vec<f64>,
     objective_limit: Option<f64>,
 ) -> bool {
-    problem.verify_solution(&mut values).is_ok()
-        && objective_limit.is_none_or(|limit| problem.is_objective_within(&values, limit))
+    is_feasible_within_limit(problem, &mut values, objective_limit)
         && find_strict_violations(problem, &values).is_empty()
         && find_amplified_violations(problem, &values, 1).is_empty()
 }

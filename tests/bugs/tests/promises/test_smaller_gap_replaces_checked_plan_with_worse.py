@@ -6,19 +6,12 @@ The rows are dependent up to their rounding. With --control, the command keeps i
 import shutil
 from pathlib import Path
 
-import pytest
-
 from support.base import require
 from support.command_cluster import require_success, run_shunter
 
 DATA_DIRECTORY = Path(__file__).parent / "data/smaller_gap_replaces_checked_plan_with_worse"
 
 
-@pytest.mark.xfail(
-    reason="The replacing job solves the continuous columns of its start again",
-    strict=False,
-    raises=AssertionError,
-)
 def test_smaller_gap_replaces_checked_plan_with_worse(directory, is_control):
     model_path = DATA_DIRECTORY / "model.lp"
     shutil.copytree(DATA_DIRECTORY / "gap_job", directory / "job")
@@ -30,3 +23,17 @@ def test_smaller_gap_replaces_checked_plan_with_worse(directory, is_control):
     )
     assert job["objective"] is not None
     assert job["objective"] <= stored["objective"] + 1e-6
+
+
+def test_each_smaller_gap_keeps_stored_plan(directory):
+    model_path, plan_path = DATA_DIRECTORY / "model.lp", directory / "plan.sol"
+    shutil.copytree(DATA_DIRECTORY / "gap_job", directory / "job")
+    stored = require_success(run_shunter("check", model_path, DATA_DIRECTORY / "stored.sol"))
+    options = ["--threads", 1, "--data-dir", directory / "job", "--solution", plan_path]
+    for expected_id, limits in [("2", ["--gap", 0.01]), ("3", ["--gap", 0, "--time-limit", 0])]:
+        job = require_success(run_shunter("solve", model_path, *options, *limits))
+        assert job["job_id"] == expected_id
+        assert job["objective"] <= stored["objective"] + 1e-9
+        assert any("depends on the feasibility tolerance" in text for text in job["warnings"])
+        written = require_success(run_shunter("check", model_path, plan_path))
+        assert written["objective"] <= stored["objective"] + 1e-9
