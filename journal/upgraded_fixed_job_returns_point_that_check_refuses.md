@@ -28,4 +28,4 @@ objective of a new job that starts from their stored solution. `check` accepted 
 **Cost.** Up to 10 s of one thread for each such job, which a local `--time-limit` does not shorten. On a cluster, the job also fails if that search ends without a result,
 or if the model without the fixings has no solution that meets the rule either.
 
-**Tests.** Those of `test_upgraded_fixed_job_returns_point_that_check_refuses.py`.
+**Tests.** Those of `test_upgraded_fixed_job_returns_point_that_check_refuses.py`, and on a cluster `upgrade_fails_only_the_fixed_job_that_needs_unfixed_bounds`.

@@ -18,5 +18,6 @@ mod replanned_job;
 mod replanning;
 mod requests;
 mod stored_cluster;
+mod stored_fixings;
 mod stored_job;
 mod workers;

@@ -13,23 +13,36 @@ use crate::process::Sandbox;
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/replanned-job");
 
+/// Copies `fixture`, a cluster of one replica, into `sandbox`, and returns once that replica leads.
+pub async fn start_stored_replica(
+    sandbox: &Sandbox,
+    fixture: &str,
+    network: Arc<MemoryNetwork>,
+) -> Service {
+    assert!(sandbox.build_command("cp").args(["-rT", fixture, "."]).status().unwrap().success());
+    let config = ClusterConfig::load(&sandbox.get_path("cluster.toml")).unwrap();
+    let endpoint = Endpoint::new_in_process(network, config.cluster_id, Role::Coordinator);
+    let disk = Arc::new(FileDisk::open(sandbox.get_path("state")).unwrap());
+    let replica = ReplicaOptions::new(1, &config.replicas[0].address, endpoint, disk);
+    let coordinator = Coordinator::start(CoordinatorConfig::new(replica)).await.unwrap();
+    let service = Service::new(coordinator, config.replicas);
+    service.wait_for_other_leader(Duration::from_secs(300)).await.unwrap();
+    service
+}
+
 /// Commit 6533434 solved `week.lp` on one replica, and then took this submit as job 2.
 #[test]
 fn repeated_replanning_submit_finds_its_stored_job() {
     let sandbox = Sandbox::new();
-    assert!(sandbox.build_command("cp").args(["-rT", FIXTURE, "."]).status().unwrap().success());
-    let config = ClusterConfig::load(&sandbox.get_path("cluster.toml")).unwrap();
-    let network = Arc::new(MemoryNetwork::default());
-    let endpoint = Endpoint::new_in_process(network, config.cluster_id, Role::Coordinator);
-    let disk = Arc::new(FileDisk::open(sandbox.get_path("state")).unwrap());
-    let replica = ReplicaOptions::new(1, &config.replicas[0].address, endpoint, disk);
     let options = JobOptions {
         request_id: Some("changed".into()),
         start_job: Some("1".into()),
         change_penalty: Some(100.0),
         ..JobOptions::default()
     };
-    let model = parse_model(sandbox.read_file("week.lp").as_bytes(), "week.lp", None).unwrap();
+    let model =
+        parse_model(&std::fs::read(format!("{FIXTURE}/week.lp")).unwrap()[..], "week.lp", None)
+            .unwrap();
     let submission = Submission {
         model,
         options,
@@ -39,10 +52,10 @@ fn repeated_replanning_submit_finds_its_stored_job() {
         variable_keys: None,
     };
     let result = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let coordinator = Coordinator::start(CoordinatorConfig::new(replica)).await.unwrap();
-        let service = Service::new(coordinator, config.replicas);
-        service.wait_for_other_leader(Duration::from_secs(300)).await.unwrap();
-        service.submit_job(submission, None).await
+        start_stored_replica(&sandbox, FIXTURE, Arc::default())
+            .await
+            .submit_job(submission, None)
+            .await
     });
     assert_eq!(result.unwrap().job_id, "2");
 }
