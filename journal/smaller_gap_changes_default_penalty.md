@@ -11,4 +11,4 @@ by its repeated proof still gets the penalty of a new job.
 
 **Cost.** The replacing job also keeps a penalty that [raises the cost](stored_default_penalty_raises_cost.md), as a resumed job does: in 2 of 1,000 random models.
 
-**Test.** `test_smaller_gap_changes_default_penalty`.
+**Tests.** Those of `test_smaller_gap_changes_default_penalty.py`.
