@@ -18,7 +18,7 @@ use crate::{
     residual::Correction,
 };
 
-fn is_penalty_column(problem: &Problem, column: usize) -> bool {
+pub(crate) fn is_penalty_column(problem: &Problem, column: usize) -> bool {
     problem.objective[column] > 0.0
         && problem.column_lower[column] == 0.0
         && problem.get_column(column).len() == 1

@@ -15,6 +15,7 @@ use crate::{
     completion::{find_inexact_components, minimize_violations, remove_violations},
     least_violation::Tolerances,
     nearest_point::{find_nearest_point, find_nearest_verifiable_point},
+    noise_charges::is_penalty_column,
     polish::{
         MAX_QUICK_LP_NONZERO_COUNT, add_objective_row, are_violations_negligible,
         fix_integer_columns, get_negligible_gain, is_accurate,
@@ -129,6 +130,10 @@ fn complete_at_limit(
     {
         (tolerances.lower[column], tolerances.upper[column]) = (0.0, 0.0);
         problem.get_column(column).iter().for_each(|(row, _)| tolerances.rows[row] = 0.0);
+    }
+    // A negative penalty column would reach any `limit` within 1e-6 times its cost.
+    for column in (0..values.len()).filter(|&column| is_penalty_column(problem, column)) {
+        tolerances.lower[column] = tolerances.lower[column].min((-values[column]).max(0.0));
     }
     tolerances.rows.push(0.0);
     let Correction::Solved(mut values) =
