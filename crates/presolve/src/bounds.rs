@@ -5,8 +5,12 @@ use shunter_model::EXACT_INTEGER_LIMIT;
 use crate::{
     activity::{BOUND_LIMIT, EPSILON, FEASIBILITY_TOLERANCE, RowActivity, is_unbounded_term},
     number::Number,
+    rows::convert_to_short_decimal,
     working::{Outcome, WorkingProblem},
 };
+
+/// The verifier allows the rounding error of a fractional side with a larger mantissa.
+const EXACT_MANTISSA_LIMIT: i128 = 10i128.pow(13);
 
 impl WorkingProblem<'_> {
     /// Intersects the bounds of `column` with `lower..=upper`, which must not be disjoint from
@@ -49,8 +53,10 @@ impl WorkingProblem<'_> {
         for entry @ (column, _) in self.iterate_row(row) {
             let state = &self.columns[column];
             let (lower, upper) = if state.is_integral() {
-                let bounds =
-                    self.get_unit_singleton_bounds(row, activity, entry.1).unwrap_or_else(|| {
+                let bounds = self
+                    .get_unit_singleton_bounds(row, activity, entry.1)
+                    .or_else(|| self.get_decimal_singleton_bounds(row, entry.1))
+                    .unwrap_or_else(|| {
                         self.get_implied_bounds(row, activity, entry, activity.tolerance, true)
                     });
                 if bounds.0.max(state.lower) > bounds.1.min(state.upper) {
@@ -93,6 +99,29 @@ impl WorkingProblem<'_> {
                 side.is_infinite() || side.fract() == 0.0 && side.abs() < EXACT_INTEGER_LIMIT
             });
         is_exact.then_some(if coefficient > 0.0 { (lower, upper) } else { (-upper, -lower) })
+    }
+
+    /// As [`Self::get_unit_singleton_bounds`], for numbers with up to 5 decimal places. Their tolerance admits
+    /// no further integer.
+    fn get_decimal_singleton_bounds(&self, row: usize, coefficient: f64) -> Option<(f64, f64)> {
+        if self.rows[row].length != 1 || !self.is_row_exact(row) {
+            return None;
+        }
+        let divisor = convert_to_short_decimal(coefficient.abs())?;
+        let compute_bound = |sign: f64| {
+            let side = self.rows[row].get_side(sign);
+            if side.is_infinite() {
+                return Some(side);
+            }
+            let side = convert_to_short_decimal(side).filter(|side| {
+                side.place_count == 0 || side.mantissa.abs() < EXACT_MANTISSA_LIMIT
+            })?;
+            let bound = (side.mantissa * 10i128.pow(divisor.place_count))
+                .div_euclid(divisor.mantissa * 10i128.pow(side.place_count))
+                as f64;
+            (bound.abs() < EXACT_INTEGER_LIMIT).then_some(bound)
+        };
+        Some((0.0 - compute_bound(-coefficient)?, compute_bound(coefficient)?))
     }
 
     /// Replaces a row of one continuous column by bounds, unless that loses its tolerance.

@@ -14,7 +14,7 @@ use crate::{
 const DENOMINATORS: [f64; 4] = [1.0, 60.0, 6720.0, 240_000.0];
 
 /// Returns `value` as a decimal number with up to 5 places. Any other may be a rounded fraction.
-fn convert_to_short_decimal(value: f64) -> Option<Decimal> {
+pub fn convert_to_short_decimal(value: f64) -> Option<Decimal> {
     Decimal::from_float(value).filter(|decimal| decimal.place_count <= 5)
 }
 

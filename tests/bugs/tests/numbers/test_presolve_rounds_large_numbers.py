@@ -30,6 +30,10 @@ COUNT_CASES = {
         "6.58 x <= 658000000000013\nBounds\n 1e14 <= x <= 100000000000003\nGenerals\n x",
         2,
     ),
+    "singleton_row": (
+        "0.50001 x <= 50001000001\nBounds\n 1e11 <= x <= 100000000003\nGenerals\n x",
+        2,
+    ),
     "tightened_coefficient": (
         "299999999999999 x - 300000000000001 y + 9e14 z + 0.007 w >= 0.007\n"
         " y + z <= 0\nBinaries\n x y z w",
