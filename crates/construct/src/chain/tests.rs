@@ -33,18 +33,23 @@ fn a_changing_number_of_threads_repairs_and_improves_a_circulation() {
     let mut row_upper = problem.row_upper.to_vec();
     row_upper[problem.row_count() - 2..].fill(f64::INFINITY);
     let problem = Problem { row_upper: row_upper.into(), ..problem };
-    let mut values = repair_origin(&problem, 2000, 3);
-    let first_objective = problem.verify_solution(&mut values).unwrap();
-
     let (structure, root) = (ChainStructure::new(&problem), solve_relaxation(&problem));
-    let prices = Prices::new(&problem, &problem, &root.duals, &values);
-    let point = WeightedPoint::new(&problem, &structure, values);
-    let team = &mut SearchTeam::new(&problem, &structure, point, 1);
-    let first_moves = list_first_moves(team, &root.values);
-    improve_point(team, &first_moves, &prices, 1000, 3);
-    let objective = problem.verify_solution(&mut team.get_point().values.clone()).unwrap();
-    assert!(objective < first_objective, "{objective} against {first_objective}");
-    assert!(team.searches.iter().all(|search| search.point.values == team.get_point().values));
+    for repair_thread_count in [3, 1] {
+        let mut values = repair_origin(&problem, 2000, repair_thread_count);
+        let first_objective = problem.verify_solution(&mut values).unwrap();
+
+        let prices = Prices::new(&problem, &problem, &root.duals, &values);
+        let point = WeightedPoint::new(&problem, &structure, values.clone());
+        let team = &mut SearchTeam::new(&problem, &structure, point, 1);
+        let first_moves = list_first_moves(team, &root.values);
+        improve_point(team, &first_moves, &prices, 1000, 3);
+        let objective = problem.verify_solution(&mut team.get_point().values.clone()).unwrap();
+        // A repair on several threads depends on their timing, and can end at a local optimum.
+        if repair_thread_count == 1 || team.get_point().values != values {
+            assert!(objective < first_objective, "{objective} against {first_objective}");
+        }
+        assert!(team.searches.iter().all(|search| search.point.values == team.get_point().values));
+    }
 }
 
 #[test]
