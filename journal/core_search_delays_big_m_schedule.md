@@ -8,7 +8,7 @@
 `has_big_m_row` misses such a row, since no coefficient dominates all others.
 
 **Fix.** The general engine gets a problem in which one row has several integer coefficients of over 1e5 times each continuous one. The two schedules take under 0.2 s,
-and each of 100 random ones with 4 to 6 trains under 3 s.
+and each of 100 random ones with 4 to 6 trains under 3 s. [Rows of amounts](large_amounts_with_slack_lose_dense_engine.md) were exempted later.
 
 **Not changed.** The core search still charges only its nodes, and not those LPs. With a big-M of 20,160, which is below that ratio, 6 of the 100 schedules were still at the root
 after 3 s on a loaded machine.

@@ -1,6 +1,6 @@
 //! Decides which problems go to the dense engine.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use shunter_dense::{
     DenseEngine, estimate_node_microseconds, is_applicable, is_suitable, is_suitable_without_cuts,
@@ -27,6 +27,8 @@ const CONCURRENT_PROOF_WORK: f64 = 300_000.0;
 /// Within the dense engine's integrality tolerance, an integer column with this multiple of another column's
 /// coefficient relaxes its row by many units of that column.
 const MIN_BIG_M_RATIO: f64 = 1e5;
+/// A row with more distinct magnitudes of integer coefficients is a sum of amounts, and no big-M row.
+const MAX_BIG_M_MAGNITUDE_COUNT: usize = 3;
 
 /// Returns the bytes that the process could still take at the start of the search. They are rounded down
 /// to a power of two, so that small differences leave the search unchanged.
@@ -149,11 +151,19 @@ fn has_big_m_row(problem: &Problem) -> bool {
 
 /// Returns whether several integer columns have over [`MIN_BIG_M_RATIO`] times each continuous coefficient of
 /// one row. Nearly every node of the dense engine then looks integral, and costs the LP of a repair.
+/// A row whose continuous columns are all its own slacks does not count.
 fn has_row_with_several_big_m_terms(problem: &Problem) -> bool {
     (0..problem.row_count()).map(|row| problem.get_row(row)).any(|row| {
-        let continuous_entries = row.iter().filter(|entry| !problem.is_integer[entry.0]);
-        continuous_entries.map(|entry| entry.1.abs()).reduce(f64::max).is_some_and(|largest| {
+        let iterate_entries = |is_integer: bool| {
+            row.iter().filter(move |entry| problem.is_integer[entry.0] == is_integer)
+        };
+        let count_integer_magnitudes = || {
+            BTreeSet::from_iter(iterate_entries(true).map(|entry| entry.1.abs().to_bits())).len()
+        };
+        iterate_entries(false).map(|entry| entry.1.abs()).reduce(f64::max).is_some_and(|largest| {
             row.values.iter().filter(|value| value.abs() > MIN_BIG_M_RATIO * largest).count() > 1
+                && iterate_entries(false).any(|entry| problem.get_column(entry.0).len() > 1)
+                && count_integer_magnitudes() <= MAX_BIG_M_MAGNITUDE_COUNT
         })
     })
 }

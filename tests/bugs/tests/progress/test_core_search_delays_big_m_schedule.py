@@ -59,5 +59,5 @@ def test_core_search_delays_big_m_schedule(directory, is_control, trains, horizo
         directory, trains, *((10080, 20160) if is_control else (horizon, big_m))
     )
     job, _ = solve_within_cpu_limit(directory, CPU_SECONDS, model_path, "--threads", 1)
-    assert (job["status"], job["objective"]) == ("optimal", pytest.approx(expected))
+    assert (job["status"], job["objective"]) == ("optimal", expected)
     assert job["node_count"] < 100_000
