@@ -21,10 +21,7 @@ The columns of `--change-penalty` and of logical constraints are integer, so the
 
 No cutoff at the optimum ended with the status `cutoff`.
 
-**Still open.** `--cutoff 29845` ends `optimal` at 29845. That plan has an SOS member of 9.9e-7 with a coefficient of 1e6, which gains one unit of an
-integer quantity. Its objective is its true one, and `check` accepts it in the model with declared penalty variables. A job without a cutoff does not find it, nor does 6533434.
-One of the variants shows the same. The search for such points lets a cutoff admit an optimum that another job reported ([own-solution-round-trip.md](own-solution-round-trip.md)).
-No fix was tried. One candidate is to skip `complete_at_limit` if the integer values have an exactly feasible completion.
-But `remove_spare_tolerance` lets a job report such an inexact point if the model has computed numbers, and a cutoff at that optimum could then exclude it.
+That fix was incomplete: `--cutoff 29845` still ended `optimal` at 29845, with an SOS member of 9.9e-7 that gains one unit of an integer quantity.
+The point had [skipped the strict rule](cutoff_becomes_objective_with_capped_penalties.md).
 
-**Tests.** `test_cutoff_becomes_objective_with_relaxed_rows.py`. Its `test_cutoff_below_optimum_admits_inexact_plan` is expected to fail.
+**Tests.** `test_cutoff_becomes_objective_with_relaxed_rows.py`.

@@ -77,14 +77,17 @@ pub fn check_start_accuracy(problem: &Problem, values: &[f64], stop: &AtomicBool
 
 /// Returns the verified point, or a more accurate one with its integer columns. Returns `None` if
 /// that needs the tolerance to lie below the bound, or to satisfy a strict inequality.
+/// A point whose `given_objective` is within the threshold is checked too, since it may move to the objective limit.
 pub(crate) fn remove_tolerance_gain(
     shared: &Shared,
+    given_objective: f64,
     objective: f64,
     values: Vec<f64>,
 ) -> Option<(f64, Vec<f64>)> {
     let (problem, signals) = (&shared.original, &shared.signals);
     let is_sub_mip = shared.settings.sub_mip_depth > 0;
-    if objective > signals.improvement_threshold.load().max(signals.threshold.load())
+    if given_objective.min(objective)
+        > signals.improvement_threshold.load().max(signals.threshold.load())
         || is_sub_mip && problem.nonzero_count() > MAX_SUB_MIP_REFINEMENT_NONZERO_COUNT
     {
         return Some((objective, values));

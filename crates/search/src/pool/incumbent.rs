@@ -55,7 +55,9 @@ impl Shared {
     ) -> Submission {
         let (objective, values) =
             self.prepared.penalties.remove_excess_charges(&self.original, objective, values);
-        let Some((objective, values)) = remove_tolerance_gain(self, objective, values) else {
+        let Some((objective, values)) =
+            remove_tolerance_gain(self, given_objective, objective, values)
+        else {
             return Submission::BelowBound;
         };
         let (objective, values) = self.remove_noise_gain(objective, values);

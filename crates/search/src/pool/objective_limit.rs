@@ -67,6 +67,7 @@ impl Shared {
     /// Lowers the `bound` of an open node, so that the frontier and the ledger keep what an engine keeps,
     /// and accept its rounded solutions.
     pub fn cover_margins(&self, bound: f64) -> f64 {
+        // `given_objective` may include 1e-6 times a penalty, which a job without a limit does not keep.
         let is_kept = bound <= self.signals.threshold.load();
         let has_cancellation = self.rounding_margin > get_optimality_tolerance(bound);
         let bound = if is_kept && has_cancellation { bound - self.rounding_margin } else { bound };
@@ -97,8 +98,9 @@ impl Shared {
             return solution;
         };
         let (rule, stop) = (self.get_applied_rule(), &self.signals.is_finished);
+        // `given_objective` may include 1e-6 times a penalty, which a job without a limit does not keep.
         let is_kept = |least_objective| {
-            !self.leaf_budget.requires_least_violation(given_objective, least_objective)
+            !self.leaf_budget.requires_least_violation(objective, least_objective)
         };
         move_to_limit(&self.original, rule, &solution.1, margin.limit, is_kept, stop)
             .filter(is_admitted)

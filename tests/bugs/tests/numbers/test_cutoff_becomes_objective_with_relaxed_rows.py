@@ -29,14 +29,28 @@ def test_cutoff_becomes_objective_with_relaxed_rows(directory, is_control, penal
     assert job["status"] == "cutoff"
 
 
-def test_cutoff_becomes_objective_with_penalty_variables(directory, is_control):
+def format_penalized_model(large_penalty):
     text = MODEL_PATH.read_text()
-    for row, cost in build_penalties(1e9).items():
+    for row, cost in build_penalties(large_penalty).items():
         text = text.replace(f" {row}: ", f" {row}: +1 shortfall_{row} -1 excess_{row} ")
         text = text.replace("obj: ", f"obj: +{cost} shortfall_{row} +{cost} excess_{row} ")
+    return text
+
+
+def test_cutoff_becomes_objective_with_penalty_variables(directory, is_control):
+    model_path = directory / "model.lp"
+    model_path.write_text(format_penalized_model(1e9))
+    job = solve_model(directory, model_path, f"--cutoff={-1e6 if is_control else 29000}")
+    assert job["status"] == "cutoff"
+
+
+@pytest.mark.parametrize(("penalty", "cutoff"), [(1e6, 29844.2), (1e9, 29000), (1e11, 1000)])
+def test_cutoff_becomes_objective_with_capped_penalties(directory, is_control, penalty, cutoff):
+    total = " + ".join(f"shortfall_{row} + excess_{row}" for row in build_penalties(penalty))
+    text = format_penalized_model(penalty).replace("Bounds", f" total: {total} <= 50000\nBounds")
     model_path = directory / "model.lp"
     model_path.write_text(text)
-    job = solve_model(directory, model_path, f"--cutoff={-1e6 if is_control else 29000}")
+    job = solve_model(directory, model_path, f"--cutoff={-1e6 if is_control else cutoff}")
     assert job["status"] == "cutoff"
 
 
@@ -45,6 +59,5 @@ def test_cutoff_above_relaxed_optimum_keeps_objective(directory):
     assert job["objective"] == pytest.approx(OPTIMUM, abs=1e-3)
 
 
-@pytest.mark.xfail(reason="An SOS member of 9.9e-7 gains one unit of a quantity", strict=False)
 def test_cutoff_below_optimum_admits_inexact_plan(directory):
     assert solve_relaxed_model(directory, 1e9, 29845)["status"] == "cutoff"
