@@ -17,7 +17,7 @@ use shunter_tree::get_optimality_tolerance;
 use crate::{
     completion::{has_at_most_digits, minimize_violations},
     least_violation::MAX_VIOLATION,
-    nested_search::search_without_limit,
+    nested_search::{search_any_solution, search_without_limit},
     polish::is_accurate,
     pool::{Shared, ThreadContext},
     rule_check::find_fixed_solution,
@@ -80,6 +80,20 @@ pub(super) fn search_widened_problem(context: &mut ThreadContext) {
     // Whether a job without a limit finds such a point depends on its heuristics, which the limit would prune.
     if has_distant_point.load(Relaxed) {
         search_without_limit(&parent, WIDENED_WORK_LIMIT);
+    }
+}
+
+/// Searches for any solution that meets an undecided strict rule. An objective limit can exclude each solution
+/// that would decide it, and proofs would then keep covering the tolerance that the rule refuses.
+pub(super) fn confirm_rule_under_limit(shared: &Arc<Shared>) {
+    let has_limit = shared.lock_state().cutoff_rule.objective_limit.is_some();
+    let should_stop = || {
+        shared.strict_rule.as_ref().is_none_or(|rule| rule.get_decision().is_some())
+            || shared.signals.is_finished.load(Relaxed)
+            || shared.lock_state().incumbent_objective.is_some()
+    };
+    if has_limit && shared.original.nonzero_count() <= MAX_WIDENED_NONZERO_COUNT && !should_stop() {
+        search_any_solution(shared, &shared.original, 0, WIDENED_WORK_LIMIT, &should_stop);
     }
 }
 

@@ -87,6 +87,7 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
     if shared.settings.sub_mip_depth == 0 && !shared.lock_state().cutoff_rule.is_counting {
         inexact_solutions::submit_fixed_solution(shared);
         inexact_solutions::search_widened_problem(context);
+        inexact_solutions::confirm_rule_under_limit(shared);
     }
     let Some(presolved) = shared.prepared.get_presolved() else {
         return publish_result(shared, Err(RootEnd::Closed));
