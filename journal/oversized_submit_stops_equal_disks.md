@@ -11,6 +11,6 @@ at the write as before, and the others take the file. Large blobs are written on
 The replica of a local `solve` has no check, since a refused presolved model would make it [wait](local_solve_waits_on_full_disk.md).
 
 **Tests.** `test_oversized_submit_stops_equal_disks.py`. The setup of `test_delete_frees_all_disks_that_lack_space_for_a_blob` relied on this bug to stop
-two replicas. It now requires the refusal and three running replicas, and then kills and restarts all three. Its assertions are unchanged.
+two replicas. It now requires the refusal and three running replicas. Its assertions are unchanged.
 
 **Cost.** A blob of 256 KiB or more waits for the leader's write of an earlier one. Not measured.

@@ -10,6 +10,7 @@ The follower dropped the request before its proposal, and the next attempt repea
 **Fix.** The leader keeps the last set of blobs for which a majority confirmed the space. For 15 s, a check that requires no other blob passes without a query.
 A longer timeout would have broken the limit of 10 s for a reply.
 
-**Cost.** Space that another writer takes within those 15 s is not noticed, as during a transfer.
+**Cost.** Space that another writer takes within those 15 s is not noticed, as during a transfer. The reuse therefore
+[needs a margin](reused_space_check_stops_followers.md).
 
 **Test.** `test_space_checks_time_out_forwarded_start.py`.

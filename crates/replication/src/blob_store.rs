@@ -48,11 +48,13 @@ struct StoredBlob {
     pin: Arc<()>,
     /// The blob stays until then without a pin, so that its writer can propose it.
     retained_until: Instant,
+    /// Whether a committed entry or snapshot has referred to the blob since its last retention began.
+    is_committed: bool,
 }
 
 impl StoredBlob {
     fn new() -> Self {
-        Self { pin: Arc::default(), retained_until: Instant::now() }
+        Self { pin: Arc::default(), retained_until: Instant::now(), is_committed: false }
     }
 }
 
@@ -202,6 +204,23 @@ impl BlobStore {
     pub fn retain_blob(&self, id: &BlobId, duration: Duration) {
         if let Some(blob) = self.index.lock().get_mut(id) {
             blob.retained_until = blob.retained_until.max(Instant::now() + duration);
+            blob.is_committed = false;
+        }
+    }
+
+    pub fn mark_blobs_committed(&self, references: &[BlobReference]) {
+        for reference in references {
+            if let Some(blob) = self.index.lock().get_mut(&reference.id) {
+                blob.is_committed = true;
+            }
+        }
+    }
+
+    /// Ends the retention of the blobs that no longer await a proposal. Their pins still keep them.
+    pub fn end_retention_of_committed_blobs(&self) {
+        let now = Instant::now();
+        for blob in self.index.lock().values_mut().filter(|blob| blob.is_committed) {
+            blob.retained_until = now;
         }
     }
 

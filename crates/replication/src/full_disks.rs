@@ -3,11 +3,12 @@
 //! A replica that starts on a full disk gives up its reserve once a polling barrier needs it. While no
 //! majority has space, the cluster accepts no workers, whose results would use up that space.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::Instant as _;
-use shunter_transport::ReplicaId;
+use shunter_transport::{ReplicaId, run_blocking};
 use tokio::time::{Instant, sleep};
 
 use crate::barrier::is_majority;
@@ -19,6 +20,10 @@ use crate::peer_client::PeerClient;
 use crate::types::{Metrics, Raft};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A worker repeats a refused upload several times a second, and each reclamation serializes the state.
+const MIN_RECLAIM_INTERVAL: Duration = Duration::from_secs(5);
+/// The space that a snapshot needs beside its two copies of the state, for the rewritten log.
+const SNAPSHOT_MARGIN_BYTES: u64 = 64 << 10;
 
 impl Node {
     pub fn is_disk_full(&self) -> bool {
@@ -84,10 +89,36 @@ pub(crate) async fn watch_disk_space(node: &Arc<Node>, raft: &Raft) {
             if !is_compacted && node.leadership.borrow().leader.is_some() {
                 is_compacted = raft.trigger().snapshot().await.is_ok();
             }
+        } else {
+            is_compacted = false;
+            // Only the leader sees which replicas answer, so it may be out of space because of this disk.
+            if node.is_disk_full() {
+                node.checked_blobs.shortage_signal.notify_one();
+            }
         }
         // An outdated report would count as soon as another replica fails.
         poll_full_peers(node).await;
         sleep(CHECK_INTERVAL).await;
+    }
+}
+
+/// Frees space whenever this replica lacks it for a blob, or its disk is full. Returns only with an error.
+pub(crate) async fn reclaim_space_after_shortages(node: &Node, raft: &Raft) -> io::Result<()> {
+    let storage = &node.storage;
+    loop {
+        node.checked_blobs.shortage_signal.notified().await;
+        storage.blobs.end_retention_of_committed_blobs();
+        let log_bytes = storage.log.get_bytes_since_snapshot();
+        if log_bytes > SNAPSHOT_MARGIN_BYTES {
+            let state = storage.state.clone();
+            let state_bytes = run_blocking(move || state.capture_state()()).await?.0.len() as u64;
+            let free_bytes = node.disk.get_free_bytes().await.unwrap_or(0);
+            // A snapshot above `free_bytes` would stop this replica, and one above `log_bytes` frees nothing.
+            if 2 * state_bytes + SNAPSHOT_MARGIN_BYTES <= free_bytes.min(log_bytes) {
+                raft.trigger().snapshot().await.map_err(io::Error::other)?;
+            }
+        }
+        sleep(MIN_RECLAIM_INTERVAL).await;
     }
 }
 

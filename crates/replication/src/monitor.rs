@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::address_check::watch_own_address;
 use crate::api_tokens::watch_api_tokens;
 use crate::elections::{ELECTION_DELAY_MS, run_elections};
-use crate::full_disks::watch_disk_space;
+use crate::full_disks::{reclaim_space_after_shortages, watch_disk_space};
 use crate::health::derive_leadership;
 use crate::identity::detect_duplicate;
 use crate::leader_health::{release_followers, watch_impairments};
@@ -113,6 +113,7 @@ async fn run_replica(node: &Arc<Node>, compaction_bytes: u64) -> io::Result<()> 
         () = release_followers(node, &raft) => Ok(()),
         () = run_elections(node, &raft) => Ok(()),
         () = watch_disk_space(node, &raft), if !node.is_standalone => Ok(()),
+        result = reclaim_space_after_shortages(node, &raft) => result,
     }
 }
 

@@ -23,7 +23,7 @@ use crate::history::HistoryId;
 use crate::node::Node;
 use crate::proposals::{QueuedProposal, Responder, forward_proposals};
 use crate::readiness::ReadinessChecker;
-use crate::request_scope::{has_recent_confirmation, record_confirmation};
+use crate::request_scope::{add_blob_pin, has_recent_confirmation, record_confirmation};
 use crate::space_check::write_checked_blob;
 use crate::state_machine::{ApplyObserver, StateMachine};
 use crate::types::{Proposal, Raft};
@@ -262,7 +262,7 @@ impl<M: StateMachine> Replica<M> {
             let store_blob = async {
                 let (reference, guard) = write_checked_blob(&node, data).await?;
                 node.storage.blobs.retain_blob(&reference.id, node.blob_retention);
-                Ok((reference.id, guard))
+                Ok((reference, guard))
             };
             sender.send(store_blob.await).ok();
         });
@@ -273,7 +273,9 @@ impl<M: StateMachine> Replica<M> {
         tokio::select! {
             biased;
             result = receiver => match result {
-                Ok(result) => result.map(|(id, guard)| {
+                Ok(result) => result.map(|(reference, guard)| {
+                    let id = reference.id;
+                    add_blob_pin(reference);
                     if let Some(guard) = guard {
                         guard.retain_until_proposal(&self.node);
                     }

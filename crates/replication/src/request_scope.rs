@@ -4,24 +4,37 @@
 //! was acknowledged before the request began. So its later reads are linearizable without a quorum,
 //! whatever the clock says. The time limit only keeps the detection of a lost quorum prompt.
 //!
-//! The scope also owns the space guards of the blobs that the request has stored.
+//! The scope also owns the space guards and the pins of the blobs that the request has stored.
 
 use std::cell::{Cell, RefCell};
 
 use tokio::time::Instant;
 
+use crate::blob_store::BlobReference;
 use crate::node::Node;
 use crate::space_check::SpaceGuard;
 
 tokio::task_local! {
     static CONFIRMED_AT: Cell<Option<Instant>>;
     static SPACE_GUARDS: RefCell<Vec<SpaceGuard>>;
+    static BLOB_PINS: RefCell<Vec<BlobReference>>;
 }
 
 /// Runs `request`, which must serve one client request on one replica. A read that follows a
 /// confirmation of the same request within one round trip does not ask the quorum again.
 pub async fn run_in_request_scope<T>(request: impl Future<Output = T>) -> T {
-    CONFIRMED_AT.scope(Cell::new(None), SPACE_GUARDS.scope(RefCell::default(), request)).await
+    CONFIRMED_AT
+        .scope(
+            Cell::new(None),
+            SPACE_GUARDS.scope(RefCell::default(), BLOB_PINS.scope(RefCell::default(), request)),
+        )
+        .await
+}
+
+/// Keeps `reference` until the current request ends, if there is one. The commit of the same blob
+/// by another request can end its retention.
+pub(crate) fn add_blob_pin(reference: BlobReference) {
+    BLOB_PINS.try_with(|pins| pins.borrow_mut().push(reference)).ok();
 }
 
 /// Keeps `guard` until the current request ends or is abandoned. Returns false outside a request.

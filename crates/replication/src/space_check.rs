@@ -32,6 +32,10 @@ const REFUSED_BLOB_RETENTION: Duration = Duration::from_secs(10);
 const UNSCOPED_GUARD_DURATION: Duration = Duration::from_secs(1);
 /// Over slow links the checks can outlast an attempt of a request, so the next attempt reuses their result.
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(15);
+/// A result is reused only if the peers had this much more space, for the log and for small blobs.
+const REUSE_MARGIN_BYTES: u64 = 64 << 20;
+/// No blob has this hash. A query lists it with the size [`REUSE_MARGIN_BYTES`].
+const MARGIN_BLOB_ID: BlobId = [0; 32];
 
 /// The blobs that this boot has checked. A peer needs space for all of them that it lacks.
 #[derive(Default)]
@@ -39,8 +43,17 @@ pub(crate) struct CheckedBlobs {
     blobs: Mutex<BTreeMap<BlobId, CheckedBlob>>,
     /// Held from the query of the local free space until the blob is written and has its guard.
     write_lock: tokio::sync::Mutex<()>,
-    /// When a majority last confirmed its space, and the blobs that it can hold together.
-    last_confirmation: Mutex<Option<(Instant, BTreeSet<BlobId>)>>,
+    last_confirmation: Mutex<Option<SpaceConfirmation>>,
+    /// Notified when this replica lacks the space for a blob or for its reserve.
+    pub shortage_signal: tokio::sync::Notify,
+}
+
+/// A majority had the space for all of `blob_ids`, and [`REUSE_MARGIN_BYTES`] more.
+struct SpaceConfirmation {
+    confirmed_at: Instant,
+    blob_ids: BTreeSet<BlobId>,
+    /// [`BlobStore::get_written_bytes`] before the query.
+    written_bytes: u64,
 }
 
 struct CheckedBlob {
@@ -70,9 +83,12 @@ impl CheckedBlobs {
         self.blobs.lock().entry(id).or_insert(blob).guard.clone()
     }
 
-    fn has_recent_confirmation(&self, ids: &BTreeSet<BlobId>) -> bool {
-        self.last_confirmation.lock().as_ref().is_some_and(|(time, confirmed_ids)| {
-            time.elapsed() < CONFIRMATION_LIFETIME && ids.is_subset(confirmed_ids)
+    fn has_recent_confirmation(&self, ids: &BTreeSet<BlobId>, written_bytes: u64) -> bool {
+        self.last_confirmation.lock().as_ref().is_some_and(|confirmation| {
+            confirmation.confirmed_at.elapsed() < CONFIRMATION_LIFETIME
+                && ids.is_subset(&confirmation.blob_ids)
+                // The other half is for the log and its part of the reserve.
+                && written_bytes < confirmation.written_bytes + REUSE_MARGIN_BYTES / 2
         })
     }
 
@@ -126,11 +142,15 @@ async fn check_majority_space(
 ) -> Result<(), ReplicaError> {
     let Some(metrics) = node.get_metrics() else { return Ok(()) };
     let membership = metrics.membership_config.membership();
-    let required_blobs = node.checked_blobs.list_required_blobs(&node.storage.blobs);
+    let mut required_blobs = node.checked_blobs.list_required_blobs(&node.storage.blobs);
     let required_ids = required_blobs.iter().map(|(id, _)| *id).collect();
-    if own_missing_bytes == 0 && node.checked_blobs.has_recent_confirmation(&required_ids) {
+    let written_bytes = node.storage.blobs.get_written_bytes();
+    if own_missing_bytes == 0
+        && node.checked_blobs.has_recent_confirmation(&required_ids, written_bytes)
+    {
         return Ok(());
     }
+    required_blobs.push((MARGIN_BLOB_ID, REUSE_MARGIN_BYTES));
     let request = Request::CheckSpace(required_blobs);
     let query_peers = |confirmed_ids: &[_]| -> FuturesUnordered<_> {
         let peer_ids =
@@ -144,10 +164,16 @@ async fn check_majority_space(
         bytes => (Vec::new(), BTreeMap::from([(node.id, bytes)])),
     };
     let (mut replies, mut is_repeated) = (query_peers(&confirmed_ids), false);
+    let mut has_margin = true;
     while !membership.get_joint_config().iter().all(|voters| is_majority(&confirmed_ids, voters)) {
         match replies.next().await {
-            Some((peer_id, Some(0))) => confirmed_ids.push(peer_id),
-            Some((peer_id, Some(bytes))) => _ = shortages.insert(peer_id, bytes),
+            Some((peer_id, Some(bytes))) if bytes <= REUSE_MARGIN_BYTES => {
+                confirmed_ids.push(peer_id);
+                has_margin &= bytes == 0;
+            }
+            Some((peer_id, Some(bytes))) => {
+                _ = shortages.insert(peer_id, bytes - REUSE_MARGIN_BYTES)
+            }
             Some((_, None)) => {}
             // A voter that serves Raft but not this query must not prevent every proposal.
             None if shortages.is_empty() && is_repeated => return Ok(()),
@@ -169,7 +195,11 @@ async fn check_majority_space(
             }
         }
     }
-    *node.checked_blobs.last_confirmation.lock() = Some((Instant::now(), required_ids));
+    *node.checked_blobs.last_confirmation.lock() = has_margin.then(|| SpaceConfirmation {
+        confirmed_at: Instant::now(),
+        blob_ids: required_ids,
+        written_bytes,
+    });
     Ok(())
 }
 
@@ -182,9 +212,16 @@ async fn fetch_missing_bytes(node: &Arc<Node>, member: &Member, request: &Reques
 }
 
 /// Returns how much more free space this replica needs to hold `blobs`, given with their sizes.
+/// Notifies `shortage_signal` if that exceeds the margin of the query.
 pub(crate) async fn compute_missing_bytes(node: &Node, blobs: &[(BlobId, u64)]) -> u64 {
     let store = &node.storage.blobs;
     let required_bytes: u64 =
         blobs.iter().map(|(id, byte_count)| store.count_unwritten_bytes(id, *byte_count)).sum();
-    required_bytes.saturating_sub(node.disk.get_free_bytes().await.unwrap_or(u64::MAX))
+    let missing_bytes =
+        required_bytes.saturating_sub(node.disk.get_free_bytes().await.unwrap_or(u64::MAX));
+    let margin = blobs.iter().find(|(id, _)| *id == MARGIN_BLOB_ID);
+    if missing_bytes > margin.map_or(0, |(_, byte_count)| *byte_count) {
+        node.checked_blobs.shortage_signal.notify_one();
+    }
+    missing_bytes
 }

@@ -192,6 +192,7 @@ impl RaftStateMachine<Types> for Applier {
             let reply = match entry.payload {
                 EntryPayload::Blank => None,
                 EntryPayload::Normal(proposal) => {
+                    self.storage.blobs.mark_blobs_committed(&proposal.blobs);
                     let (reply, releases_blobs) =
                         self.storage.state.apply_command(&proposal.command)?;
                     if releases_blobs {
@@ -227,6 +228,7 @@ impl RaftStateMachine<Types> for Applier {
         self.storage.blobs.write_snapshot_copy(snapshot.state.id, data.clone()).await;
         let state = self.storage.state.clone();
         run_blocking(move || state.restore_state(&data)).await?;
+        self.storage.blobs.mark_blobs_committed(&snapshot.blobs);
         self.meta = snapshot.meta.clone();
         self.publish_applied_index();
         self.storage.log.save_snapshot(snapshot).await

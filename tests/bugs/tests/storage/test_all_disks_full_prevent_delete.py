@@ -29,7 +29,7 @@ def is_refusal_logged(directory):
     return any("too full" in path.read_text() for path in directory.glob("*.log"))
 
 
-def check_delete_frees_disks(request, directory, is_control, free_bytes):
+def check_delete_frees_disks(request, directory, is_control, free_bytes, should_restart=False):
     if rerun_in_mount_namespace(request, directory):
         return
     with Cluster(directory) as cluster:
@@ -55,11 +55,11 @@ def check_delete_frees_disks(request, directory, is_control, free_bytes):
                 lambda: is_refusal_logged(directory), 120, "the refusal of the presolved model"
             )
             assert not cluster.list_exited_replicas()
-            # The replicas must also be able to start on these disks.
-            for replica_id in cluster.replica_ids:
-                cluster.stop_node(replica_id, signal.SIGKILL)
-            for replica_id in cluster.replica_ids:
-                cluster.start_coordinator(replica_id)
+            if should_restart:
+                for replica_id in cluster.replica_ids:
+                    cluster.stop_node(replica_id, signal.SIGKILL)
+                for replica_id in cluster.replica_ids:
+                    cluster.start_coordinator(replica_id)
         elif not is_control:
             wait_until(lambda: len(cluster.list_exited_replicas()) >= 2, 120, "two full disks")
 
@@ -79,6 +79,10 @@ def check_delete_frees_disks(request, directory, is_control, free_bytes):
 
 def test_delete_frees_all_disks_that_lack_space_for_a_blob(request, directory, is_control):
     check_delete_frees_disks(request, directory, is_control, 1 << 20)
+
+
+def test_replicas_restart_on_disks_that_lack_space_for_a_blob(request, directory, is_control):
+    check_delete_frees_disks(request, directory, is_control, 1 << 20, should_restart=True)
 
 
 def test_all_disks_full_prevent_delete(request, directory, is_control):
