@@ -17,6 +17,8 @@ const MAX_EXAMPLE_COUNT: usize = 10;
 const MAX_EXAMPLE_BYTES: usize = 255;
 /// As in `shunter check`: the loosest integrality tolerance of other solvers.
 const INTEGRALITY_TOLERANCE: f64 = 1e-5;
+pub const POSITIONAL_NAMES_WARNING: &str = "the names look positional (x1, x2, ...), so they may \
+    denote other variables in this model; export models with stable, meaningful names";
 
 /// Bounds the memory that decompressed start and fix files occupy. Further requests wait.
 static PREPARATION_PERMITS: Semaphore = Semaphore::const_new(4);
@@ -206,10 +208,7 @@ fn warn_about_names(option: &str, matched: &MatchedSolution) -> Vec<String> {
         ));
     }
     if matched.has_positional_names {
-        warnings.push(format!(
-            "{option}: the names look positional (x1, x2, ...), so they may denote other variables \
-             in this model; export models with stable, meaningful names"
-        ));
+        warnings.push(format!("{option}: {POSITIONAL_NAMES_WARNING}"));
     }
     warnings
 }

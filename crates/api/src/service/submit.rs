@@ -31,8 +31,8 @@ use super::{
     },
     solution::START_CHECK_TIMEOUT,
     start::{
-        PreparedStart, apply_fixings, list_changed_bounds, parse_upload, prepare_start,
-        run_preparation,
+        POSITIONAL_NAMES_WARNING, PreparedStart, apply_fixings, list_changed_bounds, parse_upload,
+        prepare_start, run_preparation,
     },
     status::{JobMetadata, get_sense},
     variable_keys::{KeyedSolution, parse_variable_keys},
@@ -312,7 +312,14 @@ impl Service {
             },
         };
         let prepare = move |cancellation: &_| {
-            prepare_job(submission, job_solution, earlier_model, is_version_0, cancellation)
+            prepare_job(
+                submission,
+                job_solution,
+                earlier_model,
+                is_version_0,
+                stored_solution,
+                cancellation,
+            )
         };
         let mut prepared = run_preparation(prepare).await?;
         if is_matched_by_hash {
@@ -437,6 +444,7 @@ fn prepare_job(
     job_solution: Option<KeyedSolution>,
     earlier_model: Option<Arc<JobModel>>,
     is_version_0: bool,
+    stored_solution: StoredSolution,
     cancellation: &CancellationToken,
 ) -> Result<PreparedJob, ApiError> {
     let ParsedModel { mut model, mut logic, mut warnings } = submission.model;
@@ -511,6 +519,10 @@ fn prepare_job(
     let has_fixing = |column| unfixed_bounds.binary_search_by_key(&column, |entry| entry.0).is_ok();
     let mut starts =
         Vec::from_iter(solutions.map(|solution| prepare_start(&model, solution, has_fixing)));
+    if stored_solution == StoredSolution::Keep && job_solution.is_some() {
+        // `job_solution` belongs to the same model files, so its names denote the same columns.
+        starts[0].warnings.retain(|warning| !warning.ends_with(POSITIONAL_NAMES_WARNING));
+    }
     starts.dedup_by(|later, earlier| later.blob == earlier.blob);
     warnings.extend(starts.iter().flat_map(|start| start.warnings.clone()));
     let metadata = JobMetadata {
