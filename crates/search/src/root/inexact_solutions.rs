@@ -32,7 +32,7 @@ const MAX_RELATIVE_LIMIT_DISTANCE: f64 = 1e-3;
 /// In estimated microseconds.
 const WIDENED_WORK_LIMIT: f64 = 5e5;
 
-/// Submits the result of [`find_fixed_solution`], if it needs the tolerance.
+/// Submits the result of [`find_fixed_solution`], if it has a violation, even one that rounding error explains.
 pub(super) fn submit_fixed_solution(shared: &Shared) {
     let problem = &shared.original;
     let mut bounds = problem.column_lower.iter().zip(&*problem.column_upper);
@@ -40,7 +40,7 @@ pub(super) fn submit_fixed_solution(shared: &Shared) {
         return;
     }
     if let Some(values) = find_fixed_solution(problem)
-        && problem.compute_largest_violation(&values) > 0.0
+        && problem.iterate_violations_beyond(&values, 0.0).next().is_some()
     {
         shared.submit_original_solution(values);
     }
