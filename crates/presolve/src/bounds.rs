@@ -3,6 +3,7 @@
 use shunter_model::EXACT_INTEGER_LIMIT;
 
 use crate::{
+    Mode,
     activity::{BOUND_LIMIT, EPSILON, FEASIBILITY_TOLERANCE, RowActivity, is_unbounded_term},
     number::Number,
     rows::convert_to_short_decimal,
@@ -52,13 +53,17 @@ impl WorkingProblem<'_> {
         let (mut changes, mut slacks) = (Vec::new(), [None; 2]);
         for entry @ (column, _) in self.iterate_row(row) {
             let state = &self.columns[column];
+            let is_singleton = self.rows[row].length == 1 && state.is_integral();
+            let mut is_absorbed = is_singleton;
             let (lower, upper) = if state.is_integral() {
-                let bounds = self
+                let exact_bounds = self
                     .get_unit_singleton_bounds(row, activity, entry.1)
-                    .or_else(|| self.get_decimal_singleton_bounds(row, entry.1))
-                    .unwrap_or_else(|| {
-                        self.get_implied_bounds(row, activity, entry, activity.tolerance, true)
-                    });
+                    .or_else(|| self.get_decimal_singleton_bounds(row, entry.1));
+                // Other bounds are rounded outward, and a count verifies only points near the side of a row.
+                is_absorbed &= exact_bounds.is_some() || self.mode != Mode::CountPreserving;
+                let bounds = exact_bounds.unwrap_or_else(|| {
+                    self.get_implied_bounds(row, activity, entry, activity.tolerance, true)
+                });
                 if bounds.0.max(state.lower) > bounds.1.min(state.upper) {
                     return Err(self.create_conflict(row));
                 }
@@ -66,9 +71,11 @@ impl WorkingProblem<'_> {
             } else {
                 self.get_continuous_bounds(row, activity, entry, &mut slacks)
             };
-            let is_absorbed = self.rows[row].length == 1 && state.is_integral();
-            let (lower, upper) =
-                if is_absorbed { (lower, upper) } else { self.filter_bounds(column, lower, upper) };
+            let (lower, upper) = if is_singleton {
+                (lower, upper)
+            } else {
+                self.filter_bounds(column, lower, upper)
+            };
             if is_absorbed || lower > state.lower || upper < state.upper {
                 changes.push((column, lower, upper, is_absorbed));
             }

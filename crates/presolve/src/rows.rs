@@ -5,6 +5,7 @@ use num_integer::gcd;
 use shunter_propagate::{derive_bound, get_representation_error};
 
 use crate::{
+    Mode,
     activity::{BOUND_LIMIT, EPSILON, EXACT_LIMIT, FEASIBILITY_TOLERANCE, RowActivity, is_integer},
     number::{Decimal, Number},
     working::{Outcome, WorkingProblem},
@@ -105,7 +106,10 @@ impl WorkingProblem<'_> {
         let old_sides = (self.rows[row].lower, self.rows[row].upper);
         let is_too_large =
             |side: f64| side.is_finite() && side.abs() * denominator > EXACT_LIMIT * divisor;
-        if is_too_large(old_sides.0) || is_too_large(old_sides.1) {
+        // The rounded sides would include the row's error, and a count would take them for exact.
+        let admits_further_points =
+            self.mode == Mode::CountPreserving && self.rows[row].error > FEASIBILITY_TOLERANCE;
+        if is_too_large(old_sides.0) || is_too_large(old_sides.1) || admits_further_points {
             return Ok(());
         }
         // A coefficient that is no decimal number changes by its representation error.
