@@ -7,6 +7,7 @@
 
 **Cause.** Rounding error explains that violation, so the point meets the strict rule, which stays in force. For the same reason, `submit_fixed_solution` left the point to the search, which excluded it.
 
-**Fix.** The root submits the verified fixed point if it has any violation.
+**Fix.** With a strict inequality, the root submits the verified fixed point if it has any violation.
+Doing so in every model kept `test_large_fixings_need_no_rational_proof` from reaching the residual LP that it checks.
 
 **Test.** `test_complete_fix_with_margin_and_large_total_is_infeasible`.

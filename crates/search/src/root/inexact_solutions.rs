@@ -32,15 +32,18 @@ const MAX_RELATIVE_LIMIT_DISTANCE: f64 = 1e-3;
 /// In estimated microseconds.
 const WIDENED_WORK_LIMIT: f64 = 5e5;
 
-/// Submits the result of [`find_fixed_solution`], if it has a violation, even one that rounding error explains.
+/// Submits the result of [`find_fixed_solution`], if it needs the tolerance. With a strict inequality, the search
+/// can also exclude a point whose violation rounding error explains.
 pub(super) fn submit_fixed_solution(shared: &Shared) {
     let problem = &shared.original;
     let mut bounds = problem.column_lower.iter().zip(&*problem.column_upper);
     if !bounds.any(|(&lower, &upper)| lower == upper && lower != 0.0) {
         return;
     }
+    let is_strict = shared.strict_rule.as_ref().is_some_and(|rule| rule.has_strict_inequality);
     if let Some(values) = find_fixed_solution(problem)
-        && problem.iterate_violations_beyond(&values, 0.0).next().is_some()
+        && (problem.compute_largest_violation(&values) > 0.0
+            || is_strict && problem.iterate_violations_beyond(&values, 0.0).next().is_some())
     {
         shared.submit_original_solution(values);
     }
