@@ -7,6 +7,7 @@ use std::io;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
+use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
 use crate::blob_store::SNAPSHOT_COPY_FILE_NAME;
@@ -16,6 +17,9 @@ const RESERVE_FILE_NAME: &str = "space-reserve";
 /// For the votes, admissions and entries until a `delete` has freed space.
 const MARGIN_BYTES: u64 = 768 << 10;
 const STEP_BYTES: u64 = 256 << 10;
+
+/// Excludes a query of the free space while a resize has truncated the reserve.
+static RESIZE_LOCK: Mutex<()> = Mutex::new(());
 
 /// Returns the space for rewriting the log at a start, and for the next snapshot.
 fn compute_required_bytes(directory: &Path) -> u64 {
@@ -29,6 +33,7 @@ fn get_reserved_bytes(directory: &Path) -> Option<u64> {
 }
 
 pub(crate) fn get_free_bytes(directory: &Path) -> io::Result<u64> {
+    let _guard = RESIZE_LOCK.lock();
     let usage = statvfs(directory)?;
     if usage.f_blocks == 0 {
         return Err(io::Error::other("the file system reports no size"));
@@ -60,6 +65,7 @@ pub(crate) fn update_reserve(directory: &Path, is_released: bool) -> io::Result<
     if is_current {
         return Ok(());
     }
+    let _guard = RESIZE_LOCK.lock();
     let file = (OpenOptions::new().write(true).create(true).mode(0o600))
         .truncate(reserved_bytes > Some(target_bytes))
         .open(directory.join(RESERVE_FILE_NAME))?;
