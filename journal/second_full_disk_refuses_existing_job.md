@@ -8,4 +8,4 @@
 
 **Fix.** It takes that snapshot each time the cluster runs out of space. As at the first time, a submit can be refused until the next check of the disks, every 0.5 s, has taken it.
 
-**Test.** `test_second_full_disk_refuses_existing_job.py`.
+**Test.** `test_second_full_disk_refuses_existing_job.py`. Its `test_submit_before_compaction_misses_existing_job` shows that interval, and is expected to fail.

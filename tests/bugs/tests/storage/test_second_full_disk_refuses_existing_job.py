@@ -5,6 +5,8 @@ second time its log exceeds 64 KiB, so the first repetition of a submit gets `no
 --control, the disks fill only once.
 """
 
+import pytest
+
 from support.base import (
     describe_result,
     limit_free_space,
@@ -20,6 +22,15 @@ LOG_BYTES = 200 << 10
 
 
 def test_second_full_disk_refuses_existing_job(request, directory, is_control):
+    check_repeated_submit(request, directory, is_control, should_await_snapshot=True)
+
+
+@pytest.mark.xfail(strict=False, reason="The submit races with the snapshot")
+def test_submit_before_compaction_misses_existing_job(request, directory, is_control):
+    check_repeated_submit(request, directory, is_control, should_await_snapshot=is_control)
+
+
+def check_repeated_submit(request, directory, is_control, should_await_snapshot):
     if rerun_in_mount_namespace(request, directory):
         return
     model_path = directory / "model.lp"
@@ -47,7 +58,8 @@ def test_second_full_disk_refuses_existing_job(request, directory, is_control):
             wait_until(lambda: is_reason_reported("are full"), 20, "full disks")
             wait_until((leader_path / "snapshot-copy").exists, 20, "a snapshot")
             # The second time, that file is left from the first snapshot.
-            wait_until(lambda: (leader_path / "log").stat().st_size < LOG_BYTES, 20)
+            if should_await_snapshot:
+                wait_until(lambda: (leader_path / "log").stat().st_size < LOG_BYTES, 20)
 
         if not is_control:
             fill_follower_disks()
