@@ -1,4 +1,4 @@
-"""The README's known issues name exactly the tests that are expected to fail."""
+"""docs/known-issues.md names exactly the tests that are expected to fail."""
 
 import re
 
@@ -18,7 +18,7 @@ def list_expected_failures():
             yield from pattern.findall(path.read_text())
 
 
-def test_readme_names_each_expected_failure():
-    section = (SOURCE_DIRECTORY / "README.md").read_text().split("## Known issues")[1]
-    cells = re.findall(r"\| (`[\w`, ]+`) \|$", section.split("\n## ")[0], re.MULTILINE)
+def test_known_issues_name_each_expected_failure():
+    text = (SOURCE_DIRECTORY / "docs/known-issues.md").read_text()
+    cells = re.findall(r"\| (`[\w`, ]+`) \|$", text, re.MULTILINE)
     assert set(re.findall(r"\w+", " ".join(cells))) == set(list_expected_failures())

@@ -4,7 +4,7 @@
 
 mod model;
 mod oracle;
-#[path = "../seeds/mod.rs"]
+#[path = "../integration/seeds/mod.rs"]
 mod seeds;
 
 use std::time::Duration;

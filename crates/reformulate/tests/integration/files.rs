@@ -91,7 +91,7 @@ fn only_a_reformulated_model_needs_blob_version_2() {
 /// --change-penalty 0.5` and the start `crew 3`, `on 1`. Never regenerate it.
 #[test]
 fn stored_blob_of_version_2_keeps_its_meaning() {
-    let job = JobModel::decode_blob(include_bytes!("model-v2.blob").to_vec().into()).unwrap();
+    let job = JobModel::decode_blob(include_bytes!("../model-v2.blob").to_vec().into()).unwrap();
     let solution = parse_solution(&b"c 2\nq 2\nr 2\nload 10"[..], "solution", &job.linear).unwrap();
     let mut values = job.linear.match_solution(&solution).to_dense();
     job.extend_values(&mut values);

@@ -3,17 +3,14 @@
 //! `SHUNTER_SEED_COUNT` sets the number of models and `SHUNTER_FIRST_SEED` the first seed. Models
 //! that fail are written to `SHUNTER_FAILURE_DIRECTORY` if it is set.
 
-mod seeds;
-mod strict_oracle;
-
 use std::{path::Path, time::Duration};
 
+use crate::strict_oracle::{StrictOracle, check_excused_seeds};
 use shunter_generate::planted::{PlantedModel, generate_planted_model};
 use shunter_model::{Problem, SparseMatrix, write_mps_file};
 use shunter_relax::{ExactResult, solve_exactly, widen_problem};
 use shunter_search::{Settings, SolveOptions, SolveStatus, solve};
 use shunter_tree::get_optimality_tolerance;
-use strict_oracle::{StrictOracle, check_excused_seeds};
 
 const SEED_COUNT: u64 = 2000;
 /// Rows that are parallel up to rounding, sides over 1e9, a sole solution below the exact bound,
@@ -24,7 +21,7 @@ const REGRESSION_SEEDS: [u64; 10] =
 /// Runs `check` on the model of each seed, and reports all failures together.
 fn check_models(mut check: impl FnMut(u64, &PlantedModel) -> Result<(), String>) {
     let mut failures = Vec::new();
-    for seed in seeds::list_seeds(SEED_COUNT).chain(REGRESSION_SEEDS) {
+    for seed in crate::seeds::list_seeds(SEED_COUNT).chain(REGRESSION_SEEDS) {
         let planted = generate_planted_model(seed);
         let Err(message) = check(seed, &planted) else { continue };
         failures.push(format!("seed {seed} ({:?}): {message}", planted.kind));
@@ -120,5 +117,5 @@ fn optimum_is_no_worse_than_the_planted_point() {
             _ => Ok(()),
         }
     });
-    check_excused_seeds(&excused_seeds, seeds::list_seeds(SEED_COUNT).count(), 0.001);
+    check_excused_seeds(&excused_seeds, crate::seeds::list_seeds(SEED_COUNT).count(), 0.001);
 }

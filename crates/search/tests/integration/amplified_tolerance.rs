@@ -2,8 +2,6 @@
 //!
 //! `SHUNTER_SEED_COUNT` sets the number of models and `SHUNTER_FIRST_SEED` the first seed.
 
-mod seeds;
-
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::{Problem, ProblemBuilder};
@@ -75,7 +73,7 @@ fn generate_problem(seed: u64) -> (Problem, f64) {
 
 #[test]
 fn optimum_owes_nothing_to_an_amplified_violation() {
-    for seed in seeds::list_seeds(120).chain(REGRESSION_SEEDS) {
+    for seed in crate::seeds::list_seeds(120).chain(REGRESSION_SEEDS) {
         let (problem, expected) = generate_problem(seed);
         let plain = SolveOptions { seed, ..SolveOptions::default() };
         let below = SolveOptions { objective_limit: Some(expected - 0.05), ..plain.clone() };
@@ -185,7 +183,7 @@ fn generate_rounded_capacities(seed: u64, open_count: usize) -> (Problem, Vec<f6
 
 #[test]
 fn solve_and_check_accept_a_rounded_capacity() {
-    for seed in seeds::list_seeds(120) {
+    for seed in crate::seeds::list_seeds(120) {
         let open_count = 1 + seed as usize % 3;
         let (problem, mut values) = generate_rounded_capacities(seed, open_count);
         assert_eq!(problem.verify_solution(&mut values), Ok(open_count as f64), "seed {seed}");

@@ -1,11 +1,9 @@
 //! Checks every separated cut against all feasible points of small random problems.
 //! `SHUNTER_SEED_COUNT` lengthens the run.
 
-mod common;
-
 use std::sync::atomic::AtomicBool;
 
-use common::{assert_valid, get_seed_count};
+use crate::common::{assert_valid, get_seed_count};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_cuts::{

@@ -1,10 +1,8 @@
 //! Compares presolved random problems with the exact oracle. `SHUNTER_SEED_COUNT` lengthens the run.
 
-mod common;
-
 use std::sync::atomic::AtomicBool;
 
-use common::{
+use crate::common::{
     generate_assignment_problem, generate_structured_problem,
     near_structure::generate_near_structure,
 };

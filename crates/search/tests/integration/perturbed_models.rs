@@ -2,11 +2,9 @@
 //!
 //! `SHUNTER_SEED_COUNT` sets the number of models and `SHUNTER_FIRST_SEED` the first seed.
 
-mod seeds;
-mod strict_oracle;
-
 use std::time::Duration;
 
+use crate::strict_oracle::{StrictOracle, check_excused_seeds};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_generate::planted::generate_planted_model;
@@ -14,7 +12,6 @@ use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::{ExactResult, FARKAS_TOLERANCE, solve_exactly, widen_problem};
 use shunter_search::{Settings, SolveOptions, SolveStatus, solve};
 use shunter_tree::get_optimality_tolerance;
-use strict_oracle::{StrictOracle, check_excused_seeds};
 
 const INFINITY: f64 = f64::INFINITY;
 const SEED_COUNT: u64 = 1000;
@@ -137,14 +134,14 @@ fn find_failure(
 fn check_models(perturbation: Perturbation, regression_seeds: &[u64]) {
     let mut excused_seeds = Vec::new();
     let failures = Vec::from_iter(
-        seeds::list_seeds(SEED_COUNT)
+        crate::seeds::list_seeds(SEED_COUNT)
             .chain(regression_seeds.iter().copied())
             .filter_map(|seed| find_failure(seed, perturbation, &mut excused_seeds)),
     );
     assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures.join("\n"));
     // A side that moves by 1e-6 becomes a margin. Other margins arise only by chance.
     let max_share = if perturbation == Perturbation::MovedSides { 0.005 } else { 0.001 };
-    check_excused_seeds(&excused_seeds, seeds::list_seeds(SEED_COUNT).count(), max_share);
+    check_excused_seeds(&excused_seeds, crate::seeds::list_seeds(SEED_COUNT).count(), max_share);
 }
 
 #[test]

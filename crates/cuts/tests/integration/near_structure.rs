@@ -1,9 +1,7 @@
 //! Checks the separators that detect a structure on problems that only nearly have it.
 //! `SHUNTER_SEED_COUNT` lengthens the run.
 
-mod common;
-
-use common::{assert_valid, get_seed_count};
+use crate::common::{assert_valid, get_seed_count};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_cuts::{ApproximateSolution, CutKind, CutKinds, SeparationMethod, Separator};

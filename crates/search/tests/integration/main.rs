@@ -1,0 +1,23 @@
+//! The crate's integration tests, in one binary that is linked once.
+
+mod amplified_tolerance;
+mod decimal_data;
+mod default_penalty;
+mod fixed_margins;
+mod inexact_starts;
+mod large_integers;
+mod large_models;
+mod logical_conflicts;
+mod objective_limit;
+mod perturbed_models;
+mod planted_points;
+mod planted_witness;
+mod pool;
+mod random_models;
+mod regressions;
+mod seeds;
+mod strict_oracle;
+mod targets;
+mod tree_features;
+mod unbounded_integers;
+mod zero_cost_rays;
