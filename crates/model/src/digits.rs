@@ -1,7 +1,5 @@
 //! What the decimal digits of a number say about it (`docs/guarantees.md`, Tolerances).
 
-use bigdecimal::{BigDecimal, ToPrimitive};
-
 use crate::is_integer;
 
 /// Returns whether `value` is infinite or has at most 5 decimal places. A sum of such numbers is
@@ -47,29 +45,6 @@ pub(crate) fn convert_to_millionths(value: f64) -> Option<u64> {
     (is_near && millionths > 0.0 && value.abs() <= 4e9).then_some(millionths as u64)
 }
 
-/// Returns the decimal number of at most 15 digits that rounds to `value`, minus `value`. Returns
-/// `None` if there is no such number with at most 22 decimal places.
-#[inline]
-pub fn compute_decimal_residual(value: f64) -> Option<f64> {
-    const POWERS: [f64; 23] = [
-        1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16,
-        1e17, 1e18, 1e19, 1e20, 1e21, 1e22,
-    ];
-    if is_integer(value) || value.is_infinite() {
-        return Some(0.0);
-    }
-    let power_count = POWERS.partition_point(|power| value.abs() * power < 1e15);
-    let power = POWERS[power_count.checked_sub(1)?];
-    let mantissa = (value * power).round();
-    (mantissa / power == value).then(|| -value.mul_add(power, -mantissa) / power)
-}
-
-/// Returns the shortest decimal number that rounds to the finite `value`, minus `value`.
-pub(crate) fn compute_shortest_residual(value: f64) -> Option<f64> {
-    let decimal: BigDecimal = format!("{value:e}").parse().ok()?;
-    (decimal - BigDecimal::try_from(value).ok()?).to_f64()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -83,13 +58,5 @@ mod tests {
         ] {
             assert_eq!(values.map(Digits::classify_number), [expected; 4], "{values:?}");
         }
-    }
-
-    #[test]
-    fn residual_restores_the_decimal_number() {
-        let (value, residual) = (-999_999_999_996.3, compute_decimal_residual(-999_999_999_996.3));
-        assert!(((value + 1e12) + residual.unwrap() - 3.7).abs() < 1e-15);
-        assert_eq!(compute_decimal_residual(0.5), Some(0.0));
-        assert_eq!(compute_decimal_residual(0.1 + 0.2), None);
     }
 }

@@ -3,9 +3,12 @@
 //! Invariant: a [`Problem`] is always a minimization. Only [`Model`] knows the user's objective sense
 //! and names. Every reader and decoder returns a problem that passes [`Problem::validate`].
 
+mod activity;
+mod allowances;
 mod array;
 mod blob;
 mod conflict;
+mod decimal;
 mod digits;
 mod integer_parts;
 mod locality;
@@ -22,6 +25,7 @@ mod validate;
 mod verify;
 mod write;
 
+pub use allowances::{AllowanceOptions, AllowanceSummary, MAX_ALLOWANCE, apply_allowances};
 pub use array::Array;
 pub use blob::{
     BlobReader, BlobWriter, DecodeError, UnfixedBounds, VariableKeys, add_attachment,
@@ -29,7 +33,11 @@ pub use blob::{
     decode_variable_keys,
 };
 pub use conflict::{describe_conflict, split_conflict};
-pub use digits::{Digits, compute_decimal_residual, is_short_decimal};
+pub use decimal::{
+    Decimal, add_decimals, add_decimals_exactly, compute_decimal_residual,
+    compute_shortest_residual,
+};
+pub use digits::{Digits, is_short_decimal};
 pub use locality::order_by_clusters;
 pub use logic::{
     Condition, Indicator, Logic, LogicViolation, OrderedSet, Semicontinuous, is_nonzero,

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Model, Problem, compute_decimal_residual, digits::compute_shortest_residual};
+use crate::{Model, Problem, compute_decimal_residual, compute_shortest_residual};
 
 /// The absolute tolerance on column bounds, and on rows that are not checked exactly.
 pub const FEASIBILITY_TOLERANCE: f64 = 1e-6;
@@ -262,17 +262,6 @@ impl Problem {
         sum
     }
 
-    /// Returns the sum of the terms of `row` at `values`, and the sum of their absolute values.
-    pub fn compute_activity_and_magnitude(&self, row: usize, values: &[f64]) -> (f64, f64) {
-        (self.get_row(row).iter().map(|(column, value)| value * values[column]))
-            .fold((0.0, 0.0), |(sum, magnitude), term| (sum + term, magnitude + term.abs()))
-    }
-
-    /// Returns the activity of `row` to within about one ulp.
-    pub(crate) fn compute_activity(&self, row: usize, values: &[f64]) -> f64 {
-        self.sum_terms(self.get_row(row).iter(), values).sum.get_value()
-    }
-
     /// Returns the objective of `values` for the decimal costs, offset included, to within one ulp.
     pub fn compute_objective(&self, values: &[f64]) -> f64 {
         self.sum_objective(values).sum.get_value()
@@ -296,7 +285,7 @@ impl Problem {
             let terms = costs.clone().map(|(column, cost)| (cost, values[column]));
             for (cost, value) in terms.chain([(self.objective_offset, 1.0)]) {
                 if (cost * value).abs() > 1e4 && has_over_15_digits(cost) {
-                    objective.sum.error += compute_shortest_residual(cost).unwrap_or(0.0) * value;
+                    objective.sum.error += compute_shortest_residual(cost) * value;
                 }
             }
         }

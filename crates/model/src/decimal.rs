@@ -1,0 +1,152 @@
+//! Arithmetic on the decimal numbers that a problem's `f64` values stand for.
+//!
+//! An integer value stands for itself, and any other value for the shortest decimal that rounds to it.
+
+use std::io::Write;
+
+use bigdecimal::{BigDecimal, ToPrimitive};
+
+use crate::is_integer;
+
+/// The powers of ten that are exact in `f64`.
+const POWERS: [f64; 23] = [
+    1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16,
+    1e17, 1e18, 1e19, 1e20, 1e21, 1e22,
+];
+
+/// `mantissa * 10^exponent`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Decimal {
+    pub mantissa: i64,
+    pub exponent: i32,
+}
+
+impl Decimal {
+    /// Returns the finite `value` with the exponent 0 if it is an integer below 2^63, and otherwise
+    /// the shortest decimal that rounds to it.
+    pub fn from_f64(value: f64) -> Self {
+        debug_assert!(value.is_finite(), "value={value} is not finite");
+        if is_integer(value) {
+            return Self { mantissa: value as i64, exponent: 0 };
+        }
+        let mut buffer = [0; 32];
+        write!(&mut buffer[..], "{:e}", value.abs()).expect("an f64 has at most 24 characters");
+        let text = str::from_utf8(&buffer).expect("a number is ASCII").trim_end_matches('\0');
+        let (digits, exponent) = text.split_once('e').expect("the format has an exponent");
+        let digits = digits.bytes().filter(u8::is_ascii_digit);
+        let magnitude = digits.clone().fold(0, |sum, digit| 10 * sum + i64::from(digit - b'0'));
+        let exponent: i32 = exponent.parse().expect("the exponent is an integer");
+        Self {
+            mantissa: if value < 0.0 { -magnitude } else { magnitude },
+            exponent: exponent + 1 - digits.count() as i32,
+        }
+    }
+}
+
+/// Returns the number that the finite `value` stands for.
+pub(crate) fn convert_to_big_decimal(value: f64) -> BigDecimal {
+    if !is_integer(value) && value.fract() == 0.0 {
+        return BigDecimal::try_from(value).expect("value is finite");
+    }
+    let Decimal { mantissa, exponent } = Decimal::from_f64(value);
+    BigDecimal::new(mantissa.into(), (-exponent).into())
+}
+
+/// Returns the `f64` that is nearest to `value`.
+pub(crate) fn round_to_f64(value: &BigDecimal) -> f64 {
+    let (mantissa, scale) = value.as_bigint_and_scale();
+    format!("{mantissa}e{}", -scale).parse().expect("the text is a number")
+}
+
+/// Returns the `f64` that is nearest to the decimal sum. In binary, 1.500001 - 2 is -0.4999990000000001.
+pub fn add_decimals(first: f64, second: f64) -> f64 {
+    let sum = first + second;
+    if second == 0.0 {
+        first
+    } else if first == 0.0 || !sum.is_finite() || is_integer(first) && is_integer(second) {
+        sum
+    } else {
+        round_to_f64(&(convert_to_big_decimal(first) + convert_to_big_decimal(second)))
+    }
+}
+
+/// Returns the `f64` that stands for the decimal sum of two finite numbers, if there is one.
+pub fn add_decimals_exactly(first: f64, second: f64) -> Option<f64> {
+    let sum = add_decimals(first, second);
+    let [exact_first, exact_second, rounded] = [first, second, sum].map(convert_to_big_decimal);
+    (exact_first + exact_second == rounded).then_some(sum)
+}
+
+/// Returns the decimal number of at most 15 digits that rounds to `value`, minus `value`. Returns
+/// `None` if there is no such number with at most 22 decimal places.
+#[inline]
+pub fn compute_decimal_residual(value: f64) -> Option<f64> {
+    if is_integer(value) || !value.is_finite() {
+        return Some(0.0);
+    }
+    let power_count = POWERS.partition_point(|power| value.abs() * power < 1e15);
+    let power = POWERS[power_count.checked_sub(1)?];
+    let mantissa = (value * power).round();
+    (mantissa / power == value).then(|| -value.mul_add(power, -mantissa) / power)
+}
+
+/// Returns the number that `value` stands for, minus `value`.
+#[inline]
+pub fn compute_shortest_residual(value: f64) -> f64 {
+    compute_decimal_residual(value).unwrap_or_else(|| compute_long_residual(value))
+}
+
+fn compute_long_residual(value: f64) -> f64 {
+    let Decimal { mantissa, exponent } = Decimal::from_f64(value);
+    if exponent >= 0 {
+        return 0.0;
+    }
+    let Some(&power) = POWERS.get(-exponent as usize) else {
+        let binary = BigDecimal::try_from(value).expect("value is finite");
+        return (convert_to_big_decimal(value) - binary).to_f64().unwrap_or(0.0);
+    };
+    let high = mantissa as f64;
+    ((mantissa - high as i64) as f64 - value.mul_add(power, -high)) / power
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decimal_is_the_shortest_one() {
+        for (value, mantissa, exponent) in [
+            (-0.25, -25, -2),
+            (1200.0, 1200, 0),
+            (0.1 + 0.2, 30_000_000_000_000_004, -17),
+            (1e-300, 1, -300),
+            (1.5e19, 15, 18),
+        ] {
+            assert_eq!(Decimal::from_f64(value), Decimal { mantissa, exponent });
+        }
+    }
+
+    #[test]
+    fn residual_restores_the_decimal_number() {
+        let (value, residual) = (-999_999_999_996.3, compute_decimal_residual(-999_999_999_996.3));
+        assert!(((value + 1e12) + residual.unwrap() - 3.7).abs() < 1e-15);
+        assert_eq!(compute_decimal_residual(0.5), Some(0.0));
+        assert_eq!(compute_decimal_residual(0.1 + 0.2), None);
+    }
+
+    #[test]
+    fn long_residual_equals_the_exact_difference() {
+        for value in [0.1 + 0.2, -1.0 / 3.0, 1e9 / 7.0, 1e-12 / 3.0, 1e15 + 0.25, 1.5e19] {
+            let difference = convert_to_big_decimal(value) - BigDecimal::try_from(value).unwrap();
+            let error = compute_shortest_residual(value) - round_to_f64(&difference);
+            assert!(error.abs() <= 1e-30 * value.abs(), "value={value}, error={error}");
+        }
+    }
+
+    #[test]
+    fn sum_is_decimal() {
+        assert_eq!(add_decimals(1.500001, -2.0), -0.499999);
+        assert_eq!(add_decimals_exactly(0.1, 0.2), Some(0.3));
+        assert_eq!(add_decimals_exactly(1.0 / 3.0, 1000.0), None);
+    }
+}
