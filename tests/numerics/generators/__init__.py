@@ -1,0 +1,1 @@
+"""Seeded generators of small models whose answers depend on numerical details."""

@@ -1,0 +1,68 @@
+"""The answer that `shunter solve` has to give for a model and its options."""
+
+import time
+from dataclasses import dataclass, field, replace
+
+from gmpy2 import mpq
+
+from oracle.allowances import build_canonical_model
+from oracle.feasibility import CHECK_TOLERANCE, find_violations, round_input_values
+from oracle.model import INFINITY, Model, Rational, Row, Values
+from oracle.relaxation import relax_rows
+from oracle.search import Result, Search
+
+
+@dataclass(frozen=True)
+class Options:
+    fixings: Values = field(default_factory=dict)
+    feasibility_tolerance: Rational | None = None
+    relaxed_rows: list[str] = field(default_factory=list)
+    cutoff: Rational | None = None
+    is_counting: bool = False
+
+
+def limit_violation(model: Model, names: list[str], deadline: float) -> Model:
+    """Returns `model` with the sum of the columns `names` limited to its minimum."""
+    terms = dict.fromkeys(names, mpq(1))
+    columns = {
+        name: replace(column, cost=terms.get(name, mpq(0)))
+        for name, column in model.columns.items()
+    }
+    first_level = replace(model, columns=columns, constant=mpq(0), sign=1)
+    violation = Search(first_level, deadline).find_optimum().objective or mpq(0)
+    return replace(model, rows=model.rows | {"least violation": Row(-INFINITY, violation, terms)})
+
+
+def is_checked_complete_fixing(model: Model, options: Options) -> bool:
+    """Returns whether `options` fix every column at a point that `check` accepts."""
+    return (
+        options.feasibility_tolerance is None
+        and options.fixings.keys() == model.columns.keys()
+        and not find_violations(model, options.fixings, CHECK_TOLERANCE)
+    )
+
+
+def solve_before_deadline(model: Model, options: Options, deadline: float) -> Result:
+    canonical_model = build_canonical_model(model, options.fixings, options.feasibility_tolerance)
+    if options.is_counting:
+        count = Search(canonical_model, deadline).count_solutions(options.cutoff)
+        return Result("counted", solution_count=count)
+    if is_checked_complete_fixing(model, options):
+        values = round_input_values(model, options.fixings)
+        result = Result("optimal", model.compute_objective(values), values)
+    else:
+        relaxed_model, unpriced_names = relax_rows(canonical_model, options.relaxed_rows)
+        if unpriced_names:
+            relaxed_model = limit_violation(relaxed_model, unpriced_names, deadline)
+        result = Search(relaxed_model, deadline).find_optimum()
+    if options.cutoff is None or result.objective is None:
+        return result
+    return result if model.sign * (result.objective - options.cutoff) <= 0 else Result("cutoff")
+
+
+def solve_model(model: Model, options: Options, timeout_seconds: float = 60) -> Result:
+    """Returns the status `timeout` after `timeout_seconds` of processor time."""
+    try:
+        return solve_before_deadline(model, options, time.process_time() + timeout_seconds)
+    except TimeoutError:
+        return Result("timeout")
