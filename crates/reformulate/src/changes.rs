@@ -22,11 +22,7 @@ fn compute_sum_error(first: f64, second: f64) -> f64 {
 impl Draft {
     /// A column whose reference is at a bound, as that of every binary is, changes only its cost,
     /// unless the penalty would round that cost or the objective constant.
-    pub fn charge_changes(
-        &mut self,
-        options: &ChangePenalty,
-        is_version_0: bool,
-    ) -> Result<(), String> {
+    pub fn charge_changes(&mut self, options: &ChangePenalty) -> Result<(), String> {
         let penalty = options.penalty;
         if !(0.0..=MAX_PENALTY).contains(&penalty) {
             return Err(format!("change_penalty is {penalty}; expected 0 to {MAX_PENALTY:e}"));
@@ -47,7 +43,7 @@ impl Draft {
             let error = reference.abs() * compute_sum_error(self.columns.objective[column], slope)
                 + slope.mul_add(reference, -(slope * reference)).abs()
                 + compute_sum_error(self.columns.objective_offset, -slope * reference);
-            if folding_error + error > MAX_FOLDING_ERROR && !is_version_0 {
+            if folding_error + error > MAX_FOLDING_ERROR {
                 self.charge_distance(column, reference, 1.0, penalty);
                 self.charge_distance(column, reference, -1.0, penalty);
                 continue;

@@ -21,7 +21,6 @@ mod logic;
 mod penalties;
 mod penalty_trials;
 mod relaxation;
-mod rounding_comparison;
 
 use std::{sync::Arc, time::Duration};
 
@@ -76,24 +75,14 @@ pub fn reformulate_until_stopped(
     options: &Options,
     should_stop: &dyn Fn() -> bool,
 ) -> Result<JobModel, String> {
-    let model = build_job_model(model, logic, options, false, should_stop)?;
+    let model = build_job_model(model, logic, options, should_stop)?;
     if should_stop() { Err("the reformulation was stopped".into()) } else { Ok(model) }
-}
-
-/// Returns the model that a stored job of rule version 0 has, to compare a submission with that job.
-pub fn reformulate_version_0_model(
-    model: Model,
-    logic: &Logic,
-    options: &Options,
-) -> Result<JobModel, String> {
-    build_job_model(model, logic, options, true, &|| false)
 }
 
 fn build_job_model(
     model: Model,
     logic: &Logic,
     options: &Options,
-    is_version_0: bool,
     should_stop: &dyn Fn() -> bool,
 ) -> Result<JobModel, String> {
     let has_penalties = !options.relaxed_rows.is_empty() || options.change_penalty.is_some();
@@ -105,14 +94,12 @@ fn build_job_model(
     }
     let mut draft = draft::Draft::new(model);
     if let Some(change_penalty) = &options.change_penalty {
-        draft.charge_changes(change_penalty, is_version_0)?;
+        draft.charge_changes(change_penalty)?;
     }
     let slacks = draft.relax_rows(&options.relaxed_rows, logic)?;
     // This follows the relaxation, because a relaxed row implies no bound.
-    let derivations = draft.linearize_logic(logic, options.is_counting, is_version_0)?;
-    if !is_version_0 {
-        draft.raise_default_penalty(&slacks, options, should_stop);
-        draft.mapping.definitions.extend(derivations.map(job_model::Definition::Derivations));
-    }
+    let derivations = draft.linearize_logic(logic, options.is_counting)?;
+    draft.raise_default_penalty(&slacks, options, should_stop);
+    draft.mapping.definitions.extend(derivations.map(job_model::Definition::Derivations));
     Ok(draft.into_job_model())
 }

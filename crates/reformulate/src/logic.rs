@@ -27,6 +27,11 @@ fn add_as_decimals(addend: f64, big_m: f64, digit_count: i32) -> Option<f64> {
     (mantissa / scale == addend).then(|| (mantissa + big_m * scale) / scale)
 }
 
+/// In binary, 1.500001 - 2 is -0.4999990000000001, which is no longer the side of a strict inequality.
+fn add_big_m(addend: f64, big_m: f64) -> f64 {
+    add_as_decimals(addend, big_m, f64::DIGITS as i32).unwrap_or(addend + big_m)
+}
+
 /// Returns whether the sum of `addend` and the integer `big_m` loses digits of `addend`.
 fn is_sum_inexact(addend: f64, big_m: f64) -> bool {
     big_m > MAX_NEGLIGIBLE_RATIO * addend.abs().max(1.0)
@@ -42,7 +47,6 @@ impl Draft {
         &mut self,
         logic: &Logic,
         is_counting: bool,
-        is_version_0: bool,
     ) -> Result<Option<Derivations>, String> {
         if logic.is_empty() {
             return Ok(None);
@@ -57,14 +61,8 @@ impl Draft {
         self.columns.column_upper.clone_from(&bounds.upper);
         (problem.column_lower, problem.column_upper) = (bounds.lower.into(), bounds.upper.into());
         let bounds = ColumnBounds::derive_bounds(&problem, &mut derivations.steps);
-        let mut linearizer = Linearizer {
-            draft: self,
-            bounds,
-            stated_bounds,
-            derivations,
-            is_counting,
-            is_version_0,
-        };
+        let mut linearizer =
+            Linearizer { draft: self, bounds, stated_bounds, derivations, is_counting };
         logic.indicators.iter().try_for_each(|indicator| linearizer.add_indicator(indicator))?;
         logic.semicontinuous.iter().try_for_each(|domain| linearizer.add_semicontinuous(domain))?;
         (1..).zip(&logic.sets).try_for_each(|(number, set)| linearizer.add_set(number, set))?;
@@ -79,8 +77,6 @@ struct Linearizer<'a> {
     stated_bounds: ColumnBounds,
     derivations: Derivations,
     is_counting: bool,
-    /// A stored job of rule version 0 has no complement columns.
-    is_version_0: bool,
 }
 
 impl Linearizer<'_> {
@@ -148,19 +144,15 @@ impl Linearizer<'_> {
             let own_entry = entries.iter().find(|entry| entry.0 == condition.column);
             let mut addends = own_entry.map(|entry| entry.1).into_iter().chain([side]);
             let (switch, coefficient, side) = match condition.value {
-                true if !self.is_version_0
-                    && addends.any(|addend| is_sum_inexact(addend, big_m)) =>
-                {
+                true if addends.any(|addend| is_sum_inexact(addend, big_m)) => {
                     let get_column = || self.add_complement_column(&name, condition.column);
                     (*complement.get_or_insert_with(get_column), -direction * big_m, side)
                 }
-                true => {
-                    (condition.column, direction * big_m, self.add_big_m(side, direction * big_m))
-                }
+                true => (condition.column, direction * big_m, add_big_m(side, direction * big_m)),
                 false => (condition.column, -direction * big_m, side),
             };
             match entries.iter_mut().find(|entry| entry.0 == switch) {
-                Some(entry) => entry.1 = self.add_big_m(entry.1, coefficient),
+                Some(entry) => entry.1 = add_big_m(entry.1, coefficient),
                 None => entries.push((switch, coefficient)),
             }
             let linear_row = Row::from_side(entries, direction, side);
@@ -176,12 +168,6 @@ impl Linearizer<'_> {
                 .add_row(format!("{name} (complement)"), Row { lower: 1.0, upper: 1.0, entries });
         }
         Ok(())
-    }
-
-    /// In binary, 1.500001 - 2 is -0.4999990000000001, which is no longer the side of a strict inequality.
-    fn add_big_m(&self, addend: f64, big_m: f64) -> f64 {
-        let sum = add_as_decimals(addend, big_m, f64::DIGITS as i32);
-        sum.filter(|_| !self.is_version_0).unwrap_or(addend + big_m)
     }
 
     /// Adds a binary for 1 minus `column`. It is 0 where the indicator `name` applies, so its big-M changes no number.

@@ -2,13 +2,13 @@
 
 use jiff::Timestamp;
 use shunter_client::{ApiError, JobStatus, JobUpdate, StartMatch, Upload};
-use shunter_ledger::{BlobHash, ChangeKind, CheckedStart, JobChange, JobId, Operation};
+use shunter_ledger::{BlobHash, ChangeKind, JobChange, JobId, JobRecord, Operation};
 
 use super::{
     Service, parse_job_id,
     request::{convert_error_after_commit, create_key},
     solution::START_CHECK_TIMEOUT,
-    start::{parse_upload, prepare_start, run_preparation},
+    start::{PreparedStart, parse_upload, prepare_start, run_preparation},
     status::{JobMetadata, describe_start},
 };
 
@@ -17,6 +17,13 @@ pub(super) struct StartFindings {
     pub blob: BlobHash,
     pub name_match: StartMatch,
     pub warnings: Vec<String>,
+}
+
+impl StartFindings {
+    pub fn new(start: &PreparedStart) -> Self {
+        let (name_match, warnings) = (start.name_match.clone(), start.warnings.clone());
+        Self { blob: BlobHash::hash_bytes(&start.blob), name_match, warnings }
+    }
 }
 
 impl Service {
@@ -93,8 +100,11 @@ impl Service {
         let prepare_operation = async {
             let mut start = None;
             if let Some(content) = start_file {
-                let (checked, start_findings) = self.check_start_file(id, content).await?;
-                (start, findings) = (Some(checked), Some(start_findings));
+                let record = self.read_record(id).await?;
+                let upload = Upload { file_name: "start".to_owned(), content: content.into() };
+                let prepared = self.prepare_start_file(&record, upload).await?;
+                findings = Some(StartFindings::new(&prepared));
+                start = Some(self.check_start(&record.spec, prepared, START_CHECK_TIMEOUT).await?);
             }
             Ok(Operation::Change { job: id, kind, change, start })
         };
@@ -102,16 +112,14 @@ impl Service {
         self.read_changed_status(id, findings).await.map_err(convert_error_after_commit)
     }
 
-    async fn check_start_file(
+    pub(super) async fn prepare_start_file(
         &self,
-        id: JobId,
-        content: Vec<u8>,
-    ) -> Result<(CheckedStart, StartFindings), ApiError> {
-        let record = self.read_record(id).await?;
-        let model = self.load_model(&record).await?;
-        let upload = Upload { file_name: "start".to_owned(), content: content.into() };
+        record: &JobRecord,
+        upload: Upload,
+    ) -> Result<PreparedStart, ApiError> {
+        let model = self.load_model(record).await?;
         // A stored job does not always list the columns that it fixes.
-        let has_fixings = JobMetadata::decode(&record)?.model.fixed_count > 0;
+        let has_fixings = JobMetadata::decode(record)?.model.fixed_count > 0;
         let listed_blobs = Vec::from_iter(record.starts.iter().map(|start| start.blob));
         let prepare = move |_: &_| {
             parse_upload(&upload, &model.linear).map(|named| {
@@ -123,11 +131,7 @@ impl Service {
                 }
             })
         };
-        let start = run_preparation(prepare).await?;
-        let (name_match, warnings) = (start.name_match.clone(), start.warnings.clone());
-        let checked = self.check_start(&record.spec, start, START_CHECK_TIMEOUT).await?;
-        let blob = checked.start.blob;
-        Ok((checked, StartFindings { blob, name_match, warnings }))
+        run_preparation(prepare).await
     }
 
     /// The status describes the start of the change, which after a retry may not be the latest.

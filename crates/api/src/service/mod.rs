@@ -7,15 +7,18 @@ mod cluster;
 mod error;
 mod estimate;
 mod events;
+mod job_builder;
 mod metrics;
 mod model_cache;
 mod plan;
 mod request;
+mod resubmit;
 mod solution;
 mod start;
 mod start_checks;
 mod status;
 mod streaming;
+mod submission;
 mod submit;
 #[cfg(test)]
 mod tests;
@@ -36,7 +39,7 @@ use shunter_ledger::{BlobHash, Job, JobId, JobRecord, Ledger};
 use shunter_transport::Member;
 pub use solution::{PlanChanges, format_solution};
 pub use status::{compute_gap, describe_job};
-pub use submit::Submission;
+pub use submission::Submission;
 
 use self::error::convert_error;
 

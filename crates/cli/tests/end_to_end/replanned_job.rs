@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use shunter_api::{Service, Submission};
-use shunter_client::JobOptions;
+use shunter_client::{ErrorCode, JobOptions};
 use shunter_coordinator::{Coordinator, CoordinatorConfig};
 use shunter_model::parse_model;
 use shunter_replication::{FileDisk, ReplicaOptions};
@@ -30,9 +30,10 @@ pub async fn start_stored_replica(
     service
 }
 
-/// Commit 6533434 solved `week.lp` on one replica, and then took this submit as job 2.
+/// Commit 6533434 solved `week.lp` on one replica, and then took this submit as job 2. It stored no hash of
+/// its inputs, and another form of the model.
 #[test]
-fn repeated_replanning_submit_finds_its_stored_job() {
+fn repeated_replanning_submit_names_its_stored_job() {
     let sandbox = Sandbox::new();
     let options = JobOptions {
         request_id: Some("changed".into()),
@@ -57,5 +58,7 @@ fn repeated_replanning_submit_finds_its_stored_job() {
             .submit_job(submission, None)
             .await
     });
-    assert_eq!(result.unwrap().job_id, "2");
+    let error = result.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Conflict);
+    assert!(error.message.contains("belongs to job 2"), "{error}");
 }

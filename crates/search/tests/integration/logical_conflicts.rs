@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::{ParsedModel, parse_model, split_conflict};
-use shunter_reformulate::{Options, reformulate_model, reformulate_version_0_model};
+use shunter_reformulate::{Options, reformulate_model};
 use shunter_search::explain_conflict;
 
 /// The first two columns are binary. The others have the stated bounds 0 and 1e5.
@@ -115,10 +115,9 @@ impl Sample {
 }
 
 /// Returns the names in the conflict that presolve finds.
-fn find_conflict(text: &str, is_version_0: bool) -> Option<Vec<String>> {
+fn find_conflict(text: &str, is_translated: bool) -> Option<Vec<String>> {
     let ParsedModel { model, logic, .. } = parse_model(text.as_bytes(), "model", None).unwrap();
-    let reformulate = if is_version_0 { reformulate_version_0_model } else { reformulate_model };
-    let job = reformulate(model, &logic, &Options::default()).unwrap();
+    let job = reformulate_model(model, &logic, &Options::default()).unwrap();
     let stop = AtomicBool::new(false);
     let rows = shunter_presolve::presolve(
         &job.linear.problem,
@@ -128,7 +127,8 @@ fn find_conflict(text: &str, is_version_0: bool) -> Option<Vec<String>> {
     .err()?
     .rows;
     let message = explain_conflict("presolve", job.encode_blob().into(), &rows);
-    Some(split_conflict(&message).1.map(|row| job.linear.row_names[row].clone()).collect())
+    let rows = if is_translated { split_conflict(&message).1.collect() } else { rows };
+    Some(rows.into_iter().map(|row| job.linear.row_names[row].clone()).collect())
 }
 
 #[test]
@@ -137,10 +137,10 @@ fn conflicts_have_no_solution_in_the_stated_model() {
     for seed in 0..3000 {
         let sample = Sample::generate_sample(seed);
         let text = sample.format_lp();
-        let Some(names) = find_conflict(&text, false) else { continue };
+        let Some(names) = find_conflict(&text, true) else { continue };
         assert_eq!(sample.find_solution(&names), None, "seed {seed}, {names:?}\n{text}");
         conflict_count += 1;
-        let linear_names = find_conflict(&text, true).unwrap();
+        let linear_names = find_conflict(&text, false).unwrap();
         untranslated_error_count += usize::from(sample.find_solution(&linear_names).is_some());
     }
     assert!(conflict_count > 1000, "{conflict_count}");

@@ -1,0 +1,174 @@
+//! Builds the model and the starts of a job from a submission, without access to the cluster.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use shunter_client::{ApiError, JobOptions, ModelSummary, Upload};
+use shunter_model::{EXACT_INTEGER_LIMIT, Model, NamedSolution, ParsedModel, add_optional_lists};
+use shunter_reformulate::{ChangePenalty, JobModel, Options, reformulate_until_stopped};
+use tokio_util::sync::CancellationToken;
+
+use super::{
+    request::MAX_LABEL_BYTES,
+    start::{PreparedStart, apply_fixings, list_changed_bounds, parse_upload, prepare_start},
+    submission::{Submission, get_content},
+    variable_keys::{KeyedSolution, parse_variable_keys},
+};
+
+pub struct BuiltJob {
+    pub model_blob: Bytes,
+    /// Its `hash` is empty.
+    pub summary: ModelSummary,
+    /// The solution of `start_job`, and then the start file if that differs.
+    pub starts: Vec<PreparedStart>,
+    /// Without those of `starts`.
+    pub warnings: Vec<String>,
+    /// The time for relaxing rows, whose default penalty takes LP solves.
+    pub penalty_seconds: Option<f64>,
+}
+
+/// `job_solution` is the solution of `start_job`. The default penalty is that of `earlier_model`.
+pub fn build_job(
+    submission: Submission,
+    job_solution: Option<KeyedSolution>,
+    earlier_model: Option<Arc<JobModel>>,
+    cancellation: &CancellationToken,
+) -> Result<BuiltJob, ApiError> {
+    let ParsedModel { mut model, mut logic, mut warnings } = submission.model;
+    model.problem.snap_integer_parts(&mut logic);
+    let unfixed_problem = model.problem.clone();
+    let (fixed_count, fix_warnings) = match &submission.fix {
+        Some(fix) => apply_fixings(&mut model, fix)?,
+        None => (0, Vec::new()),
+    };
+    let mut unfixed_bounds = list_changed_bounds(unfixed_problem, &model.problem);
+    warnings.extend(fix_warnings);
+    if submission.options.count {
+        check_countable(&model)?;
+    }
+    let file_solution =
+        submission.start.as_ref().map(|start| parse_upload(start, &model)).transpose()?;
+    let keys = parse_variable_keys(get_content(&submission.variable_keys), &model.column_names)?;
+    let job_solution =
+        job_solution.map(|solution| solution.rename_variables(&model.column_names, &keys));
+    let reference = file_solution.as_ref().or(job_solution.as_ref());
+    let options =
+        build_reformulation_options(&submission.options, &model, reference, earlier_model)?;
+    // The name may come from the file name, which is no part of the model's identity.
+    let name = std::mem::take(&mut model.name);
+    let summary = ModelSummary {
+        name: name[..name.floor_char_boundary(MAX_LABEL_BYTES)].to_owned(),
+        hash: String::new(),
+        is_maximization: model.sense == shunter_model::Sense::Maximize,
+        row_count: model.problem.row_count(),
+        column_count: model.problem.column_count(),
+        integer_count: model.problem.is_integer.iter().filter(|&&is_integer| is_integer).count(),
+        nonzero_count: model.problem.nonzero_count(),
+        fixed_count,
+        has_variable_keys: !keys.is_empty(),
+    };
+    let parse_blocks = |upload: Upload| {
+        shunter_model::parse_decomposition(&*upload.content, &upload.file_name, &model)
+            .map_err(ApiError::bad_file)
+    };
+    let mut row_blocks = submission.decomposition.map(parse_blocks).transpose()?;
+    let started_at = tokio::time::Instant::now();
+    let mut model =
+        reformulate_until_stopped(model, &logic, &options, &|| cancellation.is_cancelled())
+            .map_err(ApiError::bad_input)?;
+    let penalty_seconds =
+        (!options.relaxed_rows.is_empty()).then(|| started_at.elapsed().as_secs_f64());
+    model.linear.problem = model.linear.problem.normalize_integer_parts();
+    check_integer_magnitudes(&model.linear)?;
+    row_blocks.iter_mut().for_each(|blocks| blocks.resize(model.linear.problem.row_count(), None));
+    let ignores_margins =
+        shunter_search::has_only_fixed_margins(&model.linear.problem, &unfixed_bounds);
+    model.linear.problem.ignores_margins = ignores_margins;
+    let solutions = job_solution.iter().chain(&file_solution);
+    let has_fixing = |column| unfixed_bounds.binary_search_by_key(&column, |entry| entry.0).is_ok();
+    let mut starts =
+        Vec::from_iter(solutions.map(|solution| prepare_start(&model, solution, has_fixing)));
+    starts.dedup_by(|later, earlier| later.blob == earlier.blob);
+    // Workers need these bounds only to ignore margins, and to decide the rule for amplified violations.
+    if fixed_count > 0
+        && !ignores_margins
+        && !shunter_search::amplifies_tolerance(&model.linear.problem)
+    {
+        unfixed_bounds.clear();
+    }
+    let row_blocks = row_blocks.unwrap_or_default();
+    let model_blob = model.encode_blob_with_blocks(&row_blocks);
+    Ok(BuiltJob {
+        penalty_seconds,
+        model_blob: add_optional_lists(model_blob, &row_blocks, &unfixed_bounds, &keys).into(),
+        summary,
+        warnings,
+        starts,
+    })
+}
+
+fn build_reformulation_options(
+    options: &JobOptions,
+    model: &Model,
+    reference: Option<&NamedSolution>,
+    earlier_model: Option<Arc<JobModel>>,
+) -> Result<Options, ApiError> {
+    let create_penalty = |penalty| -> Result<_, ApiError> {
+        let message = "change_penalty needs start, or a start_job that has a solution";
+        let reference = reference.ok_or_else(|| ApiError::bad_input(message))?;
+        Ok(ChangePenalty { penalty, reference: model.match_solution(reference).values })
+    };
+    let patterns = options.relax_rows.iter().map(|text| text.parse());
+    Ok(Options {
+        relaxed_rows: patterns.collect::<Result<_, _>>().map_err(ApiError::bad_input)?,
+        change_penalty: options.change_penalty.map(create_penalty).transpose()?,
+        is_counting: options.count,
+        solve_mip: Some(shunter_search::solve_small_problem),
+        time_limit: options.time_limit.map(Duration::from_secs_f64),
+        earlier_model,
+    })
+}
+
+/// Refuses an integer column that is not fixed, and that a bound or a singleton row keeps beyond 2^53.
+fn check_integer_magnitudes(model: &Model) -> Result<(), ApiError> {
+    let problem = &model.problem;
+    let get_bounds = |column: usize| (problem.column_lower[column], problem.column_upper[column]);
+    let implied_bounds = (0..problem.row_count()).filter_map(|row| {
+        let entries = problem.get_row(row);
+        let (column, value) = entries.iter().next().filter(|_| entries.len() == 1)?;
+        let (first, second) = (problem.row_lower[row] / value, problem.row_upper[row] / value);
+        Some((column, (first.min(second), first.max(second))))
+    });
+    let is_out_of_range = |&(column, (lower, upper)): &(usize, (f64, f64))| {
+        problem.is_integer[column]
+            && problem.column_lower[column] < problem.column_upper[column]
+            // Contradicting bounds make the model infeasible.
+            && lower <= problem.column_upper[column]
+            && upper >= problem.column_lower[column]
+            && lower.max(-upper) >= EXACT_INTEGER_LIMIT
+    };
+    let bounds = (0..problem.column_count()).map(|column| (column, get_bounds(column)));
+    match bounds.chain(implied_bounds).find(is_out_of_range) {
+        Some((column, _)) => Err(ApiError::bad_input(format!(
+            "integer variable {} needs a magnitude of at least 2^53 (9e15), where floating point does \
+             not represent every integer; rescale it or make it continuous",
+            model.column_names[column]
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Allows fixed continuous columns, such as the constants that PuLP and Pyomo write.
+fn check_countable(model: &Model) -> Result<(), ApiError> {
+    let problem = &model.problem;
+    let is_continuous = |&column: &usize| {
+        !problem.is_integer[column] && problem.column_lower[column] != problem.column_upper[column]
+    };
+    if let Some(column) = (0..problem.column_count()).find(is_continuous) {
+        let name = &model.column_names[column];
+        let message =
+            format!("count needs a pure integer model, but variable {name} is continuous");
+        return Err(ApiError::bad_input(message));
+    }
+    Ok(())
+}

@@ -1,0 +1,117 @@
+//! A submit whose request id already belongs to a job.
+
+use shunter_client::{ApiError, JobOptions};
+use shunter_ledger::{
+    Action, BlobHash, CheckedStart, JobId, JobRecord, LedgerError, Operation, Reply,
+};
+
+use super::{
+    Service, Submission, change::StartFindings, error::convert_error, job_builder::build_job,
+    solution::START_CHECK_TIMEOUT, start::run_preparation, status::JobMetadata, submit::build_spec,
+};
+
+/// Returns whether `options` asks for a `start_job` or a replacement that the job with `earlier_options` did not get.
+fn changes_start_job(options: &JobOptions, earlier_options: &JobOptions) -> bool {
+    options.start_job.is_some() && options.start_job != earlier_options.start_job
+        || options.replace && !earlier_options.replace
+}
+
+/// Returns the last start of `operation`, if that is a submit for the model of `record`.
+fn find_start(operation: &Operation, record: &JobRecord) -> Option<CheckedStart> {
+    match operation {
+        Operation::Submit(job) | Operation::Replace { job, .. } => {
+            job.starts.last().filter(|_| job.spec.model == record.spec.model).cloned()
+        }
+        Operation::Resubmit { job, start } => (*job == record.id).then(|| start.clone()),
+        Operation::WithPreparation { operation, .. } => find_start(operation, record),
+        _ => None,
+    }
+}
+
+impl Service {
+    /// `record` is the job that has the request id of `submission`. It takes a start file that it lacks,
+    /// but nothing from `start_job`, which may have improved or been deleted since.
+    pub(super) async fn prepare_resubmit(
+        &self,
+        record: JobRecord,
+        submission: Submission,
+        submission_hash: BlobHash,
+        findings: &mut Option<StartFindings>,
+    ) -> Result<Operation, ApiError> {
+        let (job, metadata) = (record.id, JobMetadata::decode(&record)?);
+        let (options, start_file) = (submission.options.clone(), submission.start.clone());
+        if changes_start_job(&options, &metadata.options) {
+            let error = LedgerError::RequestIdConflict { request_id: record.spec.request_id, job };
+            return Ok(Operation::RecordResult(Err(error)));
+        }
+        let has_hash = self.read_job(job, |job| job.submission_hash.is_some()).await?;
+        let model = match has_hash && self.contains_blob(record.spec.model) {
+            true => record.spec.model,
+            false => self.rebuild_model(&record, submission).await?,
+        };
+        let spec = build_spec(model, &JobMetadata { options, ..metadata })?;
+        let result =
+            self.read_job(job, |job| job.match_submission(&spec, Some(submission_hash))).await?;
+        if let Some(upload) = start_file.filter(|_| result.is_ok()) {
+            let start = self.prepare_start_file(&record, upload).await?;
+            let blob = findings.insert(StartFindings::new(&start)).blob;
+            if record.starts.iter().all(|earlier| earlier.blob != blob) {
+                let start = self.check_start(&record.spec, start, START_CHECK_TIMEOUT).await?;
+                return Ok(Operation::Resubmit { job, start });
+            }
+        }
+        Ok(Operation::RecordResult(result.map(Reply::Submitted)))
+    }
+
+    /// Returns the hash of the model of `submission`, and restores that blob if `record` has lost it.
+    async fn rebuild_model(
+        &self,
+        record: &JobRecord,
+        mut submission: Submission,
+    ) -> Result<BlobHash, ApiError> {
+        if !JobMetadata::decode(record)?.model.has_variable_keys {
+            submission.variable_keys = None;
+        }
+        let mut job_solution = None;
+        if let Some(id) = submission.parse_start_job()?.filter(|_| submission.start.is_none()) {
+            let start = self.load_start_from_job(id, &mut submission).await;
+            job_solution = start.ok().flatten().map(|(_, solution)| solution);
+            // Without its reference the model cannot be restored, but the submit still finds its job.
+            submission.options.change_penalty.take_if(|_| job_solution.is_none());
+        }
+        let (hash, blob) = run_preparation(|stop| {
+            let blob = build_job(submission, job_solution, None, stop)?.model_blob;
+            Ok::<_, ApiError>((BlobHash::hash_bytes(&blob), blob))
+        })
+        .await?;
+        if record.list_blobs().contains(&hash) && !self.contains_blob(hash) {
+            let action = Action::ReplicateBlob(self.put_blob(blob).await?);
+            self.coordinator.propose(action).await.map_err(convert_error)?;
+        }
+        Ok(hash)
+    }
+
+    /// A concurrent submit with the same request id may have created job `id` during the preparation of this
+    /// one, and the ledger then compares only their models. Returns the start of `operation` if the job lacks
+    /// it, and a conflict as for any repeated submit. Each attempt checks this, so a retry completes an earlier one.
+    pub(super) fn find_dropped_start(
+        &self,
+        id: JobId,
+        options: &JobOptions,
+        operation: Option<Operation>,
+    ) -> Result<Option<CheckedStart>, ApiError> {
+        let replica = self.coordinator.get_replica();
+        let Ok(record) =
+            replica.with_state(|state| state.0.get_job(id).map(|job| job.record.clone()))
+        else {
+            return Ok(None);
+        };
+        if changes_start_job(options, &JobMetadata::decode(&record)?.options) {
+            let request_id = record.spec.request_id;
+            return Err(convert_error(LedgerError::RequestIdConflict { request_id, job: id }));
+        }
+        let start = operation.and_then(|operation| find_start(&operation, &record));
+        Ok(start
+            .filter(|checked| record.starts.iter().all(|start| start.blob != checked.start.blob)))
+    }
+}

@@ -1,0 +1,81 @@
+//! The files and options of a submit, their validation, and the hash that identifies their model.
+
+use shunter_client::{ApiError, JobOptions, Upload};
+use shunter_ledger::{BlobHash, JobId};
+use shunter_model::ParsedModel;
+
+use super::{
+    change::validate_limits,
+    parse_job_id,
+    request::{hash_parts, validate_label, validate_request_id},
+};
+
+/// The longest row name, and a penalty.
+const MAX_PATTERN_BYTES: usize = 4200;
+
+/// Everything that defines a new job.
+#[derive(Clone)]
+pub struct Submission {
+    pub model: ParsedModel,
+    pub options: JobOptions,
+    pub start: Option<Upload>,
+    pub fix: Option<Upload>,
+    pub decomposition: Option<Upload>,
+    pub variable_keys: Option<Upload>,
+}
+
+impl Submission {
+    /// Hashes the files that define the job's model, apart from the start.
+    pub(super) fn hash_model_files(&mut self) -> BlobHash {
+        // The name may come from the file name, which is no part of the model's identity.
+        let name = std::mem::take(&mut self.model.model.name);
+        let (model, logic) = (self.model.model.encode_blob(), format!("{:?}", self.model.logic));
+        self.model.model.name = name;
+        let (fix, decomposition) = (get_content(&self.fix), get_content(&self.decomposition));
+        hash_parts(&[&model, logic.as_bytes(), fix, decomposition])
+    }
+
+    /// Extends `files_hash` by the other inputs of the job's model. Jobs store the result, so a new
+    /// option must leave it unchanged at its default value.
+    pub(super) fn hash_model_inputs(&self, files_hash: BlobHash) -> Result<BlobHash, ApiError> {
+        let JobOptions { change_penalty, relax_rows, .. } = &self.options;
+        let reference_file = self.start.as_ref().filter(|_| change_penalty.is_some());
+        let reference_job =
+            self.parse_start_job()?.filter(|_| change_penalty.is_some() && self.start.is_none());
+        let penalties = serde_json::to_vec(&(reference_job, change_penalty, relax_rows));
+        let penalties = penalties.map_err(ApiError::failed)?;
+        let mut parts = vec![&files_hash.0[..], &penalties];
+        parts.extend(reference_file.map(|upload| &upload.content[..]));
+        Ok(hash_parts(&parts))
+    }
+
+    pub(super) fn parse_start_job(&self) -> Result<Option<JobId>, ApiError> {
+        self.options.start_job.as_deref().map(parse_job_id).transpose()
+    }
+
+    pub(super) fn set_replaced_job(&mut self, job_id: &str) {
+        let options = &mut self.options;
+        (options.request_id, options.start_job) = (None, Some(job_id.to_owned()));
+        options.replace = true;
+    }
+}
+
+pub(super) fn get_content(upload: &Option<Upload>) -> &[u8] {
+    upload.as_ref().map_or(&[], |upload| &upload.content)
+}
+
+pub(super) fn validate_options(options: &JobOptions) -> Result<(), ApiError> {
+    validate_limits(Some(options.gap), options.time_limit)?;
+    options.name.iter().try_for_each(|name| validate_label("name", name))?;
+    options.request_id.iter().try_for_each(|request_id| validate_request_id(request_id))?;
+    let mut pattern_lengths = options.relax_rows.iter().map(String::len);
+    if let Some(length) = pattern_lengths.find(|&length| length > MAX_PATTERN_BYTES) {
+        return Err(ApiError::bad_input(format!(
+            "a relax_rows pattern has {length} bytes; the limit is {MAX_PATTERN_BYTES}"
+        )));
+    }
+    if options.replace && options.start_job.is_none() {
+        return Err(ApiError::bad_input("replace needs start_job, the job to stop"));
+    }
+    Ok(())
+}
