@@ -30,7 +30,8 @@ pub struct CheckReport {
     pub objective: f64,
     /// What the point violates in the canonical model.
     pub canonical_violations: Vec<NamedViolation>,
-    /// Those of `canonical_violations` that exceed the file's numbers by over 1e-6.
+    /// Those of `canonical_violations` that exceed the file's numbers by over 1e-6, or belong to a row
+    /// with only integer coefficients and columns.
     pub violations: Vec<NamedViolation>,
 }
 
@@ -121,7 +122,7 @@ fn compare_with_literal(
 ) -> (Violation, bool) {
     let Violation { kind, index, value, .. } = violation;
     let (lower, upper, (lower_distance, upper_distance), magnitude) = match kind {
-        ViolationKind::Row => (
+        ViolationKind::Row if !literal.has_integer_activity(index) => (
             literal.row_lower[index],
             literal.row_upper[index],
             literal.compute_side_distances(index, values),

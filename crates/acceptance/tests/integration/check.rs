@@ -29,6 +29,14 @@ fn check_accepts_small_violations_and_reports_them() {
 }
 
 #[test]
+fn row_with_integer_activities_has_no_tolerance() {
+    assert_eq!(
+        get_verdicts("min\nst\n a <= 2.9999999\ngen\n a\nend", &[3.0], None),
+        (false, false)
+    );
+}
+
+#[test]
 fn feasibility_tolerance_selects_the_canonical_model() {
     let text = "min\nst\n 0.333333 x >= 1\nend";
     assert_eq!(get_verdicts(text, &[3.000002], None), (true, true));
@@ -106,7 +114,7 @@ fn side_admits_noise_with_integer_coefficients_and_its_allowance_otherwise() {
         (19.99, 59.969999, 2),
         (0.1 + 0.2, 0.899999, 2),
         (0.150001, 0.15, 0),
-        (0.333333, 0.999998, 2),
+        (0.333333, 0.999998, 3),
     ] {
         for sign in [1.0, -1.0] {
             let largest = find_largest_value(60.0, coefficient, side, sign);

@@ -42,12 +42,21 @@ pub(super) fn has_more_places(value: f64, place_count: u32) -> bool {
     }
 }
 
-/// Returns whether `value` has 1 to 5 decimal places and over 7 significant digits.
-pub(super) fn is_large_decimal(value: f64) -> bool {
-    value.abs() >= 100.0
-        && has_more_places(value, 0)
-        && !has_more_places(value, 5)
-        && Decimal::from_f64(value).mantissa.abs() >= 10_000_000
+/// Returns whether `value` is exactly 1e-6 from a number with at most 4 decimal places, as the side
+/// of a strict inequality is.
+pub(super) fn is_margin(value: f64) -> bool {
+    has_more_places(value, 5)
+        && !has_more_places(value, 6)
+        && matches!(Decimal::from_f64(value).mantissa.abs() % 100, 1 | 99)
+}
+
+/// Returns half a unit of the last digit relative to `value`, if that has 1 to 5 decimal places and
+/// at least 6 significant digits.
+pub(super) fn compute_relative_error(value: f64) -> Option<f64> {
+    let is_candidate =
+        value.abs() >= 1.0 && has_more_places(value, 0) && !has_more_places(value, 5);
+    let mantissa = is_candidate.then(|| Decimal::from_f64(value).mantissa.abs())?;
+    (mantissa >= 100_000).then(|| 0.5 / mantissa as f64)
 }
 
 #[cfg(test)]
@@ -66,8 +75,14 @@ mod tests {
     }
 
     #[test]
-    fn large_decimal_has_over_seven_digits() {
-        assert_eq!([168_189.682_5, -100.00001, 1_234_567.8].map(is_large_decimal), [true; 3]);
-        assert_eq!([12_345.67, 123_456_789.0, 100.000001].map(is_large_decimal), [false; 3]);
+    fn margin_is_one_millionth_from_four_places() {
+        assert_eq!([0.150001, -0.062499, 1e-6].map(is_margin), [true; 3]);
+        assert_eq!([0.333333, 0.428571, 0.1500001, 0.01].map(is_margin), [false; 4]);
+    }
+
+    #[test]
+    fn relative_error_needs_a_short_decimal_with_six_digits() {
+        assert_eq!(compute_relative_error(-62_500.1), Some(0.5 / 625_001.0));
+        assert_eq!([123.45, 123_456_789.0, 100.000001].map(compute_relative_error), [None; 3]);
     }
 }

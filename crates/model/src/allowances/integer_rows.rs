@@ -2,10 +2,17 @@
 
 use num_integer::Integer;
 
-use super::digits::Digits;
+use super::digits::{Digits, has_more_places};
 use crate::{Decimal, Problem};
 
 impl Problem {
+    /// Returns whether `row` has only integer coefficients and columns.
+    pub fn has_integer_activity(&self, row: usize) -> bool {
+        self.get_row(row)
+            .iter()
+            .all(|(column, value)| self.is_integer[column] && !has_more_places(value, 0))
+    }
+
     /// Returns a problem with the same points, whose relaxation gains nothing from the allowance of
     /// a row that has only integer columns.
     pub fn round_integer_rows(&self) -> Self {

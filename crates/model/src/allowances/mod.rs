@@ -15,11 +15,11 @@ mod summary;
 #[cfg(test)]
 mod tests;
 
-use rule::DefaultRule;
+use rule::AllowanceRule;
 pub use rule::MAX_ALLOWANCE;
 pub use summary::AllowanceSummary;
 
-use crate::{Logic, Problem, add_decimals};
+use crate::{Logic, Problem};
 
 /// What defines a canonical model, apart from the model file.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -38,38 +38,11 @@ pub fn apply_allowances(
     options: &AllowanceOptions,
 ) -> (Problem, Logic) {
     let enforced = logic.enforce_indicators(problem, |_| true);
-    let fixed_values = list_fixed_values(problem, &options.fixings);
-    let rule = DefaultRule::new(&enforced, &fixed_values, &options.fixings);
-    let widen_row = |row: usize| match options.feasibility_tolerance {
-        Some(tolerance) => (
-            add_decimals(enforced.row_lower[row], -tolerance),
-            add_decimals(enforced.row_upper[row], tolerance),
-        ),
-        None => rule.widen_row(row),
-    };
-    let widen_bound = |column: usize, bound: f64, direction: f64| {
-        let allowance = match options.feasibility_tolerance {
-            Some(tolerance) => fixed_values[column].map_or(0.0, |_| tolerance),
-            None => rule.compute_bound_allowance(column, bound),
-        };
-        let widened = add_decimals(bound, direction * allowance);
-        match problem.is_integer[column] && digits::has_more_places(widened, 5) {
-            true => direction * (direction * widened).floor() + 0.0,
-            false => widened,
-        }
-    };
-    let widen_column = |column: usize| {
-        let lower = widen_bound(column, problem.column_lower[column], -1.0);
-        let upper = widen_bound(column, problem.column_upper[column], 1.0);
-        match fixed_values[column] {
-            Some(value) => (lower.max(value), upper.min(value)),
-            None => (lower, upper),
-        }
-    };
+    let rule = AllowanceRule::new(&enforced, options);
     let (mut row_lower, mut row_upper): (Vec<_>, Vec<_>) =
-        (0..problem.row_count()).map(widen_row).unzip();
+        (0..problem.row_count()).map(|row| rule.widen_row(row)).unzip();
     let (column_lower, column_upper): (Vec<_>, Vec<_>) =
-        (0..problem.column_count()).map(widen_column).unzip();
+        (0..problem.column_count()).map(|column| rule.widen_column(column)).unzip();
     let mut logic = logic.clone();
     for indicator in &mut logic.indicators {
         let row = indicator.row;
@@ -77,8 +50,7 @@ pub fn apply_allowances(
         indicator.upper = std::mem::replace(&mut row_upper[row], problem.row_upper[row]);
     }
     for domain in &mut logic.semicontinuous {
-        domain.lower = widen_bound(domain.column, domain.lower, -1.0);
-        domain.upper = widen_bound(domain.column, domain.upper, 1.0);
+        (domain.lower, domain.upper) = rule.widen_bounds(domain.column, domain.lower, domain.upper);
     }
     let canonical = Problem {
         row_lower: row_lower.into(),
@@ -88,16 +60,4 @@ pub fn apply_allowances(
         ..problem.clone()
     };
     (canonical, logic)
-}
-
-/// Returns for each column its fixing, or else the value of a continuous column with equal bounds.
-fn list_fixed_values(problem: &Problem, fixings: &[(usize, f64)]) -> Vec<Option<f64>> {
-    let mut values = Vec::from_iter((0..problem.column_count()).map(|column| {
-        let lower = problem.column_lower[column];
-        (lower == problem.column_upper[column] && !problem.is_integer[column]).then_some(lower)
-    }));
-    for &(column, value) in fixings {
-        values[column] = Some(value);
-    }
-    values
 }

@@ -3,8 +3,9 @@
 use std::cell::OnceCell;
 
 use super::{
-    digits::{Digits, has_more_places},
-    shares::find_large_decimal_columns,
+    AllowanceOptions,
+    digits::{Digits, has_more_places, is_margin},
+    shares::compute_component_errors,
 };
 use crate::{Problem, add_decimals, is_integer};
 
@@ -15,100 +16,146 @@ const ROUNDING_ALLOWANCE: f64 = 4.99e-7;
 /// Leaves 1e-9 for the arithmetic of another program's check at 1e-6.
 const EQUATION_ALLOWANCE: f64 = 9.99e-7;
 const NOISE_ALLOWANCE: f64 = 1e-8;
-/// The largest relative rounding error at 8 significant digits.
-const SHARE_ALLOWANCE: f64 = 5e-8;
 /// The side of a row with integer activities is an integer if it is this close to one.
 const INTEGER_SIDE_NOISE: f64 = 1e-9;
 /// A job's own solution meets the canonical sides only up to these errors, and may be fixed again.
 const ABSOLUTE_FIXING_ERROR: f64 = 1e-10;
 const RELATIVE_FIXING_ERROR: f64 = 1e-15;
 
-/// The rule that applies without `--feasibility-tolerance`.
-pub(super) struct DefaultRule<'a> {
+pub(super) struct AllowanceRule<'a> {
     /// The rows of indicators have their sides.
     problem: &'a Problem,
-    /// By column: its fixing, or else the only value that its bounds admit.
-    fixed_values: &'a [Option<f64>],
+    feasibility_tolerance: Option<f64>,
+    /// By column: its fixing, or else the value of a continuous column with equal bounds.
+    fixed_values: Vec<Option<f64>>,
     /// By column: the class of a fixed continuous value, and otherwise `Short`.
     fixed_digits: Vec<Digits>,
-    is_large_decimal_column: OnceCell<Vec<bool>>,
+    component_errors: OnceCell<Vec<f64>>,
 }
 
-impl<'a> DefaultRule<'a> {
-    pub fn new(
-        problem: &'a Problem,
-        fixed_values: &'a [Option<f64>],
-        fixings: &[(usize, f64)],
-    ) -> Self {
-        let classify_column = |column: usize| {
-            Digits::classify_numbers(fixed_values[column].filter(|_| !problem.is_integer[column]))
-        };
-        let mut fixed_digits = Vec::from_iter((0..problem.column_count()).map(classify_column));
+impl<'a> AllowanceRule<'a> {
+    pub fn new(problem: &'a Problem, options: &AllowanceOptions) -> Self {
+        let mut fixed_values = Vec::from_iter((0..problem.column_count()).map(|column| {
+            let lower = problem.column_lower[column];
+            (lower == problem.column_upper[column] && !problem.is_integer[column]).then_some(lower)
+        }));
+        for &(column, value) in &options.fixings {
+            fixed_values[column] = Some(value);
+        }
+        let mut fixed_digits =
+            Vec::from_iter(fixed_values.iter().copied().map(Digits::classify_numbers));
         // The values of one file are rounded alike, also those whose last digits happen to be 0.
-        let fixings = fixings.iter().filter(|&&(column, _)| !problem.is_integer[column]);
-        let file_digits = Digits::classify_numbers(fixings.clone().map(|&(_, value)| value));
-        for &(column, _) in fixings.filter(|&&(_, value)| has_more_places(value, 2)) {
+        let file_digits = Digits::classify_numbers(options.fixings.iter().map(|&(_, value)| value));
+        for &(column, _) in options.fixings.iter().filter(|&&(_, value)| has_more_places(value, 2))
+        {
             fixed_digits[column] = file_digits;
         }
-        Self { problem, fixed_values, fixed_digits, is_large_decimal_column: OnceCell::new() }
+        let (feasibility_tolerance, component_errors) =
+            (options.feasibility_tolerance, OnceCell::new());
+        Self { problem, feasibility_tolerance, fixed_values, fixed_digits, component_errors }
     }
 
     /// Returns the canonical sides of `row`.
     pub fn widen_row(&self, row: usize) -> (f64, f64) {
-        let (problem, entries) = (self.problem, self.problem.get_row(row));
-        let (lower, upper) = (problem.row_lower[row], problem.row_upper[row]);
-        let columns = entries.indices.iter().map(|&column| column as usize);
-        let has_only_integers = columns.clone().all(|column| problem.is_integer[column]);
-        if has_only_integers && entries.values.iter().all(|&value| !has_more_places(value, 0)) {
-            return (snap_integer_side(lower), snap_integer_side(upper));
+        let sides @ [lower, upper] = [self.problem.row_lower[row], self.problem.row_upper[row]];
+        let fixed_digits = self.iterate_columns(row).map(|column| self.fixed_digits[column]).max();
+        let fixed_digits = fixed_digits.unwrap_or(Digits::Short);
+        let mut allowances = match self.feasibility_tolerance {
+            Some(tolerance) => [tolerance; 2],
+            None if self.problem.has_integer_activity(row) => {
+                return sides.map(snap_integer_side).into();
+            }
+            None if self.iterate_columns(row).all(|column| self.problem.is_integer[column]) => {
+                self.compute_integer_allowances(row, sides)
+            }
+            None => self.compute_continuous_allowances(row, sides, fixed_digits),
+        };
+        if fixed_digits != Digits::Short {
+            let error = self.bound_fixing_error(row);
+            allowances = allowances.map(|value| (value + error).min(MAX_ALLOWANCE).max(value));
         }
-        let fixed_digits =
-            columns.map(|column| self.fixed_digits[column]).max().unwrap_or(Digits::Short);
-        let term_digits =
-            fixed_digits.max(Digits::classify_numbers(entries.values.iter().copied()));
-        let least_allowance = match lower == upper {
-            true => self.compute_equation_allowance(row, fixed_digits, term_digits),
-            false => 0.0,
-        };
-        let fixing_error =
-            if fixed_digits == Digits::Short { 0.0 } else { self.bound_fixing_error(row) };
-        let compute_allowance = |side: f64| {
-            let digits = term_digits.max(Digits::classify_number(side));
-            let allowance = get_allowance(digits, has_only_integers).max(least_allowance);
-            (allowance + fixing_error).min(MAX_ALLOWANCE)
-        };
-        (
-            add_decimals(lower, -compute_allowance(lower)),
-            add_decimals(upper, compute_allowance(upper)),
-        )
+        (add_decimals(lower, -allowances[0]), add_decimals(upper, allowances[1]))
     }
 
-    pub fn compute_bound_allowance(&self, column: usize, bound: f64) -> f64 {
-        let digits = Digits::classify_number(bound).max(self.fixed_digits[column]);
-        get_allowance(digits, self.problem.is_integer[column])
+    /// Returns the canonical bounds of `column`.
+    pub fn widen_column(&self, column: usize) -> (f64, f64) {
+        let (lower, upper) = self.widen_bounds(
+            column,
+            self.problem.column_lower[column],
+            self.problem.column_upper[column],
+        );
+        self.fixed_values[column]
+            .map_or((lower, upper), |value| (lower.max(value), upper.min(value)))
     }
 
-    fn compute_equation_allowance(
+    /// Returns the canonical form of a range of `column`.
+    pub fn widen_bounds(&self, column: usize, lower: f64, upper: f64) -> (f64, f64) {
+        let is_integer_column = self.problem.is_integer[column];
+        let widen_bound = |bound: f64, direction: f64| {
+            let digits = Digits::classify_number(bound).max(self.fixed_digits[column]);
+            let limit = self.feasibility_tolerance.unwrap_or(MAX_ALLOWANCE);
+            let widened = add_decimals(
+                bound,
+                direction * get_allowance(digits, is_integer_column).min(limit),
+            );
+            match is_integer_column && digits != Digits::Short {
+                true => direction * (direction * widened).floor() + 0.0,
+                false => widened,
+            }
+        };
+        (widen_bound(lower, -1.0), widen_bound(upper, 1.0))
+    }
+
+    fn iterate_columns(&self, row: usize) -> impl Iterator<Item = usize> {
+        self.problem.get_row(row).indices.iter().map(|&column| column as usize)
+    }
+
+    /// `row` has only integer columns.
+    fn compute_integer_allowances(&self, row: usize, sides: [f64; 2]) -> [f64; 2] {
+        let coefficients = self.problem.get_row(row).values.iter().copied();
+        let digits = Digits::classify_numbers(coefficients.clone());
+        let is_rounded = digits == Digits::Rounded && !coefficients.clone().any(is_margin);
+        // 3 * 0.333333 >= 1 holds, and 0.150001 <= 0.15 does not.
+        sides.map(|side| match is_rounded && !is_margin(side) {
+            true => MAX_ALLOWANCE,
+            false => get_allowance(digits.max(Digits::classify_number(side)), true),
+        })
+    }
+
+    /// `row` has a continuous column. A fixed value counts as a coefficient.
+    fn compute_continuous_allowances(
         &self,
         row: usize,
+        sides: [f64; 2],
         fixed_digits: Digits,
-        term_digits: Digits,
-    ) -> f64 {
-        let mut columns = self.problem.get_row(row).indices.iter().map(|&column| column as usize);
-        let is_fixed = |column: usize| self.fixed_values[column].is_some();
-        let is_share = |column: usize| {
-            let find_columns = || find_large_decimal_columns(self.problem);
-            self.is_large_decimal_column.get_or_init(find_columns)[column]
+    ) -> [f64; 2] {
+        let problem = self.problem;
+        let digits =
+            Digits::classify_numbers(problem.get_row(row).values.iter().copied()).max(fixed_digits);
+        let is_fixed = |column: usize| {
+            self.fixed_values[column].is_some()
+                || problem.column_lower[column] == problem.column_upper[column]
         };
-        if fixed_digits == Digits::Rounded && columns.clone().all(is_fixed) {
-            MAX_ALLOWANCE
-        } else if term_digits == Digits::Rounded {
-            EQUATION_ALLOWANCE
-        } else if self.problem.row_upper[row].abs() == 1.0 && columns.all(is_share) {
-            SHARE_ALLOWANCE
-        } else {
-            0.0
-        }
+        let least_allowance = match sides {
+            // Without a free column, the allowance changes no optimum.
+            _ if fixed_digits != Digits::Short && self.iterate_columns(row).all(is_fixed) => {
+                MAX_ALLOWANCE
+            }
+            [lower, upper] if lower == upper && digits == Digits::Rounded => EQUATION_ALLOWANCE,
+            [1.0, 1.0] | [-1.0, -1.0] => self.compute_share_allowance(row),
+            _ => 0.0,
+        };
+        sides.map(|side| {
+            get_allowance(digits.max(Digits::classify_number(side)), false).max(least_allowance)
+        })
+    }
+
+    /// Lets shares that sum to 1 fall short by the relative error of the capacities that limit them.
+    fn compute_share_allowance(&self, row: usize) -> f64 {
+        let errors = self.component_errors.get_or_init(|| compute_component_errors(self.problem));
+        (self.iterate_columns(row).map(|column| errors[column]).reduce(f64::min))
+            .filter(|&error| error > 0.0)
+            .map_or(0.0, |error| error.clamp(NOISE_ALLOWANCE, ROUNDING_ALLOWANCE))
     }
 
     fn bound_fixing_error(&self, row: usize) -> f64 {

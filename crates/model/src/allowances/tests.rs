@@ -29,6 +29,7 @@ fn sides_follow_the_table() {
         (1.0, false, (0.333333, 0.333333), (0.333332501, 0.333333499)),
         (1.0 / 3.0, false, (1.0, 1.0), (0.99999999, 1.00000001)),
         (1.0 / 3.0, true, (1.0, 2.0), (0.999999501, 2.000000499)),
+        (0.333333, true, (1.0, 2.000001), (0.999999, 2.000001499)),
         (1.0, true, (1.0000000001, 2.9999999), (1.0, 2.9999999)),
         (1.0, true, (0.0, 2.3 - 0.3), (0.0, 2.0)),
     ] {
@@ -49,7 +50,7 @@ fn feasibility_tolerance_replaces_the_table() {
 
 #[test]
 fn share_allowance_needs_a_connection_through_continuous_columns() {
-    for (is_link_integer, expected) in [(false, (0.99999995, 1.00000005)), (true, (1.0, 1.0))] {
+    for (is_link_integer, expected) in [(false, (0.99999999, 1.00000001)), (true, (1.0, 1.0))] {
         let mut builder = build_row(1.0, false, (1.0, 1.0));
         let link = builder.add_column(0.0, 0.0, INFINITY, is_link_integer);
         builder.add_row(-INFINITY, 0.0, [(0, 5e5), (link, -1.0)]);
@@ -61,13 +62,16 @@ fn share_allowance_needs_a_connection_through_continuous_columns() {
 
 #[test]
 fn fixed_value_widens_its_rows_and_does_not_move() {
-    let problem = build_row(3.0, false, (1.0, INFINITY)).build();
-    let options = AllowanceOptions { feasibility_tolerance: None, fixings: vec![(0, 0.3333333)] };
+    let mut builder = build_row(3.0, false, (1.0, INFINITY));
+    let free_column = builder.add_column(0.0, 0.0, 1.0, false);
+    builder.add_row(1.0, INFINITY, [(0, 3.0), (free_column, 1.0)]);
+    let options = AllowanceOptions { feasibility_tolerance: None, fixings: vec![(0, 0.333333)] };
+    let problem = builder.build();
     let canonical = widen_problem(&problem, &options);
-    assert_eq!((canonical.column_lower[0], canonical.column_upper[0]), (0.3333333, 0.3333333));
+    assert_eq!((canonical.column_lower[0], canonical.column_upper[0]), (0.333333, 0.333333));
     let summary = AllowanceSummary::compare_problems(&problem, &canonical);
-    assert_eq!((summary.row_count, summary.column_count), (1, 0));
-    assert!((4.99e-7..5e-7).contains(&summary.maximum), "{summary}");
+    assert_eq!(summary, AllowanceSummary { row_count: 2, column_count: 0, maximum: 1e-6 });
+    assert!((4.99e-7..5e-7).contains(&problem.measure_row_allowance(&canonical, 1)));
 }
 
 #[test]
@@ -92,7 +96,7 @@ fn logical_constraints_get_the_allowances_of_rows_and_bounds() {
 fn integer_rows_are_rounded_to_attainable_sides() {
     for (coefficient, sides, expected) in [
         (2.5, (2.500001, 12.4999999), (5.0, 12.5)),
-        (0.333333, (-1.0, 0.999998), (-0.999999, 0.666666)),
+        (0.333333, (-1.0, 0.999998), (-0.999999, 0.999999)),
         (1.0, (0.5, 2.9999999), (0.5, 2.0)),
         // No `f64` stands for 90 * 0.3333333333333333.
         (1.0 / 3.0, (0.0, 30.0), (0.0, 30.000000499)),
