@@ -15,6 +15,7 @@ mod cutoff;
 mod encoding;
 mod exploration;
 mod frontier;
+mod guarded_bound;
 mod path;
 mod statistics;
 mod subtree;
@@ -26,5 +27,6 @@ pub use cutoff::{
 pub use encoding::{decode_nodes, encode_nodes};
 pub use exploration::{Exploration, Hint, OpenLeaf};
 pub use frontier::{Checkpoint, Frontier, QueuedNode, Selection, Task, TaskId};
+pub use guarded_bound::GuardedBound;
 pub use statistics::{Statistics, ThreadSeconds};
 pub use subtree::{Refinement, Subtree, SubtreeError, SubtreeNode};

@@ -114,7 +114,7 @@ impl Frontier {
     }
 
     fn describe_node(&self, key: TaskId) -> QueuedNode {
-        QueuedNode { bound: self.nodes[key].bound, depth: self.nodes[key].link.depth }
+        QueuedNode { bound: self.nodes[key].bound.get_value(), depth: self.nodes[key].link.depth }
     }
 
     /// Adds the refinement of the held leaf `root`, whose open leaves become held leaves. A branched
@@ -138,11 +138,11 @@ impl Frontier {
                     preorder.push(SubtreeNode::Closed { solution_count });
                 }
                 State::Unsolvable => {
-                    preorder.push(SubtreeNode::Open { bound: node.bound });
+                    preorder.push(SubtreeNode::Open { bound: node.bound.get_value() });
                     checkpoint.unsolvable_leaves.push(node.link.id);
                 }
                 State::Queued { .. } | State::Running | State::Branched { .. } => {
-                    preorder.push(SubtreeNode::Open { bound: node.bound });
+                    preorder.push(SubtreeNode::Open { bound: node.bound.get_value() });
                     self.hold_node(key);
                     continue;
                 }

@@ -20,7 +20,7 @@ use queue::NodeQueue;
 pub use queue::Selection;
 
 use crate::{
-    Branch, Cutoff, Decision, Exploration, Hint, Leaf, LeafId, OpenLeaf, SubtreeNode,
+    Branch, Cutoff, Decision, Exploration, GuardedBound, Hint, Leaf, LeafId, OpenLeaf, SubtreeNode,
     path::PathLink,
 };
 
@@ -49,7 +49,7 @@ enum State {
 
 struct Node {
     link: Arc<PathLink>,
-    bound: f64,
+    bound: GuardedBound,
     /// `None` for a held leaf.
     parent: Option<TaskId>,
     /// Whether the node is in `Frontier::changed_leaves`.
@@ -70,7 +70,7 @@ pub struct Frontier {
     cutoff: Cutoff,
     is_provisional: bool,
     /// A bound on every held leaf, for the checkpoints of a provisional search.
-    provisional_bound: f64,
+    provisional_bound: GuardedBound,
     transfer_count: u64,
 }
 
@@ -84,7 +84,7 @@ impl Default for Frontier {
             running: FxHashSet::default(),
             cutoff: Cutoff::NONE,
             is_provisional: false,
-            provisional_bound: f64::NEG_INFINITY,
+            provisional_bound: f64::NEG_INFINITY.into(),
             transfer_count: 0,
         }
     }
@@ -124,7 +124,7 @@ impl Frontier {
     /// a solution that commits no later than the next checkpoint.
     pub fn tighten_cutoff(&mut self, cutoff: Cutoff) {
         self.cutoff = self.cutoff.min(cutoff);
-        let is_pruned = |key: &TaskId| self.cutoff.prunes(self.nodes[*key].bound);
+        let is_pruned = |key: &TaskId| self.cutoff.prunes(self.nodes[*key].bound.get_value());
         let pruned: Vec<_> = self.queue.iter_keys().rev().take_while(is_pruned).collect();
         for key in pruned {
             self.close_node(key, 0);
@@ -133,7 +133,12 @@ impl Frontier {
 
     pub fn take_task(&mut self, selection: Selection) -> Option<Task> {
         let (id, hint) = self.start_task(selection)?;
-        Some(Task { id, path: self.collect_path(id), bound: self.nodes[id].bound, hint })
+        Some(Task {
+            id,
+            path: self.collect_path(id),
+            bound: self.nodes[id].bound.get_value(),
+            hint,
+        })
     }
 
     /// As [`Self::take_task`], for a caller that needs no path if there is a hint.
@@ -178,8 +183,7 @@ impl Frontier {
     /// Records a higher bound for a running task, which assumes no cutoff below `cutoff`.
     pub fn raise_task_bound(&mut self, id: TaskId, bound: f64, cutoff: Cutoff) {
         self.tighten_cutoff(cutoff);
-        if self.is_running(id) && bound > self.nodes[id].bound {
-            self.nodes[id].bound = bound;
+        if self.is_running(id) && self.nodes[id].bound.raise_value(bound) {
             self.mark_changed(id);
         }
     }
@@ -190,7 +194,7 @@ impl Frontier {
         if !self.is_running(id) {
             return;
         }
-        if self.cutoff.prunes(self.nodes[id].bound) {
+        if self.cutoff.prunes(self.nodes[id].bound.get_value()) {
             self.close_node(id, 0);
         } else {
             self.replace_state(id, State::Queued { hint });
@@ -216,21 +220,21 @@ impl Frontier {
 
     /// Returns the lowest bound of a queued node, or infinity.
     pub fn get_queued_bound(&self) -> f64 {
-        self.queue.iter_keys().next().map_or(f64::INFINITY, |key| self.nodes[key].bound)
+        self.queue.iter_keys().next().map_or(f64::INFINITY, |key| self.nodes[key].bound.get_value())
     }
 
     /// Returns the lowest bound of a queued or running node, or infinity.
     pub fn get_lowest_bound(&self) -> f64 {
         self.running
             .iter()
-            .map(|&key| self.nodes[key].bound)
+            .map(|&key| self.nodes[key].bound.get_value())
             .fold(self.get_queued_bound(), f64::min)
     }
 
     /// As [`Self::get_lowest_bound`], with the unsolvable nodes. It visits all nodes.
     pub fn get_lowest_open_bound(&self) -> f64 {
         let unsolvable = self.nodes.values().filter(|node| matches!(node.state, State::Unsolvable));
-        unsolvable.map(|node| node.bound).fold(self.get_lowest_bound(), f64::min)
+        unsolvable.map(|node| node.bound.get_value()).fold(self.get_lowest_bound(), f64::min)
     }
 
     /// Iterates over the leaves that are open in the ledger once all checkpoints have committed.
@@ -256,7 +260,7 @@ impl Frontier {
                 }
                 SubtreeNode::Closed { solution_count } => closed.push((key, solution_count)),
                 SubtreeNode::Open { bound } => {
-                    self.nodes[key].bound = self.nodes[key].bound.max(bound);
+                    self.nodes[key].bound.raise_value(bound);
                     open_keys.push(key);
                 }
             }
@@ -283,7 +287,7 @@ impl Frontier {
     fn insert_node(&mut self, link: Arc<PathLink>, bound: f64, parent: Option<TaskId>) -> TaskId {
         self.nodes.insert(Node {
             link,
-            bound,
+            bound: bound.into(),
             parent,
             is_changed: false,
             sequence: 0,
@@ -293,7 +297,7 @@ impl Frontier {
 
     fn insert_child(&mut self, parent: TaskId, decision: Decision) -> TaskId {
         let link = self.nodes[parent].link.derive_child(decision);
-        let key = self.insert_node(link, self.nodes[parent].bound, Some(parent));
+        let key = self.insert_node(link, self.nodes[parent].bound.get_value(), Some(parent));
         if let State::Branched { children, .. } = &mut self.nodes[parent].state {
             children[decision.side as usize] = key;
         }
@@ -301,7 +305,7 @@ impl Frontier {
     }
 
     fn enqueue_node(&mut self, key: TaskId, leaf: OpenLeaf) {
-        let bound = self.nodes[key].bound;
+        let bound = self.nodes[key].bound.get_value();
         if self.cutoff.prunes(bound) {
             self.close_node(key, 0);
         } else if leaf.is_unsolvable {
@@ -336,12 +340,12 @@ impl Frontier {
         let node = &mut self.nodes[key];
         let previous = std::mem::replace(&mut node.state, state);
         match previous {
-            State::Queued { .. } => self.queue.remove(node.bound, node.sequence),
+            State::Queued { .. } => self.queue.remove(node.bound.get_value(), node.sequence),
             State::Running => _ = self.running.remove(&key),
             _ => {}
         }
         match node.state {
-            State::Queued { .. } => self.queue.insert(key, node.bound, node.sequence),
+            State::Queued { .. } => self.queue.insert(key, node.bound.get_value(), node.sequence),
             State::Running => _ = self.running.insert(key),
             _ => {}
         }

@@ -28,7 +28,8 @@ impl Frontier {
             matches!(self.nodes[*key].state, State::Running | State::Branched { .. })
         };
         for old_key in self.held_leaves.values().copied().filter(is_started).collect::<Vec<_>>() {
-            let (link, bound) = (self.nodes[old_key].link.clone(), self.nodes[old_key].bound);
+            let (link, bound) =
+                (self.nodes[old_key].link.clone(), self.nodes[old_key].bound.get_value());
             self.remove_subtrees(vec![old_key]);
             let key = self.insert_node(link.clone(), bound, None);
             self.held_leaves.insert(link.id, key);
@@ -41,9 +42,9 @@ impl Frontier {
     /// whether that is news. The nodes of a provisional subtree keep their own bounds, and so their order.
     pub fn raise_bounds(&mut self, bound: f64) -> bool {
         if self.is_provisional && !self.cutoff.prunes(bound) {
-            return std::mem::replace(&mut self.provisional_bound, bound) < bound;
+            return self.provisional_bound.raise_value(bound);
         }
-        let is_lower = |key: &TaskId| self.nodes[*key].bound < bound;
+        let is_lower = |key: &TaskId| self.nodes[*key].bound.get_value() < bound;
         let keys: Vec<_> = self.queue.iter_keys().take_while(is_lower).collect();
         for &key in &keys {
             if let State::Queued { hint, .. } = self.replace_state(key, State::Running) {
@@ -64,13 +65,13 @@ impl Frontier {
             match node.state {
                 State::Branched { children, .. } => pending.extend(children),
                 State::Closed { .. } => {}
-                State::Unsolvable => bound = bound.min(node.bound),
+                State::Unsolvable => bound = bound.min(node.bound.get_value()),
                 State::Queued { .. } | State::Running => {
-                    (bound, is_active) = (bound.min(node.bound), true)
+                    (bound, is_active) = (bound.min(node.bound.get_value()), true)
                 }
             }
         }
-        is_active.then_some(bound.max(self.provisional_bound))
+        is_active.then_some(bound.max(self.provisional_bound.get_value()))
     }
 }
 

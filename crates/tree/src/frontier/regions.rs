@@ -13,7 +13,9 @@ impl Frontier {
     /// Returns the bound and the path of each running node, and of the best `queued_limit` others.
     pub fn list_best_regions(&self, queued_limit: usize) -> Vec<(f64, Vec<Decision>)> {
         (self.running.iter().copied().chain(self.queue.iter_keys().take(queued_limit)))
-            .map(|key| (self.nodes[key].bound, self.nodes[key].link.collect_decisions()))
+            .map(|key| {
+                (self.nodes[key].bound.get_value(), self.nodes[key].link.collect_decisions())
+            })
             .collect()
     }
 }
