@@ -48,6 +48,8 @@ pub struct Certification {
     pub bound: CertifiedBound,
     /// The reduced costs behind `bound`.
     pub reduced_costs: ReducedCosts,
+    /// The multipliers behind `bound`. They prove it only if the column bounds were those of the problem.
+    pub certificate: Option<Arc<shunter_relax::DualCertificate>>,
 }
 
 impl Certification {
@@ -69,6 +71,7 @@ impl Certification {
             covered: CoveredTolerances::default(),
             bound: CertifiedBound::TRIVIAL,
             reduced_costs: ReducedCosts::default(),
+            certificate: None,
         }
     }
 
@@ -253,6 +256,8 @@ impl Certification {
         let bound = bound.cover_tolerance(gain, f64::INFINITY);
         if bound > self.bound {
             (self.bound, self.reduced_costs) = (bound, self.certifier.get_reduced_costs().clone());
+            self.certificate =
+                Some(self.certifier.export_certificate(&self.duals, false, bound).into());
         }
         bound
     }
@@ -277,7 +282,12 @@ impl Certification {
     /// Repairs and certifies `farkas_ray`.
     pub fn certify_ray(&mut self, problem: &Problem, (lower, upper): (&[f64], &[f64])) {
         self.repair.repair(problem, (lower, upper), None, 0.0, &mut self.farkas_ray);
-        self.bound = self.bound.max(self.certifier.certify_ray(lower, upper, &self.farkas_ray));
+        let bound = self.certifier.certify_ray(lower, upper, &self.farkas_ray);
+        if bound > self.bound {
+            self.bound = bound;
+            self.certificate =
+                Some(self.certifier.export_certificate(&self.farkas_ray, true, bound).into());
+        }
     }
 
     pub fn certify_crossed_bounds(&mut self, problem: &Problem, (lower, upper): (&[f64], &[f64])) {

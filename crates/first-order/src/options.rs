@@ -1,6 +1,8 @@
 //! The arguments and results of a run.
 
-use shunter_relax::CertifiedBound;
+use std::sync::Arc;
+
+use shunter_relax::{CertifiedBound, DualCertificate};
 
 /// The limits of one run.
 #[derive(Clone, Copy)]
@@ -42,5 +44,7 @@ pub struct Progress<'a> {
     pub dual_residual: f64,
     /// The best bound so far that holds under the current column bounds.
     pub bound: CertifiedBound,
+    /// The multipliers behind `bound`. They prove it only if the column bounds are those of the problem.
+    pub certificate: Option<&'a Arc<DualCertificate>>,
     pub primal_values: &'a [f64],
 }

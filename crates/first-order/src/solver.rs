@@ -278,6 +278,7 @@ impl FirstOrderSolver {
             primal_residual,
             dual_residual,
             bound: self.certification.bound,
+            certificate: self.certification.certificate.as_ref(),
             primal_values: &self.current.primal,
         }
     }
@@ -357,6 +358,7 @@ impl FirstOrderSolver {
         }
         let mut placeholder = Certification::new(&ProblemBuilder::default().build());
         placeholder.bound = self.certification.bound;
+        placeholder.certificate.clone_from(&self.certification.certificate);
         let mut certification = std::mem::replace(&mut self.certification, placeholder);
         let vectors = [&self.lower, &self.upper, &self.current.primal, &self.current.duals];
         let (problem, copies) =

@@ -3,6 +3,7 @@
 //! For any `y` and `d = c - A^T y`, a feasible `x` has `c x = y (A x) + d x`. Minimizing each term
 //! over the row and column bounds gives a lower bound, whatever the quality of `y`.
 
+pub(crate) mod dual_certificate;
 mod ray_duals;
 
 use std::sync::{Arc, OnceLock};

@@ -17,7 +17,7 @@ mod work_vector;
 mod zero_cost_rays;
 
 pub use bound::CertifiedBound;
-pub use certifier::{Certifier, Precision, RayDuals};
+pub use certifier::{Certifier, Precision, RayDuals, dual_certificate::DualCertificate};
 pub use exact::{ExactResult, solve_exactly};
 pub use factor::set_factorization_stop;
 pub use reduced_costs::{ReducedCosts, Tightening};

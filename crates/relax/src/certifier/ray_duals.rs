@@ -36,7 +36,7 @@ pub struct RayDuals {
     duals: Vec<f64>,
     /// The columns that no objective limit bounds, with their finite sides and whether `duals` gives them a
     /// reduced cost of 0.
-    columns: Vec<DoubtfulColumn>,
+    pub(super) columns: Vec<DoubtfulColumn>,
     /// Columns whose implied bounds are so wide that approximate duals lose much on them.
     wide_columns: Vec<usize>,
     includes_wide_columns: AtomicBool,
@@ -216,7 +216,7 @@ fn has_unbounded_cost(problem: &Problem, bounds: &ImpliedBounds, column: usize) 
     [bounds.lower[column], bounds.upper[column]].iter().any(|x| cost * x == f64::NEG_INFINITY)
 }
 
-fn correct_duals(
+pub(super) fn correct_duals(
     problem: &Problem,
     lower: &[f64],
     upper: &[f64],
