@@ -220,5 +220,7 @@ pub fn describe_cluster(cluster: &ClusterStatus) -> String {
     ];
     let machines = format_table([header].into_iter().chain(machines).chain([total]));
     let running = cluster.running_job_id.as_deref().unwrap_or("none");
-    format!("{replicas}\n{machines}\nRunning job: {running}. Queued: {}.", cluster.queued_job_count)
+    let failures = cluster.failing_workers.iter().take(MAX_MACHINE_ROWS);
+    let failures: String = failures.map(|worker| format!("{worker}\n")).collect();
+    format!("{replicas}\n{machines}\n{failures}Running job: {running}. Queued: {}.", cluster.queued_job_count)
 }

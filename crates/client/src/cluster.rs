@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::format_duration;
+
 /// One coordinator replica, as the leader sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ReplicaStatus {
@@ -35,6 +37,30 @@ pub struct WorkerLoss {
     pub elapsed_seconds: f64,
 }
 
+/// A worker process that is excluded because of its failures, or was and has not recovered.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FailingWorker {
+    pub name: String,
+    pub thread_count: usize,
+    /// The cause of the latest failure.
+    pub reason: String,
+    pub failure_count: usize,
+    /// Until the next attempt, or 0 during one. Null for a memory shortage, whose retry the worker schedules.
+    pub retry_seconds: Option<f64>,
+}
+
+impl std::fmt::Display for FailingWorker {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Self { name, failure_count, reason, .. } = self;
+        let state = match self.retry_seconds {
+            None => "is excluded".to_owned(),
+            Some(0.0) => "may try again".to_owned(),
+            Some(seconds) => format!("is excluded for {}", format_duration(seconds)),
+        };
+        write!(formatter, "Worker {name} {state} (failures: {failure_count}): {reason}")
+    }
+}
+
 /// The state of the cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
@@ -55,6 +81,9 @@ pub struct ClusterStatus {
     /// The losses that this leader saw in the last hour, latest first.
     #[serde(default)]
     pub worker_losses: Vec<WorkerLoss>,
+    /// Those with the most failures first. A new leader starts with none.
+    #[serde(default)]
+    pub failing_workers: Vec<FailingWorker>,
 }
 
 /// A replica to add to the cluster.

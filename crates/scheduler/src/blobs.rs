@@ -17,6 +17,8 @@ const LEADER_TRANSFER_LIMIT: usize = 6;
 const PEER_TRANSFER_LIMIT: u32 = 4;
 /// Either end may be at fault for a failed transfer, so a single one excludes neither.
 const FAILURE_LIMIT: u32 = 2;
+/// After this many failed transfers of one blob, the worker that fetches it is at fault.
+const REQUESTER_FAILURE_LIMIT: u32 = 16;
 /// After a failover, workers register a root snapshot before its publisher names it again.
 const UNLISTED_CALL_LIMIT: u32 = 50;
 
@@ -99,6 +101,19 @@ impl BlobTracker {
             }
             Some(Source::Leader) | None => distribution.waiting_caches.push_back(cache_id),
         }
+    }
+
+    /// Returns whether the worker's transfers of the blob keep failing, and then resets their count.
+    pub fn take_repeated_failure(
+        &mut self,
+        hash: BlobHash,
+        connection: ConnectionId,
+        cache_id: u64,
+    ) -> bool {
+        let Some(distribution) = self.distributions.get_mut(&hash) else { return false };
+        let request = distribution.requests.get_mut(&distribution.get_cache_id(connection, cache_id));
+        let request = request.filter(|request| request.failure_count >= REQUESTER_FAILURE_LIMIT);
+        request.map(|request| request.failure_count = 0).is_some()
     }
 
     pub fn handle_stored(

@@ -27,6 +27,9 @@ pub struct SchedulerConfig {
     /// How long a worker may leave a release request unanswered before an idle worker duplicates
     /// its leaves.
     pub backup_delay: Duration,
+    /// How long all connected workers have to fail repeatedly before the job is at fault. Healthy
+    /// ones may be reconnecting meanwhile.
+    pub failure_timeout: Duration,
     /// The open nodes that all workers together may keep for best-first search.
     pub open_node_budget: u64,
     /// The rate of checkpoint data above which frontiers shrink and checkpoint intervals stretch.
@@ -40,6 +43,7 @@ impl Default for SchedulerConfig {
             heaviness: Heaviness::Bound,
             reclaim_delay: Duration::from_secs(1),
             backup_delay: Duration::from_secs(2),
+            failure_timeout: Duration::from_secs(10),
             open_node_budget: 500_000,
             log_bytes_per_second: 10_000_000,
         }

@@ -7,6 +7,7 @@
 //! - Each open leaf is held by a worker, pinned by an uncommitted checkpoint, pooled or quarantined.
 //!   A periodic reconciliation against the ledger restores this if it is ever broken.
 //! - A leaf is assigned only after the ledger has committed it.
+//! - A failure counts against its worker first. Errors end a job only when all workers repeat them.
 //! - The work per event does not grow with the node rate of the workers.
 
 mod assumed_state;
@@ -14,6 +15,7 @@ mod blobs;
 mod clock;
 mod config;
 mod exposure;
+mod failures;
 mod outbox;
 mod pacing;
 mod presolve;
@@ -31,5 +33,5 @@ pub use config::{RampUp, SchedulerConfig};
 pub use outbox::Output;
 pub use scheduler::Scheduler;
 pub use sharing::{EncodedVector, EncodingRequest};
-pub use summary::{ClusterSummary, LiveJob, LostWorker, Phase, SchedulerMetrics, WorkerSummary};
+pub use summary::{ClusterSummary, FailingWorker, LiveJob, LostWorker, Phase, SchedulerMetrics, WorkerSummary};
 pub use workers::{ConnectionId, Departure};

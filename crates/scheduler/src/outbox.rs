@@ -23,7 +23,10 @@ pub enum Output {
 }
 
 #[derive(Default)]
-pub(crate) struct Outbox(VecDeque<Output>);
+pub(crate) struct Outbox {
+ outputs: VecDeque<Output>,
+ faults: Vec<(ConnectionId, String)>,
+}
 
 impl Outbox {
     pub fn send_message(&mut self, connection: ConnectionId, message: ToWorker) {
@@ -34,11 +37,21 @@ impl Outbox {
         self.push_output(Output::Propose(action));
     }
 
+    /// Counts a wrong result or an error against a worker, but not against its leaves. The worker
+    /// discards its search.
+    pub fn report_fault(&mut self, connection: ConnectionId, reason: String) {
+        self.faults.push((connection, reason));
+    }
+
+    pub fn take_faults(&mut self) -> Vec<(ConnectionId, String)> {
+        std::mem::take(&mut self.faults)
+    }
+
     pub fn push_output(&mut self, output: Output) {
-        self.0.push_back(output);
+        self.outputs.push_back(output);
     }
 
     pub fn pop_output(&mut self) -> Option<Output> {
-        self.0.pop_front()
+        self.outputs.pop_front()
     }
 }

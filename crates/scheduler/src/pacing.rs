@@ -115,7 +115,7 @@ mod tests {
     use shunter_protocol::WorkerDescription;
 
     use super::*;
-    use crate::{ConnectionId, workers::Worker};
+    use crate::ConnectionId;
 
     /// Returns the open node limit of one worker after each of `assignment_rates`.
     fn list_node_limits(thread_count: u32, assignment_rates: [f64; 4]) -> [u32; 4] {
@@ -128,17 +128,7 @@ mod tests {
             peer_address: None,
         };
         let mut workers = Workers::default();
-        workers.insert_worker(
-            ConnectionId(0),
-            Worker {
-                solution_prefix: Vec::new(),
-                description,
-                joined_at: now,
-                has_sent_goodbye: false,
-                last_message_at: now,
-                pacing,
-            },
-        );
+        workers.insert_worker(ConnectionId(0), description, pacing, false, now);
         let mut controller = PacingController::new(now);
         assignment_rates.map(|assignments_per_second| {
             let metrics =

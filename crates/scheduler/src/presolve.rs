@@ -1,6 +1,6 @@
 //! Assigns the presolve of a job to one worker, backs it up when it is late, and retries it elsewhere.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
 
 use shunter_ledger::{Action, JobId};
 use shunter_protocol::{MemoryShortage, ToWorker};
@@ -8,6 +8,7 @@ use shunter_protocol::{MemoryShortage, ToWorker};
 use crate::{
     ConnectionId, Departure,
     exposure::{Exposure, find_farthest_connection},
+    failures::{FailedWorkers, FailureEvidence},
     outbox::Outbox,
     workers::{Worker, Workers},
 };
@@ -21,6 +22,18 @@ const BACKUP_DELAYS: [Duration; 2] = [Duration::from_secs(2), Duration::from_sec
 /// Each memory shortage adds one concurrent attempt, up to this count.
 const MAX_SHORTAGE_BACKUP_COUNT: usize = 16;
 
+/// What the reported errors say about the job, as opposed to single workers.
+#[derive(Default, PartialEq)]
+enum ErrorStage {
+    #[default]
+    None,
+    /// All workers, or many, have failed with the optional reductions.
+    FullPresolveFails,
+    /// One has also failed without them, so all try at once.
+    MinimalPresolveFails,
+    AllWorkersFail(String),
+}
+
 #[derive(Default)]
 pub(crate) struct PresolveTask {
     /// With the time of the assignment.
@@ -28,12 +41,14 @@ pub(crate) struct PresolveTask {
     /// The processes that were lost during presolve, and have not returned.
     crashed_processes: Vec<u64>,
     last_crashed_connection: Option<ConnectionId>,
-    backups: Vec<ConnectionId>,
+    crashed_workers: FailedWorkers,
+    backups: BTreeSet<ConnectionId>,
     /// By process id.
     memory_shortages: BTreeMap<u64, MemoryShortage>,
     required_uptime: Duration,
-    error_count: u32,
-    last_error: Option<String>,
+    /// The workers that have reported an error.
+    failed_workers: FailedWorkers,
+    error_stage: ErrorStage,
     has_failed_job: bool,
 }
 
@@ -41,7 +56,7 @@ impl PresolveTask {
     pub fn handle_departure(
         &mut self,
         connection: ConnectionId,
-        departure: Departure,
+        (departure, evidence): (Departure, &FailureEvidence),
         worker: &Worker,
         now: Duration,
     ) {
@@ -59,7 +74,7 @@ impl PresolveTask {
                 if is_minimal {
                     self.required_uptime = exposure.get_required_uptime();
                 }
-                if !is_minimal || exposure.is_conclusive() {
+                if self.crashed_workers.record_failure(evidence) && (!is_minimal || exposure.is_conclusive()) {
                     self.crashed_processes.push(worker.description.process_id);
                 }
                 self.last_crashed_connection = Some(connection);
@@ -92,12 +107,17 @@ impl PresolveTask {
         self.memory_shortages.get(&process_id).copied()
     }
 
-    /// A reported error is reproducible, so the same settings are not tried again.
-    pub fn handle_error(&mut self, connection: ConnectionId, message: String) {
-        if self.assignee.take_if(|(assignee, _)| *assignee == connection).is_some() {
-            self.error_count += 1;
-            self.last_error = Some(message);
-        }
+    /// The worker that reported `message` has been removed.
+    pub fn handle_error(&mut self, message: String, evidence: &FailureEvidence) {
+        let workers = &mut self.failed_workers;
+        workers.record_failure(evidence);
+        self.error_stage = match self.error_stage {
+            ErrorStage::None if workers.has_untried_worker(evidence) && !workers.is_full() => return,
+            ErrorStage::None => ErrorStage::FullPresolveFails,
+            ErrorStage::AllWorkersFail(_) => return,
+            _ if evidence.is_universal => ErrorStage::AllWorkersFail(message),
+            _ => ErrorStage::MinimalPresolveFails,
+        };
     }
 
     pub fn assign_task(
@@ -111,31 +131,42 @@ impl PresolveTask {
             return;
         }
         let crash_count = self.count_crashes();
+        match &self.error_stage {
+            ErrorStage::AllWorkersFail(cause) => return self.fail_job(job_id, &cause.clone(), outbox),
+            ErrorStage::MinimalPresolveFails => {
+                for connection in workers.iter_connections() {
+                    if workers.is_available(connection) && self.backups.insert(connection) {
+                        outbox.send_message(connection, ToWorker::Presolve { is_minimal: true });
+                    }
+                }
+            }
+            ErrorStage::None | ErrorStage::FullPresolveFails => {}
+        }
         if let Some((assignee, assigned_at)) = self.assignee {
             let delay = self.get_backup_delay().filter(|_| crash_count <= 1);
             let is_free = |other, _: &Worker| {
                 other != assignee
                     && !self.backups.contains(&other)
-                    && !workers.has_memory_shortage(other)
+                    && workers.is_available(other)
             };
             if delay.is_some_and(|delay| now >= assigned_at + delay)
                 && let Some(backup) = find_largest_worker(workers, is_free)
             {
-                self.backups.push(backup);
+                self.backups.insert(backup);
                 outbox.send_message(backup, ToWorker::Presolve { is_minimal: false });
             }
             return;
         }
         if crash_count >= FAILED_CRASH_COUNT {
-            self.has_failed_job = true;
-            let cause = self.last_error.take();
-            let cause = cause.unwrap_or_else(|| format!("{crash_count} workers crashed"));
-            return outbox
-                .propose_action(Action::Fail(job_id, format!("presolve failed: {cause}")));
+            return self.fail_job(job_id, &format!("{crash_count} workers crashed"), outbox);
         }
+        let is_ready = |connection, worker: &Worker| {
+            now - worker.joined_at >= self.required_uptime && workers.is_available(connection)
+        };
+        let ready = workers.iter_workers().filter(|&(id, worker)| is_ready(id, worker));
+        let min_failure_count = ready.map(|(_, worker)| worker.reliability.failure_count).min();
         let is_eligible = |connection, worker: &Worker| {
-            now - worker.joined_at >= self.required_uptime
-                && !workers.has_memory_shortage(connection)
+            is_ready(connection, worker) && Some(worker.reliability.failure_count) == min_failure_count
         };
         // Every second attempt stays on the largest worker, which is least likely to run out of memory.
         let connection = match self.last_crashed_connection.filter(|_| crash_count % 2 == 1) {
@@ -153,6 +184,11 @@ impl PresolveTask {
         }
     }
 
+    fn fail_job(&mut self, job_id: JobId, cause: &str, outbox: &mut Outbox) {
+        self.has_failed_job = true;
+        outbox.propose_action(Action::Fail(job_id, format!("presolve failed: {cause}")));
+    }
+
     /// Each memory shortage starts a replacement and a further attempt without a delay.
     fn get_backup_delay(&self) -> Option<Duration> {
         let shortage_count = self.memory_shortages.len();
@@ -164,7 +200,7 @@ impl PresolveTask {
     }
 
     fn count_crashes(&self) -> u32 {
-        self.crashed_processes.len() as u32 + MINIMAL_CRASH_COUNT * self.error_count
+        self.crashed_processes.len() as u32 + MINIMAL_CRASH_COUNT * u32::from(self.error_stage != ErrorStage::None)
     }
 }
 

@@ -11,6 +11,7 @@ pub struct ClusterSummary {
     pub busy_thread_count: u64,
     pub workers: Vec<WorkerSummary>,
     pub lost_workers: Vec<LostWorker>,
+    pub failing_workers: Vec<FailingWorker>,
     pub job: Option<LiveJob>,
     pub metrics: SchedulerMetrics,
 }
@@ -33,6 +34,18 @@ pub struct LostWorker {
     pub name: String,
     pub thread_count: u32,
     pub elapsed_seconds: f64,
+}
+
+/// A worker that is excluded because of its failures, or was and has not recovered.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FailingWorker {
+    pub name: String,
+    pub thread_count: u32,
+    /// Of the latest failure.
+    pub reason: String,
+    pub failure_count: u32,
+    /// Until its next attempt. `None` for a memory shortage, whose retry the worker schedules.
+    pub retry_seconds: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,6 +91,8 @@ pub struct SchedulerMetrics {
     pub recovered_leaf_count: u64,
     pub backup_count: u64,
     pub lost_worker_count: u64,
+    /// Errors, wrong results, failed downloads, and crashes during a job.
+    pub worker_failure_count: u64,
     pub relayed_task_bytes: u64,
     /// Messages between tasks that exceeded the budget of the relay.
     pub dropped_task_message_count: u64,

@@ -1,11 +1,11 @@
 //! The connected workers.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
 
 use bytes::Bytes;
 use shunter_protocol::{MemoryShortage, Pacing, RunId, WorkerDescription};
 
-use crate::LostWorker;
+use crate::{FailingWorker, LostWorker, failures::{FailureEvidence, FailureKind, FailureRecords, MAX_FAILED_WORKER_COUNT, Reliability, WorkerIdentity}};
 
 const LOSS_RETENTION: Duration = Duration::from_secs(3600);
 const MAX_LOSS_COUNT: usize = 20_000;
@@ -28,6 +28,9 @@ pub enum Departure {
 
 pub(crate) struct Worker {
     pub description: WorkerDescription,
+    pub identity: WorkerIdentity,
+    /// Constant for a connection. An excluded worker is told of no job.
+    pub reliability: Reliability,
     pub joined_at: Duration,
     pub last_message_at: Duration,
     /// The pacing that the worker was last sent.
@@ -57,37 +60,167 @@ pub(crate) struct Workers {
     thread_count: u64,
     /// The workers that take no part in the running job.
     memory_shortages: BTreeMap<ConnectionId, MemoryShortage>,
+    failures: FailureRecords,
+    /// The workers that take part in the running job, and have not failed repeatedly in it.
+    healthy_connections: BTreeSet<ConnectionId>,
+    /// When a healthy worker last left, or else when the run or the term began.
+    last_healthy_at: Duration,
+    run_id: Option<RunId>,
     /// When the latest message of any worker arrived.
     pub last_message_at: Duration,
 }
 
 impl Workers {
-    pub fn insert_worker(&mut self, connection: ConnectionId, worker: Worker) {
-        self.thread_count += u64::from(worker.description.thread_count);
-        self.last_message_at = worker.last_message_at;
-        self.remove_loss(&worker.description);
-        self.by_process_id.insert(worker.description.process_id, connection);
+    pub fn insert_worker(
+        &mut self,
+        connection: ConnectionId,
+        description: WorkerDescription,
+        pacing: Pacing,
+        has_search: bool,
+        now: Duration,
+    ) {
+        let (identity, reliability) = (self.failures.register_process(&description, has_search, now))
+            .unwrap_or((WorkerIdentity(connection.0), Reliability::default()));
+        self.thread_count += u64::from(description.thread_count);
+        self.last_message_at = now;
+        self.remove_loss(&description);
+        self.by_process_id.insert(description.process_id, connection);
+        let worker = Worker {
+            description,
+            identity,
+            reliability,
+            joined_at: now,
+            last_message_at: now,
+            pacing,
+            has_sent_goodbye: false,
+            solution_prefix: Vec::new(),
+        };
         self.by_connection.insert(connection, worker);
+        self.update_health(connection);
     }
 
-    pub fn remove_worker(&mut self, connection: ConnectionId) -> Option<Worker> {
+    pub fn remove_worker(&mut self, connection: ConnectionId, now: Duration) -> Option<Worker> {
         let worker = self.by_connection.remove(&connection)?;
         self.memory_shortages.remove(&connection);
+        if self.healthy_connections.remove(&connection) {
+            self.last_healthy_at = now;
+        }
         self.by_process_id.remove(&worker.description.process_id);
+        self.failures.end_process(&worker.description);
         self.thread_count -= u64::from(worker.description.thread_count);
         Some(worker)
     }
 
+    /// The caller then removes the worker.
+    pub fn record_failure(
+        &mut self,
+        connection: ConnectionId,
+        failure: (FailureKind, String),
+        now: Duration,
+    ) {
+        let Some(worker) = self.by_connection.get(&connection) else { return };
+        let has_healthy_peer = self.healthy_connections.iter().any(|&other| other != connection);
+        let worker = (worker.identity, &worker.description);
+        self.failures.record_failure(worker, failure, has_healthy_peer, now);
+    }
+
+    /// Describes the departure of `worker`, which has been removed.
+    pub fn collect_evidence(
+        &self,
+        worker: &Worker,
+        failure_timeout: Duration,
+        now: Duration,
+    ) -> FailureEvidence {
+        let can_take_task = |&(connection, other): &(ConnectionId, &Worker)| {
+            let is_broken = other.reliability.is_excluded
+                && self.failures.has_repeated_errors(other.description.process_id);
+            !is_broken && !self.memory_shortages.contains_key(&connection)
+        };
+        let alternatives = self.iter_workers().filter(can_take_task).map(|(_, other)| other.identity);
+        FailureEvidence {
+            identity: worker.identity,
+            alternatives: alternatives.take(MAX_FAILED_WORKER_COUNT + 1).collect(),
+            is_universal: self.failures.has_repeated_errors(worker.description.process_id)
+                && self.healthy_connections.is_empty()
+                && now >= self.last_healthy_at + failure_timeout,
+        }
+    }
+
+    pub fn record_progress(&mut self, connection: ConnectionId, now: Duration) {
+        let process_id = self.by_connection[&connection].description.process_id;
+        if self.failures.record_progress(process_id, now) {
+            self.update_health(connection);
+        }
+    }
+
+    /// Ends the exclusions that have expired, or all if no worker is healthy. Returns their workers,
+    /// which have to register again.
+    pub fn end_exclusions(&mut self, now: Duration) -> Vec<ConnectionId> {
+        let mut connections = Vec::new();
+        for (&connection, worker) in &mut self.by_connection {
+            let process_id = worker.description.process_id;
+            if worker.reliability.is_excluded
+                && (self.healthy_connections.is_empty() || !self.failures.is_excluded(process_id, now))
+            {
+                self.failures.end_exclusion(process_id, now);
+                // Its departure is no loss.
+                worker.has_sent_goodbye = true;
+                connections.push(connection);
+            }
+        }
+        connections
+    }
+
+    pub fn list_failing_workers(&self, now: Duration) -> Vec<FailingWorker> {
+        let shortages = self.memory_shortages.iter().map(|(connection, shortage)| {
+            let description = &self.by_connection[connection].description;
+            FailingWorker {
+                name: description.name.clone(),
+                thread_count: description.thread_count,
+                reason: shortage.to_string(),
+                failure_count: 1,
+                retry_seconds: None,
+            }
+        });
+        self.failures.iter_failing_workers(now).chain(shortages).collect()
+    }
+
+    fn update_health(&mut self, connection: ConnectionId) {
+        let process_id = self.by_connection[&connection].description.process_id;
+        match self.is_available(connection) && !self.failures.has_repeated_errors(process_id) {
+            true => self.healthy_connections.insert(connection),
+            false => self.healthy_connections.remove(&connection),
+        };
+    }
+
     pub fn record_memory_shortage(&mut self, connection: ConnectionId, shortage: MemoryShortage) {
         self.memory_shortages.insert(connection, shortage);
+        self.update_health(connection);
     }
 
-    pub fn retain_memory_shortages(&mut self, run_id: Option<RunId>) {
-        self.memory_shortages.retain(|_, shortage| Some(shortage.run_id) == run_id);
+    /// Forgets the memory shortages and the errors of any other run. Exclusions continue.
+    pub fn follow_run(&mut self, run_id: Option<RunId>, now: Duration) {
+        if std::mem::replace(&mut self.run_id, run_id) != run_id {
+            self.memory_shortages.clear();
+            self.failures.start_run();
+            self.last_healthy_at = now;
+            for connection in Vec::from_iter(self.iter_connections()) {
+                self.update_health(connection);
+            }
+        }
     }
 
-    pub fn has_memory_shortage(&self, connection: ConnectionId) -> bool {
-        self.memory_shortages.contains_key(&connection)
+    pub fn is_excluded(&self, connection: ConnectionId) -> bool {
+        self.get_worker(connection).is_some_and(|worker| worker.reliability.is_excluded)
+    }
+
+    /// Returns whether a connected worker takes part in the running job.
+    pub fn is_available(&self, connection: ConnectionId) -> bool {
+        !self.is_excluded(connection) && !self.memory_shortages.contains_key(&connection)
+    }
+
+    pub fn iter_healthy_workers(&self) -> impl Iterator<Item = (ConnectionId, &Worker)> + Clone {
+        self.healthy_connections.iter().map(|&connection| (connection, &self.by_connection[&connection]))
     }
 
     /// Returns the latest shortage if every worker has one.
@@ -111,7 +244,8 @@ impl Workers {
         }
     }
 
-    pub fn expire_losses(&mut self, now: Duration) {
+    pub fn expire_records(&mut self, now: Duration) {
+        self.failures.expire_records(now);
         self.losses.retain(|_, (_, lost_at)| now < *lost_at + LOSS_RETENTION);
     }
 
@@ -122,6 +256,10 @@ impl Workers {
             elapsed_seconds: now.saturating_sub(*lost_at).as_secs_f64(),
         };
         self.losses.values().map(describe_loss).collect()
+    }
+
+    pub fn get_worker(&self, connection: ConnectionId) -> Option<&Worker> {
+        self.by_connection.get(&connection)
     }
 
     pub fn get_worker_mut(&mut self, connection: ConnectionId) -> Option<&mut Worker> {

@@ -28,6 +28,9 @@ use crate::scenario::Workload;
 use crate::world::{Boot, Program, World};
 
 const FIRST_WORKER_HOST: u64 = 101;
+const BROKEN_WORKER_HOST: u64 = 110;
+/// Longer than the faults last, which can leave only the broken worker connected.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(60);
 const WALL_CLOCK_START_MS: u64 = 1_800_000_000_000;
 
 struct PlannedJob {
@@ -75,6 +78,7 @@ pub struct SolveWorkload {
     cluster: Cluster,
     jobs: Arc<[PlannedJob]>,
     scheduler_config: SchedulerConfig,
+    has_broken_worker: bool,
     history: Arc<Mutex<History>>,
 }
 
@@ -90,11 +94,15 @@ impl Workload for SolveWorkload {
             PlannedJob { request_id, instance, options }
         };
         let jobs = (0..context.draw_number(1..4)).map(plan_job).collect();
-        let scheduler_config = SchedulerConfig {
+        let mut scheduler_config = SchedulerConfig {
             ramp_up: if context.draw_bool(0.3) { RampUp::Racing } else { RampUp::Automatic },
             ..SchedulerConfig::default()
         };
-        Self { context, cluster, jobs, scheduler_config, history: Arc::new(Mutex::new(history)) }
+        let has_broken_worker = context.draw_bool(0.3);
+        if has_broken_worker {
+            scheduler_config.failure_timeout = FAILURE_TIMEOUT;
+        }
+        Self { context, cluster, jobs, scheduler_config, has_broken_worker, history: Arc::new(Mutex::new(history)) }
     }
 
     fn create_replica_program(&self) -> Program {
@@ -107,6 +115,9 @@ impl Workload for SolveWorkload {
         let program: Program = Arc::new(move |boot| Box::pin(workload.clone().run_worker(boot)));
         for index in 0..self.context.draw_number(2..6) {
             world.add_host(FIRST_WORKER_HOST + index, Role::Worker, program.clone());
+        }
+        if self.has_broken_worker {
+            world.add_host(BROKEN_WORKER_HOST, Role::Worker, program);
         }
     }
 
@@ -178,8 +189,12 @@ impl SolveWorkload {
     async fn run_worker(self, boot: Boot) {
         // The operator keeps `cluster.toml` current; a running worker learns changes by itself.
         let members = self.cluster.state.lock().members.clone();
-        let thread_count = self.context.draw_number(1..4) as usize;
+        let thread_count = match boot.host {
+// The largest worker gets presolve first.
+BROKEN_WORKER_HOST => 4,
+_ => self.context.draw_number(1..4) as usize };
         let config = WorkerConfig {
+            name: format!("host{}", boot.host),
             peer_listen: self.context.draw_bool(0.5).then(|| get_host_address(boot.host)),
             grace_period: Duration::from_millis(self.context.draw_number(1000..10_000)),
             ..WorkerConfig::new(
@@ -192,6 +207,7 @@ impl SolveWorkload {
         tokio::spawn(self.clone().preempt_worker(shutdown.clone()));
         let mut backend =
             EmulatedBackend::new(self.context.draw_log_uniform(25..400) as f64 / 100.0);
+        backend.is_broken = boot.host == BROKEN_WORKER_HOST;
         let (history, start_times) =
             (self.history.clone(), self.history.lock().checker.list_running_times());
         backend.on_restart_request = Arc::new(move |tree_seed| {
@@ -226,6 +242,9 @@ impl SolveWorkload {
             |ledger: &Ledger| Some(ledger.find_job_by_request_id(&job.request_id)?.record.clone());
         let record = coordinator.read(find_record).await.ok()?;
         self.context.count_event("status answered");
+        if !coordinator.get_summary().failing_workers.is_empty() {
+            self.context.count_event("status with a failing worker");
+        }
         let current = record.as_ref().map(Progress::from_record);
         let is_current = earlier
             .is_none_or(|earlier| current.is_some_and(|now| now.merge_progress(earlier) == now));

@@ -7,7 +7,7 @@ use std::{
 };
 
 use shunter_client::{
-    ApiError, ClusterStatus, ErrorCode, MachineStatus, NewReplica, ReplicaStatus, WorkerLoss,
+    ApiError, ClusterStatus, ErrorCode, FailingWorker, MachineStatus, NewReplica, ReplicaStatus, WorkerLoss,
 };
 use shunter_ledger::{Operation, Reply, RequestKey};
 use shunter_replication::{Health, Leadership, PeerHealth, ReplicaError};
@@ -88,6 +88,15 @@ impl Service {
         }
         let mut worker_losses = Vec::from_iter(losses.into_values());
         worker_losses.sort_by(|a, b| a.elapsed_seconds.total_cmp(&b.elapsed_seconds));
+        let mut failing_workers =
+            Vec::from_iter(summary.failing_workers.iter().map(|worker| FailingWorker {
+                name: worker.name.clone(),
+                thread_count: worker.thread_count as usize,
+                reason: worker.reason.clone(),
+                failure_count: worker.failure_count as usize,
+                retry_seconds: worker.retry_seconds,
+            }));
+        failing_workers.sort_by_key(|worker| std::cmp::Reverse(worker.failure_count));
         Ok(ClusterStatus {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             leader_id: health.id,
@@ -101,6 +110,7 @@ impl Service {
             queued_job_count,
             machines: machines.into_values().collect(),
             worker_losses,
+            failing_workers,
         })
     }
 

@@ -14,6 +14,8 @@ const STALE_POOL_AGE: Duration = Duration::from_millis(500);
 const STRAGGLER_REPLY_FACTOR: u32 = 8;
 /// Bounds the backups of one maintenance interval, for a stall that no reply has revealed yet.
 const WORKERS_PER_BACKUP: usize = 256;
+/// Bounds the work for each forwarded suspect. It exceeds the workers that a suspect remembers.
+const MAX_FORWARDING_CANDIDATE_COUNT: usize = 32;
 
 impl Run {
     pub(super) fn dispatch_leaves(&mut self, context: &mut Context) {
@@ -229,17 +231,37 @@ impl Run {
             let connection = (self.suspects.get_crashed_connection(id))
                 .and_then(|crashed| find_farthest_connection(candidates, crashed))
                 .unwrap_or(idle_connection);
-            if self.suspects.get_treatment(id) == Treatment::Split {
-                tracing::warn!(%id, "splitting a leaf whose holders crashed repeatedly");
-                self.suspects.record_split(id);
-                let leaf = self.record_assignment(connection, &[id], context);
-                context.outbox.send_message(connection, ToWorker::Split(leaf));
-            } else {
-                self.assign_leaves(connection, vec![id], context);
-            }
+            self.send_suspect(id, connection, context);
             return true;
         }
         false
+    }
+
+    /// Assigns a suspect to a healthy worker, even a busy one. Workers that fail are the first to be
+    /// idle, so they would otherwise get every attempt.
+    pub(super) fn forward_suspect(&mut self, id: LeafId, context: &mut Context) {
+        let candidates = context.workers.iter_healthy_workers().filter_map(|(connection, worker)| {
+            let searcher = self.searchers.get_searcher(connection)?;
+            let has_tried = self.suspects.has_failed_on(id, worker.identity);
+            (searcher.load.is_root_solved && !searcher.is_racing)
+                .then_some((has_tried, searcher.load.open_node_count, connection))
+        });
+        if let Some((.., connection)) = candidates.take(MAX_FORWARDING_CANDIDATE_COUNT).min()
+            && self.is_assignable(id, context)
+        {
+            self.send_suspect(id, connection, context);
+        }
+    }
+
+    fn send_suspect(&mut self, id: LeafId, connection: ConnectionId, context: &mut Context) {
+        if self.suspects.get_treatment(id) == Treatment::Split {
+            tracing::warn!(%id, "splitting a leaf whose holders crashed repeatedly");
+            self.suspects.record_split(id);
+            let leaf = self.record_assignment(connection, &[id], context);
+            context.outbox.send_message(connection, ToWorker::Split(leaf));
+        } else {
+            self.assign_leaves(connection, vec![id], context);
+        }
     }
 
     pub(super) fn is_assignable(&self, id: LeafId, context: &Context) -> bool {

@@ -18,7 +18,7 @@ use shunter_tree::LeafId;
 
 use crate::{
     ConnectionId, Departure, Phase, SchedulerConfig, SchedulerMetrics, WorkerSummary,
-    exposure::Exposure, outbox::Outbox, relay::Relay,
+    exposure::Exposure, failures::FailureEvidence, outbox::Outbox, relay::Relay, workers::Workers,
 };
 use checkpoints::CommitQueue;
 use collecting::Collector;
@@ -35,6 +35,7 @@ const ORPHAN_BUNDLE_SIZE: usize = 8;
 /// What the methods of a [`Run`] read and write besides the run.
 pub(crate) struct Context<'a> {
     pub config: &'a SchedulerConfig,
+    pub workers: &'a Workers,
     pub job: &'a Job,
     pub tree: &'a OpenTree,
     pub now: Duration,
@@ -110,6 +111,7 @@ impl Run {
         &mut self,
         connection: ConnectionId,
         (departure, process_id): (Departure, u64),
+        evidence: &FailureEvidence,
         context: &mut Context,
     ) {
         let searcher = self.searchers.get_searcher(connection);
@@ -145,8 +147,11 @@ impl Run {
                 Departure::Failure => true,
                 Departure::Other => false,
             };
-            if is_suspicious && let Some(bound) = context.tree.get_leaf_bound(id) {
-                self.suspects.record_crash(id, bound, connection, unreported);
+            if is_suspicious
+                && let Some(bound) = context.tree.get_leaf_bound(id)
+                && self.suspects.record_crash((id, bound), connection, evidence, unreported)
+            {
+                self.forward_suspect(id, context);
             }
         }
         leaves

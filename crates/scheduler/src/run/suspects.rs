@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shunter_tree::LeafId;
 
-use crate::{ConnectionId, exposure::Exposure};
+use crate::{ConnectionId, exposure::Exposure, failures::{FailedWorkers, FailureEvidence, WorkerIdentity}};
 
 /// A machine fault explains one crash, and so does any other leaf of the same worker.
 const ISOLATION_CRASH_COUNT: u32 = 2;
@@ -23,7 +23,7 @@ pub(super) enum Treatment {
     Quarantine,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Suspicion {
     /// Consecutive crashes without progress, including those of the leaves that it was split from.
     crash_count: u32,
@@ -32,6 +32,9 @@ struct Suspicion {
     has_crashed: bool,
     /// Whether a worker was asked to split this leaf or the one that it was split from.
     is_split_tried: bool,
+    /// Whether the latest failure allows a quarantine. An error does once all workers repeat theirs.
+    is_confirmed: bool,
+    failed_workers: FailedWorkers,
     /// Of the latest crash. It is zero for a reported failure.
     exposure: Exposure,
     /// The holder in the latest crash.
@@ -48,25 +51,33 @@ pub(super) struct Suspects {
 }
 
 impl Suspects {
-    /// `unreported` is the process and the timing of a crash that the worker did not report.
+    /// `unreported` is the process and the timing of a crash that the worker did not report. Returns
+    /// whether the leaf is a suspect whose next attempt has to be on another, healthy worker.
     pub fn record_crash(
         &mut self,
-        id: LeafId,
-        bound: f64,
+        (id, bound): (LeafId, f64),
         connection: ConnectionId,
+        evidence: &FailureEvidence,
         unreported: Option<(u64, Exposure)>,
-    ) {
+    ) -> bool {
         let exposure = unreported.map(|(_, exposure)| exposure).unwrap_or_default();
         if let Some((process_id, _)) = unreported {
             self.by_process.entry(process_id).or_default().push(id);
         }
-        let previous = self.by_leaf.get(&id).filter(|suspicion| suspicion.bound >= bound);
-        let is_split_tried = previous.is_some_and(|suspicion| suspicion.is_split_tried);
+        let previous = self.by_leaf.remove(&id).filter(|suspicion| suspicion.bound >= bound);
+        let (previous_count, is_split_tried, mut failed_workers) = previous
+            .map(|previous| (previous.crash_count, previous.is_split_tried, previous.failed_workers))
+            .unwrap_or_default();
+        let is_counted = failed_workers.record_failure(evidence);
         // Holders that crash together must not take a leaf past the split.
         let count_limit =
             if is_split_tried && exposure.is_conclusive() { u32::MAX } else { SPLIT_CRASH_COUNT };
-        let previous_count = previous.map_or(0, |suspicion| suspicion.crash_count);
-        let crash_count = count_limit.min(previous_count + 1).max(previous_count);
+        let crash_count = count_limit.min(previous_count + u32::from(is_counted)).max(previous_count);
+        // A leaf that kills processes cannot be tried on all of them.
+        let is_confirmed = match unreported {
+            Some(_) => crash_count > previous_count,
+            None => evidence.is_universal,
+        };
         self.by_leaf.insert(
             id,
             Suspicion {
@@ -74,10 +85,14 @@ impl Suspects {
                 bound,
                 has_crashed: true,
                 is_split_tried,
+                is_confirmed,
+                failed_workers,
                 exposure,
                 connection,
             },
         );
+        matches!(self.get_treatment(id), Treatment::Isolate | Treatment::Split)
+            && (!is_counted || crash_count >= QUARANTINE_CRASH_COUNT)
     }
 
     pub fn record_split(&mut self, id: LeafId) {
@@ -95,7 +110,7 @@ impl Suspects {
     /// Passes the crash count of `parent` on to `child`, if `parent` was split without a search.
     pub fn inherit_suspicion(&mut self, parent: LeafId, child: LeafId) {
         if child != parent && self.get_treatment(parent) == Treatment::Split {
-            self.by_leaf.insert(child, Suspicion { has_crashed: false, ..self.by_leaf[&parent] });
+            self.by_leaf.insert(child, Suspicion { has_crashed: false, ..self.by_leaf[&parent].clone() });
         }
     }
 
@@ -121,6 +136,10 @@ impl Suspects {
         self.by_leaf.entry(id).and_modify(|suspicion| suspicion.exposure = Exposure::default());
     }
 
+    pub fn has_failed_on(&self, id: LeafId, worker: WorkerIdentity) -> bool {
+        self.by_leaf.get(&id).is_some_and(|suspicion| suspicion.failed_workers.contains_worker(worker))
+    }
+
     pub fn get_crashed_connection(&self, id: LeafId) -> Option<ConnectionId> {
         self.by_leaf.get(&id).map(|suspicion| suspicion.connection)
     }
@@ -128,7 +147,8 @@ impl Suspects {
     pub fn get_treatment(&self, id: LeafId) -> Treatment {
         let Some(suspicion) = self.by_leaf.get(&id) else { return Treatment::Normal };
         match suspicion.crash_count {
-            QUARANTINE_CRASH_COUNT.. => Treatment::Quarantine,
+            QUARANTINE_CRASH_COUNT.. if suspicion.is_confirmed => Treatment::Quarantine,
+            QUARANTINE_CRASH_COUNT.. => Treatment::Isolate,
             SPLIT_CRASH_COUNT.. if suspicion.has_crashed => Treatment::Split,
             ISOLATION_CRASH_COUNT.. => Treatment::Isolate,
             _ => Treatment::Normal,

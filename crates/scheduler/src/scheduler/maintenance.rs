@@ -70,6 +70,7 @@ impl Scheduler {
                 .sum(),
             workers,
             lost_workers: self.workers.list_losses(self.now),
+            failing_workers: self.workers.list_failing_workers(self.now),
             job,
             metrics: self.metrics,
         }
@@ -77,7 +78,10 @@ impl Scheduler {
 
     pub(super) fn run_maintenance(&mut self, ledger: &Ledger) {
         let interval = self.now - std::mem::replace(&mut self.maintained_at, self.now);
-        self.workers.expire_losses(self.now);
+        self.workers.expire_records(self.now);
+        for connection in self.workers.end_exclusions(self.now) {
+            self.close_connection(connection, ledger);
+        }
         let update_rate = |rate: &mut f64, sampled_count: &mut u64, count: u64| {
             let increase = count - std::mem::replace(sampled_count, count);
             *rate += 0.1 * (increase as f64 / interval.as_secs_f64() - *rate);

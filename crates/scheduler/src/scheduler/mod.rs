@@ -2,6 +2,7 @@
 
 mod maintenance;
 mod worker_events;
+mod worker_failures;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -14,6 +15,7 @@ use crate::{
     ConnectionId, Departure, Output, SchedulerConfig, SchedulerMetrics, Time,
     blobs::BlobTracker,
     clock::RunClock,
+    failures::FailureKind,
     outbox::Outbox,
     pacing::PacingController,
     presolve::PresolveTask,
@@ -37,7 +39,7 @@ struct ActiveJob {
     sharing: Sharing,
     /// The worker that repairs each starting solution.
     start_assignees: BTreeMap<BlobHash, ConnectionId>,
-    /// Searches that failed without a leaf, since the node count last rose.
+    /// Searches that failed without a leaf while all workers did, since the node count last rose.
     failure_count: u32,
     /// Since when no connected worker has enough memory.
     shortage_since: Option<Duration>,
@@ -123,6 +125,9 @@ impl Scheduler {
         if let Some(job) = ledger.get_running_job() {
             self.advance_job(job, time);
         }
+        for (connection, reason) in self.outbox.take_faults() {
+            self.exclude_worker(connection, FailureKind::Error, reason, ledger);
+        }
         self.solutions.advance(&self.workers, self.now, &mut self.outbox);
         self.update_run(None, ledger, |run, context| run.advance(context));
         self.blobs.start_transfers(&mut self.outbox, &mut self.metrics);
@@ -172,6 +177,7 @@ impl Scheduler {
         {
             let mut context = Context {
                 config: &self.config,
+                workers: &self.workers,
                 job,
                 tree,
                 now: self.now,
@@ -191,7 +197,7 @@ impl Scheduler {
         if description.as_ref().map(get_key) == previous_key {
             return;
         }
-        self.workers.retain_memory_shortages(description.as_ref().map(|job| job.run_id));
+        self.workers.follow_run(description.as_ref().map(|job| job.run_id), self.now);
         let previous_job = self.job.take();
         self.job = job.zip(description).map(|(job @ Job { record, .. }, description)| ActiveJob {
             clock: (previous_job.map(|previous| previous.clock))
@@ -217,7 +223,8 @@ impl Scheduler {
     }
 
     fn send_job(&mut self, connection: ConnectionId) {
-        let description = self.job.as_ref().map(|ActiveJob { description, .. }| {
+        let job = self.job.as_ref().filter(|_| !self.workers.is_excluded(connection));
+        let description = job.map(|ActiveJob { description, .. }| {
             let single_thread_run =
                 description.single_thread_run.filter(|_| self.workers.thread_count() == 1);
             // A reproducible run must not depend on the number of earlier connections.

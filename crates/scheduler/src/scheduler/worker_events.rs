@@ -4,9 +4,8 @@ use shunter_ledger::{Action, Ledger, Preparation};
 use shunter_protocol::{Registration, RunId, ToCoordinator, ToWorker, WorkerDescription};
 
 use super::Scheduler;
-use crate::{ConnectionId, Departure, Output, workers::Worker};
+use crate::{ConnectionId, Departure, failures::{FailureEvidence, FailureKind}};
 
-const FAILURE_LIMIT: u32 = 30;
 /// Above the 10 bytes for each column of the largest model.
 const MAX_SOLUTION_BYTES: usize = 2 << 30;
 
@@ -28,20 +27,13 @@ impl Scheduler {
         if let Some(previous) = self.workers.find_connection(description.process_id) {
             self.close_connection(previous, ledger);
         }
-        for hash in stored_blobs {
-            self.blobs.handle_stored(hash, connection, &description, &mut self.outbox);
-        }
         let WorkerDescription { thread_count, process_id, .. } = description;
         self.pacing.inherit_pacing(pacing, self.now);
-        let worker = Worker {
-            description,
-            joined_at: self.now,
-            has_sent_goodbye: false,
-            solution_prefix: Vec::new(),
-            last_message_at: self.now,
-            pacing,
-        };
-        self.workers.insert_worker(connection, worker);
+        self.workers.insert_worker(connection, description.clone(), pacing, resumption.is_some(), self.now);
+        let is_excluded = self.workers.is_excluded(connection);
+        for hash in stored_blobs.into_iter().filter(|_| !is_excluded) {
+            self.blobs.handle_stored(hash, connection, &description, &mut self.outbox);
+        }
         if let Some((active, job)) = self.job.as_mut().zip(ledger.get_running_job()) {
             active.description.objective = job.record.get_objective();
             active.description.bound = job.record.bound;
@@ -56,12 +48,12 @@ impl Scheduler {
             if let Some(shortage) = shortage {
                 self.workers.record_memory_shortage(connection, shortage);
             }
-            if presolving_run == Some(active.description.run_id) {
+            if presolving_run == Some(active.description.run_id) && !is_excluded {
                 active.presolve.assignee.get_or_insert((connection, self.now));
             }
         }
         self.send_job(connection);
-        if let Some(resumption) = resumption {
+        if let Some(resumption) = resumption.filter(|_| !is_excluded) {
             self.update_run(Some(resumption.run_id), ledger, |run, context| {
                 run.add_searcher(connection, thread_count, context.now);
                 run.handle_resumption(connection, resumption, context);
@@ -82,6 +74,12 @@ impl Scheduler {
         if std::mem::replace(&mut worker.pacing, self.pacing.pacing) != self.pacing.pacing {
             self.outbox.send_message(connection, ToWorker::SetPacing(self.pacing.pacing));
         }
+        // An excluded worker may have sent these before it learned that it has no job.
+        if worker.reliability.is_excluded
+            && !matches!(message, ToCoordinator::Heartbeat | ToCoordinator::Goodbye)
+        {
+            return;
+        }
         let description = &worker.description;
         let thread_count = description.thread_count;
         let run_id = self.job.as_ref().map(|active| active.description.run_id);
@@ -93,6 +91,9 @@ impl Scheduler {
                 run.handle_load(connection, load, context);
             }),
             ToCoordinator::Checkpoint(id, report, load) => {
+                if report.batch.statistics.node_count > 0 {
+                    self.workers.record_progress(connection, self.now);
+                }
                 self.update_run(Some(id), ledger, |run, context| {
                     run.add_searcher(connection, thread_count, context.now);
                     run.handle_checkpoint(connection, report, load, context);
@@ -130,25 +131,19 @@ impl Scheduler {
                 }
             }
             ToCoordinator::PresolveFailed { job_id: id, message } if Some(id) == job_id => {
-                let active = self.job.as_mut().expect("a job is running");
-                active.presolve.handle_error(connection, message);
+                self.handle_presolve_failure(connection, message, ledger);
             }
             ToCoordinator::PresolveInfeasible { run_id: id, message } if Some(id) == run_id => {
                 let preparation = Preparation::Infeasible { message };
                 self.outbox.propose_action(Action::Prepare(id.job_id, preparation));
             }
-            ToCoordinator::SearchFailed { run_id: id, message } => {
-                tracing::warn!(name = description.name, message, "the search of a worker failed");
-                if Some(id) == run_id
-                    && !self.get_run().is_some_and(|run| run.holds_leaves(connection))
-                {
-                    self.record_search_failure(message);
-                }
-                self.handle_departure(connection, Departure::Failure, ledger);
-                self.outbox.push_output(Output::Close(connection));
+            ToCoordinator::SearchFailed { run_id: id, message } if Some(id) == run_id => {
+                self.handle_search_failure(connection, &message, ledger);
             }
+            ToCoordinator::SearchFailed { .. } => self.close_connection(connection, ledger),
             ToCoordinator::LocateBlob(hash) => {
                 self.blobs.handle_request(hash, connection, description);
+ self.check_transfers(connection, hash, ledger);
             }
             ToCoordinator::BlobStored(hash) => {
                 self.blobs.handle_stored(hash, connection, description, &mut self.outbox);
@@ -174,9 +169,22 @@ impl Scheduler {
         departure: Departure,
         ledger: &Ledger,
     ) {
-        let Some(worker) = self.workers.remove_worker(connection) else {
-            return;
-        };
+        if departure == Departure::Crash {
+            let reason = "the process crashed or was killed during a job".to_owned();
+            self.record_failure(connection, FailureKind::Crash, reason);
+        }
+        self.remove_worker(connection, departure, ledger);
+    }
+
+    /// Passes the leaves and the roles of a worker to the others.
+    pub(super) fn remove_worker(
+        &mut self,
+        connection: ConnectionId,
+        departure: Departure,
+        ledger: &Ledger,
+    ) -> Option<FailureEvidence> {
+        let worker = self.workers.remove_worker(connection, self.now)?;
+        let evidence = self.workers.collect_evidence(&worker, self.config.failure_timeout, self.now);
         let description = &worker.description;
         tracing::debug!(name = description.name, ?departure, "a worker left");
         self.metrics.lost_worker_count += 1;
@@ -184,23 +192,18 @@ impl Scheduler {
             self.workers.record_loss(description, self.now);
         }
         self.blobs.remove_worker(connection, description.cache_id);
+        // It had no job, so its departure says nothing about the tasks that wait for a worker.
+        if worker.reliability.is_excluded {
+            return None;
+        }
         if let Some(active) = &mut self.job {
-            active.presolve.handle_departure(connection, departure, &worker, self.now);
+            active.presolve.handle_departure(connection, (departure, &evidence), &worker, self.now);
             active.sharing.remove_worker(connection, self.now);
             active.start_assignees.retain(|_, assignee| *assignee != connection);
         }
         self.update_run(None, ledger, |run, context| {
-            run.remove_worker(connection, (departure, description.process_id), context)
+            run.remove_worker(connection, (departure, description.process_id), &evidence, context)
         });
-    }
-
-    /// Quarantine ends a job whose leaves fail. This ends one that fails without any leaf.
-    fn record_search_failure(&mut self, message: String) {
-        let Some(active) = &mut self.job else { return };
-        active.failure_count += 1;
-        if active.failure_count == FAILURE_LIMIT {
-            let message = format!("the search failed {FAILURE_LIMIT} times in a row: {message}");
-            self.outbox.propose_action(Action::Fail(active.description.run_id.job_id, message));
-        }
+        Some(evidence)
     }
 }

@@ -26,6 +26,8 @@ pub struct Fixture {
     pub closed: Vec<u32>,
     /// Without it, each worker has a cache of its own.
     pub shared_cache_id: Option<u64>,
+    /// Without it, each process has a name of its own, and so is no restart of another.
+    pub worker_name: Option<&'static str>,
     /// While it is set, no action commits.
     pub is_disk_stalled: bool,
     /// What the next workers register with.
@@ -109,6 +111,7 @@ impl Fixture {
             inboxes: BTreeMap::new(),
             closed: Vec::new(),
             shared_cache_id: None,
+worker_name: None,
             memory_shortage: None,
             is_disk_stalled: false,
         };
@@ -163,7 +166,7 @@ impl Fixture {
     ) {
         let description = WorkerDescription {
             process_id,
-            name: String::new(),
+            name: self.worker_name.map_or_else(|| format!("worker{process_id}"), String::from),
             thread_count: 1,
             cache_id: self.shared_cache_id.unwrap_or(process_id),
             peer_address: Some(format!("worker{process_id}:1")),

@@ -2,6 +2,7 @@
 
 mod assumed_state;
 mod crashes;
+mod failures;
 mod fixture;
 mod holdings;
 mod load;
