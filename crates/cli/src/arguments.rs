@@ -437,6 +437,9 @@ pub struct RecoverArguments {
     /// other replicas hold beyond it
     #[arg(long, conflicts_with = "force")]
     pub restore: bool,
+    /// Restore a backup without the file `log-end`, whose completeness cannot be checked
+    #[arg(long, requires = "restore")]
+    pub confirm_complete: bool,
 }
 
 fn parse_finite(text: &str) -> Result<f64, String> {

@@ -222,5 +222,8 @@ pub fn describe_cluster(cluster: &ClusterStatus) -> String {
     let running = cluster.running_job_id.as_deref().unwrap_or("none");
     let failures = cluster.failing_workers.iter().take(MAX_MACHINE_ROWS);
     let failures: String = failures.map(|worker| format!("{worker}\n")).collect();
-    format!("{replicas}\n{machines}\n{failures}Running job: {running}. Queued: {}.", cluster.queued_job_count)
+    format!(
+        "{replicas}\n{machines}\n{failures}Running job: {running}. Queued: {}.",
+        cluster.queued_job_count
+    )
 }

@@ -11,7 +11,7 @@ use shunter_model::Array;
 use shunter_protocol::decode_incumbent;
 use shunter_reformulate::JobModel;
 use shunter_replication::{
-    FileDisk, OfflineState, force_recovery, read_offline_state, request_restore,
+    FileDisk, OfflineState, confirm_log_end, force_recovery, read_offline_state, request_restore,
 };
 
 use crate::{
@@ -26,7 +26,8 @@ const STALENESS_WARNING: &str = "this is one replica's disk, read without a quor
 const DAMAGE_WARNING: &str = "part of the data directory is damaged; the state may end early, \
                               and a job may lack its model or its solution";
 const TRUNCATION_WARNING: &str = "the data directory is damaged or incomplete, as after an interrupted \
-    copy or a power loss; the state may end early, and --restore refuses it as a backup";
+    copy or a power loss, or has format 2 or 3, which cannot show that it is complete; the state may \
+    end early, and --restore refuses it as a backup";
 const RESTORE_WARNING: &str = "at its next start this replica restores the cluster to the state of \
     this directory. Everything later is lost for good, on the other replicas too. To withdraw the \
     restore before that start, delete the file `force-recovery` in the data directory";
@@ -77,6 +78,9 @@ pub async fn recover_replica(arguments: RecoverArguments, output: Output) -> Com
     if arguments.force {
         force_recovery(disk).await.map_err(ApiError::failed)?;
     } else if arguments.restore {
+        if arguments.confirm_complete {
+            confirm_log_end(disk.clone()).await.map_err(ApiError::failed)?;
+        }
         request_restore(disk).await.map_err(ApiError::failed)?;
     }
     let forced = arguments.force || arguments.restore || offline.is_forced;

@@ -64,8 +64,8 @@ pub use health::{Health, Leadership, PeerHealth, Phase};
 pub use history::HistoryId;
 pub use log_format::STORAGE_FORMAT_VERSION;
 pub use offline::{
-    OfflineState, force_recovery, has_earlier_format, list_replica_files, read_offline_state,
-    request_restore,
+    OfflineState, confirm_log_end, force_recovery, has_earlier_format, list_replica_files,
+    read_offline_state, request_restore,
 };
 pub use overlay_disk::OverlayDisk;
 pub use replica::{MAX_COMMAND_BYTES, Replica, ReplicaOptions};

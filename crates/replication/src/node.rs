@@ -135,8 +135,7 @@ pub(crate) async fn load_directory(
         // A torn write follows the recorded entry directly.
         log.may_be_truncated &= end_log_id.is_none() || end_log_id < log.image.get_last_log_id();
     } else {
-        // Formats 2 and 3 have no such file.
-        log.may_be_truncated |= !log.lacks_former_members;
+        log.may_be_truncated = true;
     }
     let snapshot_id = log.image.snapshot.as_ref().map(|snapshot| snapshot.state.id);
     let blobs = BlobStore::open(disk, file_names, snapshot_id, stop_signal).await?;
@@ -159,7 +158,8 @@ pub(crate) fn check_backup(log: &DecodedLog) -> io::Result<()> {
         let message = "the backup is damaged or incomplete, and a restore would erase the disks of \
                        the other replicas. Use another backup. Or run `recover --force` on this \
                        one and start it after all other replicas, which continues from the most \
-                       recent log among them";
+                       recent log among them. A backup of format 2 or 3 has no file `log-end`; if \
+                       `recover` lists its latest job, add --confirm-complete";
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
     Ok(())

@@ -9,7 +9,7 @@ use crate::blob_store::{BlobId, BlobStore};
 use crate::disk::{Disk, TEMPORARY_PREFIX, replace_file};
 use crate::error::StopSignal;
 use crate::history::HistoryId;
-use crate::log_format::{LOG_FILE_NAME, is_earlier_format};
+use crate::log_format::{LOG_END_FILE_NAME, LOG_FILE_NAME, encode_frame, is_earlier_format};
 use crate::node::{
     FORCE_FILE_NAME, RESTORE_MARKER, check_backup, is_restore_requested, load_directory,
 };
@@ -92,6 +92,18 @@ pub async fn request_restore(disk: Arc<dyn Disk>) -> io::Result<()> {
     let (log, _) = load_directory(disk.clone(), &file_names, StopSignal::default(), true).await?;
     check_backup(&log)?;
     write_override(&*disk, RESTORE_MARKER).await
+}
+
+/// Records the operator's word that a log without the file `log-end` is complete, by writing that
+/// file. It changes no other directory.
+pub async fn confirm_log_end(disk: Arc<dyn Disk>) -> io::Result<()> {
+    let file_names = list_replica_files(&*disk).await?;
+    if file_names.iter().any(|name| name == LOG_END_FILE_NAME) {
+        return Ok(());
+    }
+    let (log, _) = load_directory(disk.clone(), &file_names, StopSignal::default(), true).await?;
+    let frame = encode_frame(&log.image.get_last_log_id());
+    replace_file(&*disk, LOG_END_FILE_NAME, frame.into()).await
 }
 
 async fn write_override(disk: &dyn Disk, contents: &'static [u8]) -> io::Result<()> {

@@ -128,7 +128,6 @@ def test_backup_with_both_snapshot_copies_damaged_is_not_restored(directory):
         assert result["exit_code"] != 0 and "damaged" in result["message"], result
 
 
-@pytest.mark.xfail(reason="Format 3 records no end of the log", strict=True, raises=AssertionError)
 def test_format_3_backup_cut_between_frames_is_restored(directory):
     backup = directory / "backup"
     shutil.copytree(SOURCE_DIRECTORY / "crates/cli/tests/data/cluster-format-3/replica-1", backup)
@@ -139,3 +138,22 @@ def test_format_3_backup_cut_between_frames_is_restored(directory):
     )
     result = run_shunter("recover", "--data-dir", backup, "--restore")
     assert result["exit_code"] != 0, describe_result("a refusal", result["jobs"])
+
+
+def test_backup_without_log_end_is_restored_after_a_confirmation(directory):
+    with Cluster(directory, replica_count=1) as cluster:
+        cluster.bootstrap_cluster()
+        cluster.start_worker()
+        cluster.solve_named_job("acknowledged", 101)
+        expected = cluster.list_jobs()
+        cluster.stop_node(1)
+        backup = cluster.get_data_directory(1)
+        command = ["recover", "--data-dir", backup, "--restore"]
+        (backup / "log-end").write_bytes(b"")
+        assert run_shunter(*command, "--confirm-complete")["exit_code"] != 0
+        (backup / "log-end").unlink()
+        assert "--confirm-complete" in run_shunter(*command)["message"]
+        require_success(run_shunter(*command, "--confirm-complete"))
+        cluster.start_coordinator(1)
+        cluster.wait_until_healthy()
+        assert cluster.list_jobs() == expected
