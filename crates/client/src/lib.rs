@@ -17,7 +17,9 @@ mod plan;
 mod timeouts;
 
 pub use client::{Client, Upload};
-pub use cluster::{ClusterStatus, FailingWorker, MachineStatus, NewReplica, ReplicaStatus, WorkerLoss};
+pub use cluster::{
+    ClusterStatus, FailingWorker, MachineStatus, NewReplica, ReplicaStatus, WorkerLoss,
+};
 pub use error::{ApiError, ErrorCode, format_error_chain};
 pub use failover::{HttpTransport, build_base_url};
 pub use format::{format_count, format_duration, format_gap, format_objective};

@@ -32,6 +32,8 @@ type DecodedModel = (Bytes, Arc<SyntheticTree>);
 pub struct EmulatedBackend {
     /// Divides the node times.
     pub speed: f64,
+    /// Every presolve and every search fails at its start. Default: false.
+    pub is_broken: bool,
     pub monitor: Arc<Monitor>,
     /// For checkers. Receives the seed of the tree. Default: does nothing.
     pub on_restart_request: RestartObserver,
@@ -50,6 +52,7 @@ impl EmulatedBackend {
     pub fn new(speed: f64) -> Self {
         Self {
             speed,
+            is_broken: false,
             monitor: Arc::default(),
             on_restart_request: Arc::new(|_| {}),
             latest_tree: Arc::default(),
@@ -57,6 +60,9 @@ impl EmulatedBackend {
     }
 
     fn load_tree(&self, model: Bytes) -> Result<Arc<SyntheticTree>, String> {
+        if self.is_broken {
+            return Err("the emulated machine is broken".into());
+        }
         let mut latest = self.latest_tree.lock();
         if let Some((_, tree)) = latest.as_ref().filter(|(blob, _)| *blob == model) {
             return Ok(tree.clone());

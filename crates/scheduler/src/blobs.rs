@@ -111,7 +111,8 @@ impl BlobTracker {
         cache_id: u64,
     ) -> bool {
         let Some(distribution) = self.distributions.get_mut(&hash) else { return false };
-        let request = distribution.requests.get_mut(&distribution.get_cache_id(connection, cache_id));
+        let request =
+            distribution.requests.get_mut(&distribution.get_cache_id(connection, cache_id));
         let request = request.filter(|request| request.failure_count >= REQUESTER_FAILURE_LIMIT);
         request.map(|request| request.failure_count = 0).is_some()
     }

@@ -153,7 +153,9 @@ impl FailureRecords {
     }
 
     pub fn is_excluded(&self, process_id: u64, now: Duration) -> bool {
-        self.by_process_id.get(&process_id).is_some_and(|record| now < record.failures.excluded_until)
+        self.by_process_id
+            .get(&process_id)
+            .is_some_and(|record| now < record.failures.excluded_until)
     }
 
     pub fn end_exclusion(&mut self, process_id: u64, now: Duration) {
@@ -165,8 +167,9 @@ impl FailureRecords {
     /// Forgets the failures of a process that has just searched nodes, unless they are recent.
     /// Returns whether it did.
     pub fn record_progress(&mut self, process_id: u64, now: Duration) -> bool {
-        let is_recovered =
-            |_: &u64, record: &mut Record| now >= record.failures.excluded_until + RECOVERY_DURATION;
+        let is_recovered = |_: &u64, record: &mut Record| {
+            now >= record.failures.excluded_until + RECOVERY_DURATION
+        };
         self.by_process_id.extract_if(process_id..=process_id, is_recovered).next().is_some()
     }
 

@@ -33,5 +33,7 @@ pub use config::{RampUp, SchedulerConfig};
 pub use outbox::Output;
 pub use scheduler::Scheduler;
 pub use sharing::{EncodedVector, EncodingRequest};
-pub use summary::{ClusterSummary, FailingWorker, LiveJob, LostWorker, Phase, SchedulerMetrics, WorkerSummary};
+pub use summary::{
+    ClusterSummary, FailingWorker, LiveJob, LostWorker, Phase, SchedulerMetrics, WorkerSummary,
+};
 pub use workers::{ConnectionId, Departure};

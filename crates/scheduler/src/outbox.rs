@@ -24,8 +24,8 @@ pub enum Output {
 
 #[derive(Default)]
 pub(crate) struct Outbox {
- outputs: VecDeque<Output>,
- faults: Vec<(ConnectionId, String)>,
+    outputs: VecDeque<Output>,
+    faults: Vec<(ConnectionId, String)>,
 }
 
 impl Outbox {
@@ -39,6 +39,7 @@ impl Outbox {
 
     /// Counts a wrong result or an error against a worker, but not against its leaves. The worker
     /// discards its search.
+    #[expect(dead_code)]
     pub fn report_fault(&mut self, connection: ConnectionId, reason: String) {
         self.faults.push((connection, reason));
     }

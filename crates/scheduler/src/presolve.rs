@@ -1,6 +1,9 @@
 //! Assigns the presolve of a job to one worker, backs it up when it is late, and retries it elsewhere.
 
-use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use shunter_ledger::{Action, JobId};
 use shunter_protocol::{MemoryShortage, ToWorker};
@@ -74,7 +77,9 @@ impl PresolveTask {
                 if is_minimal {
                     self.required_uptime = exposure.get_required_uptime();
                 }
-                if self.crashed_workers.record_failure(evidence) && (!is_minimal || exposure.is_conclusive()) {
+                if self.crashed_workers.record_failure(evidence)
+                    && (!is_minimal || exposure.is_conclusive())
+                {
                     self.crashed_processes.push(worker.description.process_id);
                 }
                 self.last_crashed_connection = Some(connection);
@@ -112,7 +117,9 @@ impl PresolveTask {
         let workers = &mut self.failed_workers;
         workers.record_failure(evidence);
         self.error_stage = match self.error_stage {
-            ErrorStage::None if workers.has_untried_worker(evidence) && !workers.is_full() => return,
+            ErrorStage::None if workers.has_untried_worker(evidence) && !workers.is_full() => {
+                return;
+            }
             ErrorStage::None => ErrorStage::FullPresolveFails,
             ErrorStage::AllWorkersFail(_) => return,
             _ if evidence.is_universal => ErrorStage::AllWorkersFail(message),
@@ -132,7 +139,9 @@ impl PresolveTask {
         }
         let crash_count = self.count_crashes();
         match &self.error_stage {
-            ErrorStage::AllWorkersFail(cause) => return self.fail_job(job_id, &cause.clone(), outbox),
+            ErrorStage::AllWorkersFail(cause) => {
+                return self.fail_job(job_id, &cause.clone(), outbox);
+            }
             ErrorStage::MinimalPresolveFails => {
                 for connection in workers.iter_connections() {
                     if workers.is_available(connection) && self.backups.insert(connection) {
@@ -145,9 +154,7 @@ impl PresolveTask {
         if let Some((assignee, assigned_at)) = self.assignee {
             let delay = self.get_backup_delay().filter(|_| crash_count <= 1);
             let is_free = |other, _: &Worker| {
-                other != assignee
-                    && !self.backups.contains(&other)
-                    && workers.is_available(other)
+                other != assignee && !self.backups.contains(&other) && workers.is_available(other)
             };
             if delay.is_some_and(|delay| now >= assigned_at + delay)
                 && let Some(backup) = find_largest_worker(workers, is_free)
@@ -166,7 +173,8 @@ impl PresolveTask {
         let ready = workers.iter_workers().filter(|&(id, worker)| is_ready(id, worker));
         let min_failure_count = ready.map(|(_, worker)| worker.reliability.failure_count).min();
         let is_eligible = |connection, worker: &Worker| {
-            is_ready(connection, worker) && Some(worker.reliability.failure_count) == min_failure_count
+            is_ready(connection, worker)
+                && Some(worker.reliability.failure_count) == min_failure_count
         };
         // Every second attempt stays on the largest worker, which is least likely to run out of memory.
         let connection = match self.last_crashed_connection.filter(|_| crash_count % 2 == 1) {
@@ -200,7 +208,8 @@ impl PresolveTask {
     }
 
     fn count_crashes(&self) -> u32 {
-        self.crashed_processes.len() as u32 + MINIMAL_CRASH_COUNT * u32::from(self.error_stage != ErrorStage::None)
+        self.crashed_processes.len() as u32
+            + MINIMAL_CRASH_COUNT * u32::from(self.error_stage != ErrorStage::None)
     }
 }
 

@@ -1,11 +1,20 @@
 //! The connected workers.
 
-use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use shunter_protocol::{MemoryShortage, Pacing, RunId, WorkerDescription};
 
-use crate::{FailingWorker, LostWorker, failures::{FailureEvidence, FailureKind, FailureRecords, MAX_FAILED_WORKER_COUNT, Reliability, WorkerIdentity}};
+use crate::{
+    FailingWorker, LostWorker,
+    failures::{
+        FailureEvidence, FailureKind, FailureRecords, MAX_FAILED_WORKER_COUNT, Reliability,
+        WorkerIdentity,
+    },
+};
 
 const LOSS_RETENTION: Duration = Duration::from_secs(3600);
 const MAX_LOSS_COUNT: usize = 20_000;
@@ -79,8 +88,9 @@ impl Workers {
         has_search: bool,
         now: Duration,
     ) {
-        let (identity, reliability) = (self.failures.register_process(&description, has_search, now))
-            .unwrap_or((WorkerIdentity(connection.0), Reliability::default()));
+        let (identity, reliability) =
+            (self.failures.register_process(&description, has_search, now))
+                .unwrap_or((WorkerIdentity(connection.0), Reliability::default()));
         self.thread_count += u64::from(description.thread_count);
         self.last_message_at = now;
         self.remove_loss(&description);
@@ -136,7 +146,8 @@ impl Workers {
                 && self.failures.has_repeated_errors(other.description.process_id);
             !is_broken && !self.memory_shortages.contains_key(&connection)
         };
-        let alternatives = self.iter_workers().filter(can_take_task).map(|(_, other)| other.identity);
+        let alternatives =
+            self.iter_workers().filter(can_take_task).map(|(_, other)| other.identity);
         FailureEvidence {
             identity: worker.identity,
             alternatives: alternatives.take(MAX_FAILED_WORKER_COUNT + 1).collect(),
@@ -160,7 +171,8 @@ impl Workers {
         for (&connection, worker) in &mut self.by_connection {
             let process_id = worker.description.process_id;
             if worker.reliability.is_excluded
-                && (self.healthy_connections.is_empty() || !self.failures.is_excluded(process_id, now))
+                && (self.healthy_connections.is_empty()
+                    || !self.failures.is_excluded(process_id, now))
             {
                 self.failures.end_exclusion(process_id, now);
                 // Its departure is no loss.
@@ -220,7 +232,9 @@ impl Workers {
     }
 
     pub fn iter_healthy_workers(&self) -> impl Iterator<Item = (ConnectionId, &Worker)> + Clone {
-        self.healthy_connections.iter().map(|&connection| (connection, &self.by_connection[&connection]))
+        self.healthy_connections
+            .iter()
+            .map(|&connection| (connection, &self.by_connection[&connection]))
     }
 
     /// Returns the latest shortage if every worker has one.

@@ -29,8 +29,8 @@ use crate::world::{Boot, Program, World};
 
 const FIRST_WORKER_HOST: u64 = 101;
 const BROKEN_WORKER_HOST: u64 = 110;
-/// Longer than the faults last, which can leave only the broken worker connected.
-const FAILURE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Faults can leave only the broken worker connected. This exceeds them, clock jumps included.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(86_400);
 const WALL_CLOCK_START_MS: u64 = 1_800_000_000_000;
 
 struct PlannedJob {
@@ -102,7 +102,14 @@ impl Workload for SolveWorkload {
         if has_broken_worker {
             scheduler_config.failure_timeout = FAILURE_TIMEOUT;
         }
-        Self { context, cluster, jobs, scheduler_config, has_broken_worker, history: Arc::new(Mutex::new(history)) }
+        Self {
+            context,
+            cluster,
+            jobs,
+            scheduler_config,
+            has_broken_worker,
+            history: Arc::new(Mutex::new(history)),
+        }
     }
 
     fn create_replica_program(&self) -> Program {
@@ -190,9 +197,10 @@ impl SolveWorkload {
         // The operator keeps `cluster.toml` current; a running worker learns changes by itself.
         let members = self.cluster.state.lock().members.clone();
         let thread_count = match boot.host {
-// The largest worker gets presolve first.
-BROKEN_WORKER_HOST => 4,
-_ => self.context.draw_number(1..4) as usize };
+            // The largest worker gets presolve first.
+            BROKEN_WORKER_HOST => 4,
+            _ => self.context.draw_number(1..4) as usize,
+        };
         let config = WorkerConfig {
             name: format!("host{}", boot.host),
             peer_listen: self.context.draw_bool(0.5).then(|| get_host_address(boot.host)),

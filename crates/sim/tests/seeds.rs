@@ -24,7 +24,12 @@ fn log_scenario_has_no_violation() {
 #[test]
 fn solve_scenario_has_no_violation() {
     let events = assert_no_violation(Scenario::Solve, 40);
-    for expected in ["status with racing time", "probed fixings proposed", "restart proposed", "status with a failing worker"] {
+    for expected in [
+        "status with racing time",
+        "probed fixings proposed",
+        "restart proposed",
+        "status with a failing worker",
+    ] {
         assert!(events.contains(expected), "no seed has the event {expected:?}");
     }
 }

@@ -7,7 +7,8 @@ use std::{
 };
 
 use shunter_client::{
-    ApiError, ClusterStatus, ErrorCode, FailingWorker, MachineStatus, NewReplica, ReplicaStatus, WorkerLoss,
+    ApiError, ClusterStatus, ErrorCode, FailingWorker, MachineStatus, NewReplica, ReplicaStatus,
+    WorkerLoss,
 };
 use shunter_ledger::{Operation, Reply, RequestKey};
 use shunter_replication::{Health, Leadership, PeerHealth, ReplicaError};

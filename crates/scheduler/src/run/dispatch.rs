@@ -240,12 +240,16 @@ impl Run {
     /// Assigns a suspect to a healthy worker, even a busy one. Workers that fail are the first to be
     /// idle, so they would otherwise get every attempt.
     pub(super) fn forward_suspect(&mut self, id: LeafId, context: &mut Context) {
-        let candidates = context.workers.iter_healthy_workers().filter_map(|(connection, worker)| {
-            let searcher = self.searchers.get_searcher(connection)?;
-            let has_tried = self.suspects.has_failed_on(id, worker.identity);
-            (searcher.load.is_root_solved && !searcher.is_racing)
-                .then_some((has_tried, searcher.load.open_node_count, connection))
-        });
+        let candidates =
+            context.workers.iter_healthy_workers().filter_map(|(connection, worker)| {
+                let searcher = self.searchers.get_searcher(connection)?;
+                let has_tried = self.suspects.has_failed_on(id, worker.identity);
+                (searcher.load.is_root_solved && !searcher.is_racing).then_some((
+                    has_tried,
+                    searcher.load.open_node_count,
+                    connection,
+                ))
+            });
         if let Some((.., connection)) = candidates.take(MAX_FORWARDING_CANDIDATE_COUNT).min()
             && self.is_assignable(id, context)
         {

@@ -5,7 +5,11 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shunter_tree::LeafId;
 
-use crate::{ConnectionId, exposure::Exposure, failures::{FailedWorkers, FailureEvidence, WorkerIdentity}};
+use crate::{
+    ConnectionId,
+    exposure::Exposure,
+    failures::{FailedWorkers, FailureEvidence, WorkerIdentity},
+};
 
 /// A machine fault explains one crash, and so does any other leaf of the same worker.
 const ISOLATION_CRASH_COUNT: u32 = 2;
@@ -66,13 +70,16 @@ impl Suspects {
         }
         let previous = self.by_leaf.remove(&id).filter(|suspicion| suspicion.bound >= bound);
         let (previous_count, is_split_tried, mut failed_workers) = previous
-            .map(|previous| (previous.crash_count, previous.is_split_tried, previous.failed_workers))
+            .map(|previous| {
+                (previous.crash_count, previous.is_split_tried, previous.failed_workers)
+            })
             .unwrap_or_default();
         let is_counted = failed_workers.record_failure(evidence);
         // Holders that crash together must not take a leaf past the split.
         let count_limit =
             if is_split_tried && exposure.is_conclusive() { u32::MAX } else { SPLIT_CRASH_COUNT };
-        let crash_count = count_limit.min(previous_count + u32::from(is_counted)).max(previous_count);
+        let crash_count =
+            count_limit.min(previous_count + u32::from(is_counted)).max(previous_count);
         // A leaf that kills processes cannot be tried on all of them.
         let is_confirmed = match unreported {
             Some(_) => crash_count > previous_count,
@@ -110,7 +117,8 @@ impl Suspects {
     /// Passes the crash count of `parent` on to `child`, if `parent` was split without a search.
     pub fn inherit_suspicion(&mut self, parent: LeafId, child: LeafId) {
         if child != parent && self.get_treatment(parent) == Treatment::Split {
-            self.by_leaf.insert(child, Suspicion { has_crashed: false, ..self.by_leaf[&parent].clone() });
+            self.by_leaf
+                .insert(child, Suspicion { has_crashed: false, ..self.by_leaf[&parent].clone() });
         }
     }
 
@@ -137,7 +145,9 @@ impl Suspects {
     }
 
     pub fn has_failed_on(&self, id: LeafId, worker: WorkerIdentity) -> bool {
-        self.by_leaf.get(&id).is_some_and(|suspicion| suspicion.failed_workers.contains_worker(worker))
+        self.by_leaf
+            .get(&id)
+            .is_some_and(|suspicion| suspicion.failed_workers.contains_worker(worker))
     }
 
     pub fn get_crashed_connection(&self, id: LeafId) -> Option<ConnectionId> {

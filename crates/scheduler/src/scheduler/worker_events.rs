@@ -4,7 +4,10 @@ use shunter_ledger::{Action, Ledger, Preparation};
 use shunter_protocol::{Registration, RunId, ToCoordinator, ToWorker, WorkerDescription};
 
 use super::Scheduler;
-use crate::{ConnectionId, Departure, failures::{FailureEvidence, FailureKind}};
+use crate::{
+    ConnectionId, Departure,
+    failures::{FailureEvidence, FailureKind},
+};
 
 /// Above the 10 bytes for each column of the largest model.
 const MAX_SOLUTION_BYTES: usize = 2 << 30;
@@ -29,7 +32,13 @@ impl Scheduler {
         }
         let WorkerDescription { thread_count, process_id, .. } = description;
         self.pacing.inherit_pacing(pacing, self.now);
-        self.workers.insert_worker(connection, description.clone(), pacing, resumption.is_some(), self.now);
+        self.workers.insert_worker(
+            connection,
+            description.clone(),
+            pacing,
+            resumption.is_some(),
+            self.now,
+        );
         let is_excluded = self.workers.is_excluded(connection);
         for hash in stored_blobs.into_iter().filter(|_| !is_excluded) {
             self.blobs.handle_stored(hash, connection, &description, &mut self.outbox);
@@ -143,7 +152,7 @@ impl Scheduler {
             ToCoordinator::SearchFailed { .. } => self.close_connection(connection, ledger),
             ToCoordinator::LocateBlob(hash) => {
                 self.blobs.handle_request(hash, connection, description);
- self.check_transfers(connection, hash, ledger);
+                self.check_transfers(connection, hash, ledger);
             }
             ToCoordinator::BlobStored(hash) => {
                 self.blobs.handle_stored(hash, connection, description, &mut self.outbox);
@@ -184,7 +193,8 @@ impl Scheduler {
         ledger: &Ledger,
     ) -> Option<FailureEvidence> {
         let worker = self.workers.remove_worker(connection, self.now)?;
-        let evidence = self.workers.collect_evidence(&worker, self.config.failure_timeout, self.now);
+        let evidence =
+            self.workers.collect_evidence(&worker, self.config.failure_timeout, self.now);
         let description = &worker.description;
         tracing::debug!(name = description.name, ?departure, "a worker left");
         self.metrics.lost_worker_count += 1;

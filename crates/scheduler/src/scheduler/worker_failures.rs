@@ -19,7 +19,11 @@ impl Scheduler {
         ledger: &Ledger,
     ) {
         let holds_leaves = self.get_run().is_some_and(|run| run.holds_leaves(connection));
-        self.record_failure(connection, FailureKind::Error, format!("the search failed: {message}"));
+        self.record_failure(
+            connection,
+            FailureKind::Error,
+            format!("the search failed: {message}"),
+        );
         let evidence = self.remove_worker(connection, Departure::Failure, ledger);
         self.outbox.push_output(Output::Close(connection));
         // Quarantine ends a job whose leaves fail. This ends one that fails without any leaf.
@@ -48,9 +52,15 @@ impl Scheduler {
     }
 
     /// Excludes a worker that keeps failing to download the model. It can work without other blobs.
-    pub(super) fn check_transfers(&mut self, connection: ConnectionId, hash: BlobHash, ledger: &Ledger) {
+    pub(super) fn check_transfers(
+        &mut self,
+        connection: ConnectionId,
+        hash: BlobHash,
+        ledger: &Ledger,
+    ) {
         if let Some((active, worker)) = self.job.as_ref().zip(self.workers.get_worker(connection))
-            && (active.description.model_blob == hash || active.description.presolved_blob == Some(hash))
+            && (active.description.model_blob == hash
+                || active.description.presolved_blob == Some(hash))
             && self.blobs.take_repeated_failure(hash, connection, worker.description.cache_id)
         {
             let reason = format!("the downloads of the model, blob {hash}, failed repeatedly");
@@ -71,7 +81,12 @@ impl Scheduler {
         self.remove_worker(connection, Departure::Other, ledger)
     }
 
-    pub(super) fn record_failure(&mut self, connection: ConnectionId, kind: FailureKind, mut reason: String) {
+    pub(super) fn record_failure(
+        &mut self,
+        connection: ConnectionId,
+        kind: FailureKind,
+        mut reason: String,
+    ) {
         let worker = self.workers.get_worker(connection);
         if self.job.is_some() && worker.is_some_and(|worker| !worker.reliability.is_excluded) {
             reason.truncate(reason.floor_char_boundary(MAX_REASON_BYTES));

@@ -38,13 +38,26 @@ struct Cluster {
 
 impl Cluster {
     fn new(fixture: Fixture) -> Self {
-        Self { fixture, workers: Vec::new(), connection_count: 0, seconds: 0, has_minimal_presolve: false }
+        Self {
+            fixture,
+            workers: Vec::new(),
+            connection_count: 0,
+            seconds: 0,
+            has_minimal_presolve: false,
+        }
     }
 
     fn add_workers(&mut self, count: usize, name: &'static str, behavior: Behavior) {
         for _ in 0..count {
             let (process_id, connection, has_task, failure_seconds) = Default::default();
-            self.workers.push(Worker { name, behavior, process_id, connection, has_task, failure_seconds });
+            self.workers.push(Worker {
+                name,
+                behavior,
+                process_id,
+                connection,
+                has_task,
+                failure_seconds,
+            });
             self.connect_worker(self.workers.len() - 1, true);
         }
     }
@@ -71,7 +84,9 @@ impl Cluster {
         let has_job = inbox.iter().any(|message| matches!(message, ToWorker::SetJob(Some(_))));
         let has_presolve = inbox.iter().any(|message| matches!(message, ToWorker::Presolve { .. }));
         worker.has_task |= has_presolve
-            || inbox.iter().any(|message| matches!(message, ToWorker::Assign { .. } | ToWorker::Split(_)));
+            || inbox
+                .iter()
+                .any(|message| matches!(message, ToWorker::Assign { .. } | ToWorker::Split(_)));
         self.has_minimal_presolve |= inbox.contains(&ToWorker::Presolve { is_minimal: true });
         let message = "no thread".to_owned();
         match worker.behavior {
@@ -81,14 +96,18 @@ impl Cluster {
                 fixture.send_message(connection, ToCoordinator::PresolveFailed { job_id, message });
             }
             Behavior::FailsOnTask if worker.has_task => {
-                fixture.send_message(connection, ToCoordinator::SearchFailed { run_id: RUN, message });
+                fixture
+                    .send_message(connection, ToCoordinator::SearchFailed { run_id: RUN, message });
             }
             Behavior::FailsAtStart if has_job => {
-                fixture.send_message(connection, ToCoordinator::SearchFailed { run_id: RUN, message });
+                fixture
+                    .send_message(connection, ToCoordinator::SearchFailed { run_id: RUN, message });
             }
             Behavior::CrashesOnTask if worker.has_task => fixture.crash_worker(connection),
             Behavior::FailsDownloads if has_job => {
-                (0..20).for_each(|_| fixture.send_message(connection, ToCoordinator::LocateBlob(get_model_hash())));
+                (0..20).for_each(|_| {
+                    fixture.send_message(connection, ToCoordinator::LocateBlob(get_model_hash()))
+                });
             }
             _ => return,
         }
@@ -117,9 +136,10 @@ impl Cluster {
 
 #[test]
 fn broken_worker_is_named_and_excluded_with_a_growing_delay() {
-    for (behavior, expected_reason) in
-        [(Behavior::FailsAtStart, "the search failed: no thread"), (Behavior::FailsDownloads, "the downloads")]
-    {
+    for (behavior, expected_reason) in [
+        (Behavior::FailsAtStart, "the search failed: no thread"),
+        (Behavior::FailsDownloads, "the downloads"),
+    ] {
         let mut cluster = Cluster::new(Fixture::new());
         cluster.add_workers(1, "healthy", Behavior::Healthy);
         cluster.add_workers(1, "broken", behavior);
@@ -136,7 +156,12 @@ fn broken_worker_is_named_and_excluded_with_a_growing_delay() {
 
 #[test]
 fn task_of_broken_workers_reaches_a_healthy_one() {
-    for (behavior, broken_count) in [(Behavior::FailsOnTask, 1), (Behavior::FailsOnTask, 5), (Behavior::CrashesOnTask, 1), (Behavior::CrashesOnTask, 3)] {
+    for (behavior, broken_count) in [
+        (Behavior::FailsOnTask, 1),
+        (Behavior::FailsOnTask, 5),
+        (Behavior::CrashesOnTask, 1),
+        (Behavior::CrashesOnTask, 3),
+    ] {
         for fixture in [Fixture::new(), Fixture::create_unprepared()] {
             let mut cluster = Cluster::new(fixture);
             cluster.add_workers(broken_count, "broken", behavior);
@@ -150,7 +175,9 @@ fn task_of_broken_workers_reaches_a_healthy_one() {
 
 #[test]
 fn suspect_of_idle_broken_workers_goes_to_a_busy_healthy_one() {
-    for (behavior, broken_count) in [(Behavior::FailsOnTask, 2), (Behavior::FailsOnTask, 20), (Behavior::CrashesOnTask, 3)] {
+    for (behavior, broken_count) in
+        [(Behavior::FailsOnTask, 2), (Behavior::FailsOnTask, 20), (Behavior::CrashesOnTask, 3)]
+    {
         let mut cluster = Cluster::new(Fixture::new());
         cluster.add_workers(1, "healthy", Behavior::Busy);
         cluster.add_workers(broken_count, "broken", behavior);

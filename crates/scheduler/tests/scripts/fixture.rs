@@ -111,7 +111,7 @@ impl Fixture {
             inboxes: BTreeMap::new(),
             closed: Vec::new(),
             shared_cache_id: None,
-worker_name: None,
+            worker_name: None,
             memory_shortage: None,
             is_disk_stalled: false,
         };
