@@ -38,3 +38,5 @@ The recovery tester found three regressions of this fix. Each has a test of its 
 | `plugins_drop_margin_of_large_side` | `5000000 - 1e-7` holds its margin only up to an ulp, so it looked computed | A common margin is recognized within half an ulp of the side |
 | `pyomo_fixed_binary_drops_big_m_margin` | Fixed integers got the relative tolerance of continuous values | They get only the absolute one, since their sum is decimal |
 | `pyomo_power_of_parameter_hangs` | Powers were evaluated as exact fractions, in cubic time | Only sums and products are repeated, with 40 digits |
+
+**Later.** The open case is now [refused as ambiguous](ambiguous-input.md).

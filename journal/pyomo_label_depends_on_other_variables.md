@@ -32,3 +32,5 @@ Two other ways to store the names in the job were rejected:
 
 - A fingerprint of the indices' punctuation in the job's model name. It decides the tester's case, but not a model that has both `ICE 1` and `RE-7`, and no file.
 - Extra columns with the names. They would appear in downloaded plans, or need a new request to read them.
+
+**Later.** The open case is now [refused as ambiguous](ambiguous-input.md).

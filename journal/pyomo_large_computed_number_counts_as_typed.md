@@ -20,3 +20,5 @@ All three correct this row. The last turns the typed `(2113970391582.7957 - 2113
 **Still open.** Round a computed parameter to its decimal places.
 
 **Test.** The test of this name, which is expected to fail.
+
+**Later.** The open case is now [refused as ambiguous](ambiguous-input.md).

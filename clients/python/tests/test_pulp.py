@@ -190,3 +190,11 @@ def test_fix_takes_numbers_and_variables_as_keys():
     problem += first + second
     problem.solve(Shunter(msg=False, threads=1, fix={2: 3, second: 4}))
     assert (first.value(), second.value()) == (3, 4)
+
+
+def test_options_are_in_the_options_dictionary():
+    solver = Shunter(msg=False, gapRel=0.5, threads=1, warmStart=True, options=[])
+    assert solver.toDict().items() >= {"gapRel": 0.5, "threads": 1, "warmStart": True}.items()
+    solver.optionsDict["gapRel"] = 0.25
+    create_problem()[0].solve(solver)
+    assert solver.result.job.fields["options"]["gap"] == 0.25

@@ -5,6 +5,7 @@ from pathlib import Path
 import pyomo.environ as pyo
 import pyomo.kernel as kernel
 import pytest
+from pyomo.opt import check_available_solvers
 
 import shunter.pyomo
 from shunter.solver import find_binary
@@ -227,7 +228,7 @@ def test_start_without_the_fixed_variables_is_the_reference(tmp_path):
     model, start_file = create_model(), tmp_path / "start.sol"
     start_file.write_text("=obj= 0\nONE_VAR_CONSTANT 1\ntrains(express_train) 1\ntrains(local) 1\n")
     solver = pyo.SolverFactory("shunter", threads=1, start=start_file, change_penalty=50)
-    solver.solve(model)
+    solver.solve(model, options={"match_labels": True})
     assert list_values(model)[:2] == [1, 1]
 
 
@@ -375,10 +376,15 @@ def test_label_without_its_name_draws_a_warning(shared_cluster, recwarn, tmp_pat
     path = tmp_path / "without_keys.lp"
     path.write_text("max\n duty(ICE_1)\nst\n duty(ICE_1) <= 1\nbinary\n duty(ICE_1)\nend\n")
     job_id = shunter.solve(path, **location).job.job_id
-    for start in {"start": dict(result.values)}, {"start_job": job_id}:
-        with pytest.warns(UserWarning, match=r"duty\(ICE_1\) is taken as duty\[ICE-1\]"):
-            duty, _ = solve_week({"ICE-1": 10, "RE7": 9}, change_penalty=100, **start, **location)
-        assert duty == "ICE-1"
+    message, costs = r"duty\(ICE_1\) is taken as duty\[ICE-1\]", {"ICE-1": 10, "RE7": 9}
+    options = {"change_penalty": 100, **location}
+    with pytest.warns(UserWarning, match=message):
+        assert solve_week(costs, start=dict(result.values), **options)[0] == "ICE-1"
+    with pytest.warns(UserWarning, match=message):
+        assert solve_week(costs, start_job=job_id, **location)[0] == "RE7"
+    with pytest.raises(shunter.ShunterError, match=message):
+        solve_week(costs, start_job=job_id, **options)
+    assert solve_week(costs, start_job=job_id, match_labels=True, **options)[0] == "ICE-1"
 
 
 def test_fixed_continuous_variables_serve_as_coefficients_and_sides():
@@ -432,3 +438,12 @@ def test_fixed_variable_is_a_constant_of_its_rows():
     model.demand = pyo.Constraint(expr=model.flow + 1e20 * model.share >= 2.001)
     pyo.SolverFactory("shunter", threads=1).solve(model)
     assert model.flow.value == 2.001
+
+
+def test_solver_interface_of_pyomo():
+    assert check_available_solvers("shunter") == ["shunter"]
+    solver = pyo.SolverFactory("shunter", solver_io="lp")
+    assert len(solver.version()) == 4 and solver.version() >= (0, 2)
+    assert solver.has_capability("sos2") and not solver.has_capability("quadratic_objective")
+    solver.solve(create_model(), solver_io="lp", options_string="threads=1 cutoff=1e6")
+    assert solver.result.job.status == "cutoff"

@@ -49,7 +49,7 @@ pub use problem::{Model, Problem, ProblemBuilder, Sense};
 pub use read::{
     Format, ModelSize, ParsedModel, ReadError, SizeCheck,
     decomposition::{RowBlocks, parse_decomposition},
-    parse_model, read_model, read_model_with_warnings,
+    get_repeated_label, parse_model, read_model, read_model_with_warnings,
     solution::{parse_solution, read_solution},
 };
 pub use solution_encoding::{

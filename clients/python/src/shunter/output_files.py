@@ -69,6 +69,8 @@ def write_file(path: StrPath, text: str) -> None:
                 if target.exists():
                     copy_permissions(target, temporary_path)
                 file.write(content)
+                file.flush()
+                os.fsync(file.fileno())
             temporary_path.replace(target)
         finally:
             temporary_path.unlink(missing_ok=True)

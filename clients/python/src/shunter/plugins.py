@@ -1,6 +1,5 @@
 """The logic that the PuLP and Pyomo plugins share."""
 
-import math
 import re
 import tempfile
 from collections.abc import Mapping
@@ -16,29 +15,6 @@ INVISIBLE_CHARACTERS = (
     r"\s\x00-\x1f\x7f\xad\u034f\u061c\u180e\u200b-\u200f\u202a-\u202e\u2060-\u206f\u2800\u3164"
     r"\ud800-\udfff\ufe00-\ufe0f\ufeff"
 )
-# Below the margin of a strict inequality, which is 1e-6.
-SIDE_TOLERANCE = 9e-7
-# The solver itself rounds a side that is this close to an integer.
-SOLVER_SIDE_TOLERANCE = 1e-9
-COMMON_MARGINS = (1e-8, 1e-7, 5e-7, 1e-6)
-
-
-def is_computed(number: float) -> bool:
-    """Whether `number` has over 13 digits, unlike a typed one."""
-    return float(f"{number:.13g}") != number
-
-
-def round_computed_side(side: float) -> float:
-    """Return the integer that `side` denotes in a row of integer coefficients and variables.
-
-    A sum of large constants has their rounding error. A margin such as 1e-7 is none.
-    """
-    distance = abs(side - round(side))
-    is_margin = math.isclose(distance, float(f"{distance:.1g}"), rel_tol=1e-4)
-    # A large side holds a margin only up to its own rounding.
-    is_margin |= any(abs(distance - margin) <= math.ulp(side) / 2 for margin in COMMON_MARGINS)
-    is_error = SOLVER_SIDE_TOLERANCE <= distance < SIDE_TOLERANCE and not is_margin
-    return float(round(side)) if is_error and is_computed(side) else side
 
 
 def has_explicit_start(options: Mapping[str, Any]) -> bool:

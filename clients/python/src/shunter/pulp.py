@@ -3,7 +3,7 @@
 import copy
 import dataclasses
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
 
@@ -15,6 +15,13 @@ from .pulp_model import IS_PULP_4, encode_name, get_constraints, map_labels, wri
 from .solver import find_binary, get_stop_reason
 from .types import Result, StrPath, encode_assignment, rename_variables
 
+# PuLP's names for the options of `shunter.solve`.
+OPTION_NAMES = {
+    "gapRel": "gap",
+    "gapAbs": "absolute_gap",
+    "logPath": "log_file",
+    "path": "executable",
+}
 # The names of `status` and `sol_status`. PuLP 3's own plugins report a reached gap as optimal.
 PULP_3_STATUSES = {
     "optimal": ("LpStatusOptimal", "LpSolutionOptimal"),
@@ -39,7 +46,7 @@ PULP_4_STATUSES = {
 class Shunter(pulp.LpSolver):  # type: ignore[misc]
     """Solves PuLP problems on this machine, or on `cluster`.
 
-    The named parameters have PuLP's usual meanings. `options` are those of `shunter.solve`.
+    The named parameters have PuLP's usual meanings. `solve_options` are those of `shunter.solve`.
     After a solve, `result` holds the bound, the gap and the other status fields.
     """
 
@@ -57,28 +64,38 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
         keepFiles: bool = False,
         logPath: StrPath | None = None,
         path: StrPath | None = None,
-        **options: Any,
+        options: Sequence[str] | None = None,
+        **solve_options: Any,
     ) -> None:
+        if options:
+            raise pulp.PulpSolverError(f"options is {options}; pass each as a keyword argument")
         super().__init__(mip=mip, msg=msg, timeLimit=timeLimit)
-        self.warm_start = warmStart
-        self.keepFiles = keepFiles
-        self.solve_options: dict[str, Any] = {
-            "gap": gapRel,
-            "absolute_gap": gapAbs,
+        named_options = {
+            "gapRel": gapRel,
+            "gapAbs": gapAbs,
+            "warmStart": warmStart,
             "cluster": cluster,
-            "log_file": logPath,
-            "executable": path,
-            **options,
+            "logPath": logPath,
+            "path": path,
         }
+        items = (named_options | solve_options).items()
+        self.optionsDict = {name: item for name, item in items if item is not None}
+        self.keepFiles = keepFiles
         self.result: Result | None = None
+
+    @property
+    def solve_options(self) -> dict[str, Any]:
+        """`optionsDict` with the names of `shunter.solve`."""
+        items = self.optionsDict.items()
+        return {OPTION_NAMES.get(name, name): item for name, item in items if name != "warmStart"}
 
     def available(self) -> bool:
         options = self.solve_options
-        return options["cluster"] is not None or find_binary(options["executable"]) is not None
+        return "cluster" in options or find_binary(options.get("executable")) is not None
 
     def copy(self) -> Self:
         solver = copy.copy(self)
-        solver.solve_options, solver.result = dict(self.solve_options), None
+        solver.optionsDict, solver.result = dict(self.optionsDict), None
         return solver
 
     def actualSolve(self, lp: pulp.LpProblem) -> Any:
@@ -86,7 +103,7 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
         start_clocks = pulp.apis.core.clocks() if IS_PULP_4 else None
         result = self._solve_problem(lp)
         has_solution = result.values is not None
-        reason = get_stop_reason(result.job, self.solve_options["absolute_gap"])
+        reason = get_stop_reason(result.job, self.solve_options.get("absolute_gap"))
         if IS_PULP_4:
             status = pulp.LpSolveStatus[PULP_4_STATUSES.get(reason, "Stopped")]
             bound = result.job.bound
@@ -105,11 +122,13 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
             model_file = Path(directory, "model.mps")
             if self.keepFiles:
                 model_file = Path(f"{problem.name}-pulp.mps")
-            variables = write_model(problem, model_file, self.mip)
-            start = {item.name: item.varValue for item in variables if item.varValue is not None}
-            if self.warm_start and start and not has_explicit_start(options):
-                options["start"] = start
             try:
+                variables = write_model(problem, model_file, self.mip)
+                start = {
+                    item.name: item.varValue for item in variables if item.varValue is not None
+                }
+                if self.optionsDict.get("warmStart") and start and not has_explicit_start(options):
+                    options["start"] = start
                 self.result = solve_file(problem, variables, model_file, options)
             except ShunterError as error:
                 raise pulp.PulpSolverError(error.message) from error
@@ -117,7 +136,7 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
         if job.status == "failed" and values is None:
             raise pulp.PulpSolverError(f"job {job.job_id} failed: {job.detail}")
         # Without a solution, the values of a warm start remain the start of the next solve.
-        if values is not None or not self.warm_start:
+        if values is not None or not self.optionsDict.get("warmStart"):
             for variable in variables:
                 variable.varValue = None if values is None else values.get(variable.name, 0.0)
         for constraint in get_constraints(problem).values():

@@ -7,13 +7,20 @@ import math
 import re
 import warnings
 from collections.abc import Iterator
-from decimal import Context, Decimal
 from pathlib import Path
 from urllib.parse import quote
 
 import pulp
 
-from .plugins import INVISIBLE_CHARACTERS, SOLVER_SIDE_TOLERANCE, is_computed, round_computed_side
+from .plugins import INVISIBLE_CHARACTERS
+from .sides import (
+    DECIMAL_CONTEXT,
+    Operand,
+    is_integer_for_solver,
+    is_within_error,
+    resolve_integer_side,
+    select_side,
+)
 
 IS_PULP_4 = hasattr(pulp, "LpSolveStats")
 ROW_TYPES = {pulp.LpConstraintLE: "L", pulp.LpConstraintEQ: "E", pulp.LpConstraintGE: "G"}
@@ -63,32 +70,29 @@ def list_sets(problem: pulp.LpProblem) -> list[SpecialOrderedSet]:
     ]
 
 
-def subtract_constants(row: pulp.LpConstraint) -> float:
-    """Return the side of `row`. PuLP 3 keeps the constant of the left expression, so its binary
-    subtraction from the right-hand side is repeated in decimal if both have at most 15 digits.
-    """
+def subtract_constants(row: pulp.LpConstraint) -> Operand:
+    """Return the side of `row` in decimal. PuLP 3 keeps the constant of the left expression."""
     side = -float(row.constant)
-    left = 0.0 if IS_PULP_4 else float(getattr(row, "expr", row).constant)
-    left_text, right_text = f"{left:.15g}", f"{side + left:.15g}"
-    if not (left and math.isfinite(side) and float(right_text) - left == side):
-        return side
-    decimal_side = float(Context(prec=40).subtract(Decimal(right_text), Decimal(left_text)))
-    is_error = float(left_text) == left and abs(decimal_side - side) >= SOLVER_SIDE_TOLERANCE
-    # A computed constant can have 15 digits too, and its error would then resemble a margin.
-    is_typed = not (is_computed(left) or is_computed(float(right_text)))
-    return decimal_side if is_error and (is_typed or decimal_side.is_integer()) else side
+    left_number = 0.0 if IS_PULP_4 else float(getattr(row, "expr", row).constant)
+    left, right = map(Operand.convert_float, (left_number, side + left_number))
+    difference = DECIMAL_CONTEXT.subtract(right.value, left.value)
+    return Operand(difference, left.error_unit + right.error_unit)
 
 
-def get_side(row: pulp.LpConstraint) -> float:
-    side = subtract_constants(row)
-    if not math.isfinite(side) or (rounded_side := round_computed_side(side)) == side:
+def get_side(name: str, row: pulp.LpConstraint) -> float:
+    side = -float(row.constant)
+    if is_integer_for_solver(side):
         return side
-    is_integral = all(
-        variable.cat in INTEGER_CATEGORIES and coefficient % 1 == 0
-        for variable, coefficient in row.items()
-        if coefficient
-    )
-    return rounded_side if is_integral else side
+    decimal_side = subtract_constants(row)
+    side, error_unit = select_side(side, decimal_side), decimal_side.error_unit
+    if not is_within_error(side, error_unit):
+        return side
+    terms = [(variable.cat, coefficient) for variable, coefficient in row.items() if coefficient]
+    if any(category not in INTEGER_CATEGORIES or number % 1 for category, number in terms):
+        return side
+    coefficients = [coefficient for _, coefficient in terms]
+    relation = pulp.LpConstraintSenses[row.sense]
+    return resolve_integer_side(name, coefficients, relation, side, error_unit)
 
 
 def write_model(problem: pulp.LpProblem, model_file: Path, is_mip: bool) -> list[pulp.LpVariable]:
@@ -132,7 +136,7 @@ def format_model(
     yield "RHS"
     for name, row in rows.items():
         if row.constant:
-            side = get_side(row) if is_mip and name in constraints else -float(row.constant)
+            side = get_side(name, row) if is_mip and name in constraints else -float(row.constant)
             yield f" RHS {name} {side!r}"
     yield "BOUNDS"
     for variable in variables:

@@ -1,6 +1,8 @@
 """The Pyomo plugin: `import shunter.pyomo`, then `SolverFactory("shunter").solve(model)`."""
 
 import math
+import re
+import subprocess
 import tempfile
 import time
 import warnings
@@ -14,6 +16,7 @@ from pyomo.common.tempfiles import TempfileManager
 from pyomo.core.base.PyomoModel import ModelSolutions
 from pyomo.core.kernel.block import IBlock
 from pyomo.opt import (
+    OptSolver,
     Solution,
     SolutionStatus,
     SolverFactory,
@@ -51,7 +54,13 @@ class Shunter:
 
     name = "shunter"
 
-    def __init__(self, options: dict[str, Any] | None = None, **keyword_options: Any) -> None:
+    def __init__(
+        self,
+        options: dict[str, Any] | None = None,
+        solver_io: str | None = None,
+        **keyword_options: Any,
+    ) -> None:
+        """`solver_io` has no effect here or in `solve`: the plugin always writes an LP file."""
         self.options = Bunch(**(options or {}), **keyword_options)
         self.result: Result | None = None
 
@@ -70,6 +79,19 @@ class Shunter:
     def executable(self) -> str | None:
         return find_binary(self.options.get("executable"))
 
+    def license_is_valid(self) -> bool:
+        return True
+
+    def version(self) -> tuple[int, ...] | None:
+        """Return the version of the local binary, with the 4 parts that Pyomo expects."""
+        if (binary := self.executable()) is None:
+            return None
+        output = subprocess.check_output([binary, "--version"], text=True)
+        return (*map(int, re.findall(r"\d+", output)[:3]), 0)
+
+    def has_capability(self, name: str) -> bool:
+        return name in ("linear", "integer", "sos1", "sos2")
+
     def warm_start_capable(self) -> bool:
         return True
 
@@ -87,7 +109,9 @@ class Shunter:
         report_timing: bool = False,
         suffixes: Sequence[str] = (),
         executable: StrPath | None = None,
+        solver_io: str | None = None,
         options: dict[str, Any] | None = None,
+        options_string: str = "",
     ) -> SolverResults:
         """Solve `model`. Symbolic labels are the default, since starts are matched by name."""
         arguments = {"verbose": tee or None, "time_limit": timelimit, "log_file": logfile}
@@ -96,6 +120,7 @@ class Shunter:
             **self.options,
             **{name: item for name, item in arguments.items() if item is not None},
             **(options or {}),
+            **OptSolver._options_string_to_dict(options_string),
         }
         if executable is not None:
             solve_options["executable"] = executable
@@ -105,6 +130,7 @@ class Shunter:
             with time_step("to write file", report_timing):
                 path = Path(directory, "model.lp")
                 model_file = ModelFile(model, path, symbolic_solver_labels, solve_options)
+            solve_options.pop("match_labels", None)
             solve_options["relax_rows"] = model_file.relaxations or None
             if model_file.relaxations and (source := solve_options.get("decomposition")):
                 solve_options["decomposition"] = path.with_suffix(".dec")

@@ -1,14 +1,16 @@
 """The labels of Pyomo components in the LP file."""
 
+import bz2
 import fnmatch
 import gzip
 import hashlib
+import lzma
 import re
 import unicodedata
 import warnings
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 from pyomo.core.base.label import cpxlp_label_from_name
@@ -30,7 +32,12 @@ INVALID_LABEL = re.compile(
 # The reader's limit of 4,096, less the prefix and the suffixes that a label may get.
 MAX_LABEL_BYTES = 4000
 MAX_STEM_LENGTH = 200
-GZIP_MAGIC = b"\x1f\x8b"
+DECOMPRESSORS: dict[bytes, Callable[[bytes], bytes]] = {
+    b"\x1f\x8b": gzip.decompress,
+    b"BZh": bz2.decompress,
+    b"\xfd7zXZ": lzma.decompress,
+}
+ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
 
 
 class LabelledValues(SolutionValues):
@@ -96,12 +103,18 @@ def assign_labels(names: Iterable[str], references: Mapping[str, set[str]]) -> d
                     choices = " or ".join(f"{labels[item]} for {item}" for item in group)
                     message = f"{option} has the ambiguous label {label}; expected {choices}"
                     raise ShunterError("bad_input", message)
-    warn_about_shared_labels(labels, references)
     return labels
 
 
-def warn_about_shared_labels(labels: Mapping[str, str], references: Mapping[str, set[str]]) -> None:
-    """Warn about labels in `references` that another index of the same variable could have had."""
+def check_shared_labels(
+    labels: Mapping[str, str], references: Mapping[str, set[str]], options: Mapping[str, Any]
+) -> None:
+    """Report labels in `references` that another index of the same variable could have had.
+
+    A file or a job may stem from another model, so it is refused where it can change the optimum.
+    """
+    if options.get("match_labels"):
+        return
     for option, known_labels in references.items():
         names = [
             name
@@ -115,8 +128,12 @@ def warn_about_shared_labels(labels: Mapping[str, str], references: Mapping[str,
             message = (
                 f"{option}: labels that do not identify their index: {len(names)}; for example, "
                 f"{labels[names[0]]} is taken as {names[0]}, but may stem from an index with other "
-                "punctuation; result.values is matched by exact names"
+                "punctuation; pass result.values, which is matched by exact names, or confirm the "
+                "labels with the option match_labels=True"
             )
+            is_decisive = option == "fix" or options.get("change_penalty") is not None
+            if is_decisive and not isinstance(options[option], Mapping):
+                raise ShunterError("bad_input", message)
             warnings.warn(message, stacklevel=2)
 
 
@@ -144,9 +161,12 @@ def read_reference_labels(options: Mapping[str, Any]) -> dict[str, set[str]]:
 
 
 def decompress_content(content: bytes) -> bytes:
+    if content.startswith(ZSTD_MAGIC):
+        raise ShunterError("bad_file", "the Pyomo plugin cannot read zstd files; use gzip or xz")
+    matches = (item for magic, item in DECOMPRESSORS.items() if content.startswith(magic))
     try:
-        return gzip.decompress(content) if content.startswith(GZIP_MAGIC) else content
-    except (OSError, EOFError, zlib.error) as error:
+        return next(matches, bytes)(content)
+    except (OSError, EOFError, ValueError, zlib.error, lzma.LZMAError) as error:
         raise ShunterError("bad_file", f"cannot decompress an input file: {error}") from error
 
 

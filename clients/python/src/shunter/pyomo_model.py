@@ -1,7 +1,6 @@
 """Writes a Pyomo model as LP, and translates between its names and those in the file."""
 
 import io
-import math
 import re
 from collections import Counter
 from collections.abc import Mapping
@@ -21,6 +20,7 @@ from .pyomo_fixings import get_fixed_value, has_finite_value, round_fixed_intege
 from .pyomo_labels import (
     append_hash,
     assign_labels,
+    check_shared_labels,
     decompress_content,
     hash_name,
     match_constraints,
@@ -28,13 +28,13 @@ from .pyomo_labels import (
     split_relaxation,
 )
 from .pyomo_sides import correct_side
+from .sides import is_integer_for_solver
 from .types import StrPath, read_file
 
 # Pyomo's writer gets the placeholder `@INDEX@` for each label, since a label depends on which
 # other components are written.
 PLACEHOLDER = re.compile(r"@(\d+)@")
 ROW = re.compile(r"(?m)^(\S+):\n((?:[+-].*\n)+)([<>]?=) (\S+)$")
-FRACTIONAL_COEFFICIENT = re.compile(r"(?m)^[+-](?:[\d.]+e-|\d+\.\d*[1-9] )")
 RELAXATION_MARKER = re.compile(r"\.relaxed\d+(?=_$)")
 HEADER = "\\* Source Pyomo model name=model *\\\n"
 KERNEL_CTYPES = {IVariable: Var, IConstraint: Constraint}
@@ -77,7 +77,7 @@ class ModelFile:
         self.key_lines: list[str] = []
         if has_symbolic_labels or list_relaxations(options):
             names = [str(component.name) for component in self._components]
-            labels = self._create_symbolic_labels(names, read_reference_labels(options))
+            labels = self._create_symbolic_labels(names, options)
             self.key_lines = [
                 f"{label} {hash_name(name)}\n"
                 for label, name, item in zip(labels, names, self._components, strict=True)
@@ -125,11 +125,11 @@ class ModelFile:
     def _round_row_side(self, row: re.Match[str]) -> str:
         symbol, terms, relation, side_text = row.groups()
         side = float(side_text)
-        if not math.isfinite(side) or side.is_integer():
+        # Most sides are short, and walking an expression is slow.
+        if is_integer_for_solver(side) or round(side, 3) == side:
             return row[0]
-        constraint = self.symbol_map.getObject(symbol)
-        bound = constraint.lower if relation == ">=" else constraint.upper
-        rounded = correct_side(constraint, bound, side, not FRACTIONAL_COEFFICIENT.search(terms))
+        coefficients = [float(term.split()[0]) for term in terms.splitlines()]
+        rounded = correct_side(self.symbol_map.getObject(symbol), coefficients, relation, side)
         return row[0] if rounded == side else row[0].removesuffix(side_text) + str(rounded)
 
     def _declare_omitted_variables(self, model: Any, text: str) -> str:
@@ -162,9 +162,8 @@ class ModelFile:
         sections = [objective, *terms, "\ns.t.\n", rows, *integer_section, "\nbounds"]
         return "".join([*sections, *bound_lines, bounds])
 
-    def _create_symbolic_labels(
-        self, names: list[str], references: Mapping[str, set[str]]
-    ) -> list[str]:
+    def _create_symbolic_labels(self, names: list[str], options: Mapping[str, Any]) -> list[str]:
+        references = read_reference_labels(options)
         types = [get_ctype(component) for component in self._components]
         for (name, ctype), count in Counter(zip(names, types, strict=True)).items():
             # Starts and fixings could not tell such variables apart.
@@ -178,6 +177,7 @@ class ModelFile:
             )
             for ctype in set(types)
         }
+        check_shared_labels(labels_by_type.get(Var, {}), references, options)
         labels = []
         counts: Counter[tuple[str, type]] = Counter()
         for name, ctype in zip(names, types, strict=True):

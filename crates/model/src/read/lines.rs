@@ -7,9 +7,8 @@ use std::{
     path::Path,
 };
 
-use flate2::read::MultiGzDecoder;
-
 use super::{
+    decompression::decompress_stream,
     error::{OUT_OF_MEMORY, ParseError, ParseResult, ReadError, bail},
     size::{ModelSize, SizeCheck},
 };
@@ -25,16 +24,9 @@ const UNRESTRICTED_BYTES: u64 = 32 << 20;
 const MAX_PEEK_BYTES: usize = 8 << 10;
 const INITIAL_BUFFER_BYTES: usize = 128 << 10;
 
-const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
 const UTF8_BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
-const UNSUPPORTED_ENCODINGS: [(&[u8], &str); 6] = [
-    (b"\xff\xfe", "UTF-16"),
-    (b"\xfe\xff", "UTF-16"),
-    (b"PK\x03\x04", "zip"),
-    (b"BZh", "bzip2"),
-    (b"\xfd7zXZ", "xz"),
-    (b"\x28\xb5\x2f\xfd", "zstd"),
-];
+const UNSUPPORTED_ENCODINGS: [(&[u8], &str); 3] =
+    [(b"\xff\xfe", "UTF-16"), (b"\xfe\xff", "UTF-16"), (b"PK\x03\x04", "zip")];
 
 pub(crate) fn open_file(path: &Path) -> Result<File, ReadError> {
     File::open(path)
@@ -61,7 +53,7 @@ pub(super) fn parse_limited_stream<T>(
     let mut lines = LineReader::new(input, &raw_byte_count, size_check)
         .map_err(|error| error.add_location(file_name, 0))?;
     let result = parse(&mut lines).and_then(|value| {
-        // The gzip checksum is verified only at the end of the stream.
+        // The checksum is verified only at the end of the stream.
         while lines.read_line()?.is_some() {}
         Ok(value)
     });
@@ -124,16 +116,12 @@ pub(crate) struct LineReader<'a> {
 
 impl<'a> LineReader<'a> {
     fn new(
-        mut input: impl Read + 'a,
+        input: impl Read + 'a,
         raw_byte_count: &'a Cell<u64>,
         size_check: SizeCheck<'a>,
     ) -> ParseResult<Self> {
-        let mut prefix = Vec::new();
-        input.by_ref().take(GZIP_MAGIC.len() as u64).read_to_end(&mut prefix)?;
-        let is_gzip = prefix == GZIP_MAGIC;
-        let input = io::Cursor::new(prefix).chain(input);
         let mut lines = Self {
-            input: if is_gzip { Box::new(MultiGzDecoder::new(input)) } else { Box::new(input) },
+            input: decompress_stream(input)?,
             raw_byte_count,
             size_check,
             last_size: Cell::default(),
@@ -182,6 +170,11 @@ impl<'a> LineReader<'a> {
     #[inline]
     pub fn get_line(&self) -> &[u8] {
         &self.buffer[self.line_start..self.line_end]
+    }
+
+    /// Returns whether the line that `get_line` returns ends in LF or CR.
+    pub fn has_terminator(&self) -> bool {
+        self.position > self.line_end
     }
 
     /// Returns some of the next lines without consuming them: those that are buffered and end in LF.

@@ -2,6 +2,7 @@
 
 pub(crate) mod decimal_sum;
 pub(crate) mod decomposition;
+mod decompression;
 mod draft;
 pub(crate) mod encoding;
 mod error;
@@ -19,12 +20,13 @@ pub(crate) mod text;
 use std::{io::Read, path::Path};
 
 pub use error::ReadError;
+pub use lp::row_names::get_repeated_label;
 pub use size::{ModelSize, SizeCheck};
 
 use self::{error::ParseError, lines::LineReader};
 use crate::{Logic, Model};
 
-/// A model file format. Any of them may be gzip-compressed.
+/// A model file format. Any of them may be compressed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Format {
     /// Free or fixed MPS

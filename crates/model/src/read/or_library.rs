@@ -33,7 +33,8 @@ pub(super) fn parse_or_library(lines: &mut LineReader, format: Format) -> ParseR
         Format::Mps | Format::Lp => unreachable!("{format:?} has its own parser"),
     }
     if parser.has_number()? {
-        bail!("unexpected number {} after the end of the model", parser.read_number("number")?);
+        let number = parser.read_number_up_to("number", 0.0)?;
+        bail!("unexpected number {number} after the end of the model");
     }
     Ok(parser.draft)
 }
@@ -56,20 +57,33 @@ impl NumberParser<'_, '_> {
     }
 
     fn read_number(&mut self, field: &str) -> ParseResult<f64> {
+        self.read_number_up_to(field, INFINITY)
+    }
+
+    /// The formats have no end marker, so a last number is refused if a further digit would be valid.
+    fn read_number_up_to(&mut self, field: &str, maximum: f64) -> ParseResult<f64> {
         if !self.has_number()? {
             bail!("the file ends before a {field}: it is truncated or has another format");
         }
         self.draft.check_density(self.lines)?;
         let word = split_words(&self.lines.get_line()[self.position..]).next().unwrap_or_default();
         self.position += word.len();
-        match parse_number(word) {
-            Ok(number) => check_coefficient(number),
-            Err(_) => bail!("{} is not a number; check --format", quote_text(word)),
+        let Ok(number) = parse_number(word) else {
+            bail!("{} is not a number; check --format", quote_text(word))
+        };
+        let ends_file =
+            self.position == self.lines.get_line().len() && !self.lines.has_terminator();
+        if ends_file && 10.0 * number.max(1.0) <= maximum {
+            bail!(
+                "the file ends in the {field} {number} without a final newline, so it may be \
+                 truncated; if that number is complete, append a newline"
+            );
         }
+        check_coefficient(number)
     }
 
     fn read_integer(&mut self, field: &str, minimum: usize, maximum: usize) -> ParseResult<usize> {
-        let number = self.read_number(field)?;
+        let number = self.read_number_up_to(field, maximum as f64)?;
         if number.fract() != 0.0 || number < minimum as f64 || number > maximum as f64 {
             bail!("{field} {number} is not an integer in {minimum}..={maximum}");
         }

@@ -66,7 +66,6 @@ fn lp_errors_name_the_line_and_the_value() {
         ("x + y = S1", "expected a number, found \"S1\""),
         ("1 <= x >= 0", "the two relations"),
         ("1e30 x >= 1", "coefficient inf is too large"),
-        ("c: x >= 1 c: x >= 2", "row \"c\" is defined twice"),
     ] {
         assert_error(
             &format!("min\n x\nst\n {line}\nend\n"),
@@ -129,7 +128,7 @@ fn unreadable_files_name_the_cause() {
 
 #[test]
 fn limits_refuse_small_files_that_would_need_much_memory() {
-    assert_error("90000000 0", Some(Format::Rail), "model:1: row count is 90000000");
+    assert_error("90000000 0\n", Some(Format::Rail), "model:1: row count is 90000000");
     assert_error("1e15 1", Some(Format::Stein), "model:1: column count 1000000000000000 is not");
     let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
     encoder.write_all(&vec![b' '; 4 << 20]).unwrap();

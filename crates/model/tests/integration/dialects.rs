@@ -1,6 +1,8 @@
 //! A model file is read as its writer means it, or refused with its line and cause.
 
-use shunter_model::{ParsedModel, parse_model};
+use std::io::Read;
+
+use shunter_model::{Format, ParsedModel, parse_model};
 
 const INFINITY: f64 = f64::INFINITY;
 const GUROBI_HEADER: &str = "\\ LP format - for model browsing.\n";
@@ -235,4 +237,36 @@ fn fixed_mps_may_have_blank_names_and_sequence_numbers() {
     );
     let long_number = text.replace("VOLUME             2.0", "VOLUME    2.000000000000000000000e3");
     assert_refusal(long_number, 10, "is not defined");
+}
+
+#[test]
+fn repeated_row_labels_get_their_row_number() {
+    let parsed = parse_text("min\n x\nst\n c: x >= 1\n d: x >= 2\n c: x >= 3\n c: x >= 4\nend\n");
+    assert_eq!(parsed.model.row_names, ["c", "d", "c (row 3)", "c (row 4)"]);
+    assert_eq!(parsed.model.problem.row_lower[..], [1.0, 2.0, 3.0, 4.0]);
+}
+
+#[test]
+fn last_number_needs_a_newline_if_a_further_digit_is_valid() {
+    let parse = |text: &str| parse_model(text.as_bytes(), "model", Some(Format::Spp));
+    assert!(parse("20 1\n5 1 2").unwrap_err().message.contains("row index 2 without a final"));
+    for text in ["20 1\n5 1 2\n", "20 1\n5 1 2\r", "20 1\n5 1 2 ", "19 1\n5 1 2"] {
+        assert_eq!(parse(text).unwrap().model.problem.get_column(0).iter().next(), Some((1, 1.0)));
+    }
+}
+
+#[test]
+fn compressed_file_is_read_unless_it_is_truncated() {
+    let text: &[u8] = b"min\n x\nst\n c: x >= 7\nend\n";
+    let encoders: [Box<dyn Read>; 3] = [
+        Box::new(bzip2::read::BzEncoder::new(text, bzip2::Compression::best())),
+        Box::new(liblzma::read::XzEncoder::new(text, 6)),
+        Box::new(zstd::stream::read::Encoder::new(text, 3).unwrap()),
+    ];
+    for mut encoder in encoders {
+        let mut bytes = Vec::new();
+        encoder.read_to_end(&mut bytes).unwrap();
+        assert_eq!(get_first_row(&parse_text(&bytes)), (7.0, INFINITY));
+        assert!(parse_model(&bytes[..bytes.len() - 2], "model", None).is_err());
+    }
 }

@@ -216,8 +216,11 @@ fn numeric_formats_give_the_optimum() {
         (Format::Pisinger, "2 5\n7 6\n3 5\n0 1", 3.0),
     ];
     for (format, text, expected) in cases {
-        let model = parse_model(text.as_bytes(), "model", Some(format)).unwrap().model;
+        let model =
+            parse_model(format!("{text}\n").as_bytes(), "model", Some(format)).unwrap().model;
         assert_eq!(compute_optimum(&model), expected, "{format:?}");
+        let ends_in_capacity = matches!(format, Format::Mknap | Format::Jooken);
+        assert_eq!(parse_model(text.as_bytes(), "model", Some(format)).is_err(), ends_in_capacity);
         assert!(parse_model(&text.as_bytes()[..text.len() - 2], "model", Some(format)).is_err());
     }
 }

@@ -9,8 +9,9 @@ import pulp
 import pyomo.environ as pyomo
 import pytest
 import shunter.pyomo  # noqa: F401
-from shunter.plugins import round_computed_side
+from shunter import ShunterError
 from shunter.pulp import Shunter
+from shunter.sides import Operand, is_integer_for_solver, resolve_integer_side
 
 
 @pytest.fixture
@@ -43,14 +44,21 @@ def test_pyomo_keeps_optimum(build_budget_row):
     assert model.leases.value == 4
 
 
-def test_sides_of_random_budgets_are_rounded():
+def resolve_side(side):
+    return resolve_integer_side("budget", [1], "=", side, Operand.convert_float(side).error_unit)
+
+
+def test_sides_of_random_budgets_are_rounded_or_refused():
     generator = random.Random(0)
     for _ in range(10_000):
         cents = [generator.randrange(10**9, 10**10) for _ in range(generator.randint(1, 5))]
         side = (sum(cents) + 10**8) / 100 - sum(cost / 100 for cost in cents)
-        assert round_computed_side(side) == 10**6, cents
+        try:
+            assert is_integer_for_solver(resolve_side(side)), cents
+        except ShunterError:
+            assert abs(side - 10**6) > 5e-8, cents
 
 
 @pytest.mark.parametrize("side", [3 - 1e-6, 3 - 1e-7, 8 - 1e-7 - 5, 2.99999975, 1e8 - 1e-6])
 def test_margin_of_side_stays(side):
-    assert round_computed_side(side) == side
+    assert resolve_side(side) == side

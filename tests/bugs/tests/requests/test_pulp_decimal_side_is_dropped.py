@@ -9,6 +9,8 @@ import pulp
 import pytest
 from shunter.pulp import Shunter
 
+from support.plugins import expect_ambiguous_side
+
 
 def maximize_unit_count(coefficient, left, right, is_control):
     if is_control:
@@ -27,6 +29,6 @@ def test_pulp_decimal_side_is_dropped(is_control):
 
 
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The margin resembles an error")
 def test_pulp_margin_of_large_constant_is_rounded(is_control):
-    assert maximize_unit_count(1, "55240012.81", "55240096.8099999", is_control) == 83
+    with expect_ambiguous_side("_C1", 84, not is_control):
+        assert maximize_unit_count(1, "55240012.81", "55240096.8099999", is_control) == 83

@@ -8,8 +8,9 @@ import pytest
 from shunter.pulp import Shunter
 from shunter.pulp_model import IS_PULP_4
 
+from support.plugins import expect_ambiguous_side
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PuLP keeps only the rounded sum")
+
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
 def test_pulp_sum_of_billions_cuts_off_optimum(is_control):
     # The budget is exactly both costs and 4 leases.
@@ -21,8 +22,9 @@ def test_pulp_sum_of_billions_cuts_off_optimum(is_control):
         problem += 250000 * leases <= round(budget - crew_cost - fuel_cost, 2)
     else:
         problem += 250000 * leases + crew_cost + fuel_cost <= budget
-    problem.solve(Shunter(msg=False, threads=1))
-    assert leases.value() == 4
+    with expect_ambiguous_side("_C1", 1000000, not is_control):
+        problem.solve(Shunter(msg=False, threads=1))
+        assert leases.value() == 4
 
 
 @pytest.mark.skipif(IS_PULP_4, reason="PuLP 4 keeps only the difference")

@@ -9,6 +9,8 @@ import pyomo.environ as pyomo
 import pytest
 import shunter.pyomo  # noqa: F401
 
+from support.plugins import expect_ambiguous_side
+
 #: The function for the limit, its three parameters, and its exact value.
 CASES = {
     "thirds": (lambda a, b, c: (a * c - b) / 0.1, (2193343203, 1462228781.3, 2 / 3), 207),
@@ -32,5 +34,6 @@ def test_pyomo_computed_parameter_cuts_off_optimum(is_control, case_name):
     limit = expected if is_control else build_limit(*model.data.values())
     model.window = pyomo.Constraint(expr=model.step_count <= limit)
     model.objective = pyomo.Objective(expr=model.step_count, sense=pyomo.maximize)
-    pyomo.SolverFactory("shunter").solve(model, options={"threads": 1})
-    assert model.step_count.value == expected
+    with expect_ambiguous_side("window", expected, case_name == "root" and not is_control):
+        pyomo.SolverFactory("shunter").solve(model, options={"threads": 1})
+        assert model.step_count.value == expected

@@ -7,6 +7,8 @@ import pyomo.environ as pyomo
 import pytest
 import shunter.pyomo  # noqa: F401
 
+from support.plugins import expect_ambiguous_side
+
 BIG_M, MARGIN = 1e9, 1e-6
 
 
@@ -23,5 +25,6 @@ def test_pyomo_fixed_binary_drops_big_m_margin(is_control, limit):
         options["fix"] = {"is_early": 1}
     else:
         model.is_early.fix(1)
-    pyomo.SolverFactory("shunter").solve(model, options=options)
-    assert model.delay.value == limit - 1
+    with expect_ambiguous_side("deadline", limit, not is_control):
+        pyomo.SolverFactory("shunter").solve(model, options=options)
+        assert model.delay.value == limit - 1

@@ -1,5 +1,7 @@
 """Y12, J22: a Pyomo variable matches itself, and no other, in the next week's model."""
 
+from contextlib import nullcontext
+
 import pyomo.environ as pyomo
 import pytest
 import shunter.pyomo
@@ -45,12 +47,12 @@ def test_replaced_variable_takes_no_value_from_start_job(directory, is_control):
     check_replaced_variable(directory, is_control, lambda _, job_id: {"start_job": job_id})
 
 
-@pytest.mark.xfail(reason="A solution file has only labels", strict=True, raises=AssertionError)
-def test_replaced_variable_takes_value_from_file(directory, is_control):
+def test_replaced_variable_takes_no_value_from_file(directory, is_control):
     def download_start(cluster_file, job_id):
         values = shunter.Client(cluster_file).get_solution(job_id).values
         path = directory / "start.sol"
         path.write_text("=obj= 0\n" + "".join(f"{name} {x}\n" for name, x in values.items()))
         return {"start": path}
 
-    check_replaced_variable(directory, is_control, download_start)
+    with nullcontext() if is_control else pytest.raises(shunter.ShunterError, match="match_labels"):
+        check_replaced_variable(directory, is_control, download_start)

@@ -4,11 +4,11 @@ With --control, the budget is the typed decimal.
 """
 
 import pyomo.environ as pyomo
-import pytest
 import shunter.pyomo  # noqa: F401
 
+from support.plugins import expect_ambiguous_side
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The number has 5 decimal places")
+
 def test_pyomo_large_computed_number_counts_as_typed(is_control):
     budget = 206591085044.64 if is_control else 206591085044.63998
     model = pyomo.ConcreteModel()
@@ -17,5 +17,6 @@ def test_pyomo_large_computed_number_counts_as_typed(is_control):
     model.unit_count = pyomo.Var(domain=pyomo.NonNegativeIntegers)
     model.limit = pyomo.Constraint(expr=model.unit_count <= (model.budget - model.expenses) / 12.35)
     model.objective = pyomo.Objective(expr=model.unit_count, sense=pyomo.maximize)
-    pyomo.SolverFactory("shunter").solve(model, options={"threads": 1})
-    assert model.unit_count.value == 24
+    with expect_ambiguous_side("limit", 24, not is_control):
+        pyomo.SolverFactory("shunter").solve(model, options={"threads": 1})
+        assert model.unit_count.value == 24

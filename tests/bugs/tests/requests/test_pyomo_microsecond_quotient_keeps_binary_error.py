@@ -7,6 +7,8 @@ import pyomo.environ as pyomo
 import pytest
 import shunter.pyomo  # noqa: F401
 
+from support.plugins import expect_ambiguous_side
+
 #: The start, the end, the step, the coefficient, the margin and the exact maximum.
 CASES = {
     "fractional_side": (1791778875.7355, 1791778877.5105, 0.01, 2.5, 0, 71),
@@ -26,5 +28,6 @@ def test_pyomo_microsecond_quotient_keeps_binary_error(is_control, case_name):
     side = (model.end - model.start) / step - margin
     model.window = pyomo.Constraint(expr=coefficient * model.task_count <= side)
     model.objective = pyomo.Objective(expr=model.task_count, sense=pyomo.maximize)
-    pyomo.SolverFactory("shunter").solve(model, options={"threads": 1})
-    assert model.task_count.value == expected
+    with expect_ambiguous_side("window", 287, case_name == "margin" and not is_control):
+        pyomo.SolverFactory("shunter").solve(model, options={"threads": 1})
+        assert model.task_count.value == expected

@@ -6,6 +6,7 @@ mod columns;
 mod keywords;
 mod lexer;
 mod logic;
+pub(super) mod row_names;
 
 use foldhash::HashMap;
 
@@ -378,8 +379,7 @@ impl LpParser<'_, '_> {
                 return self.draft.check_density(self.lexer.get_lines());
             }
         };
-        // The space keeps the name distinct from every label.
-        let name = label.unwrap_or_else(|| format!("unnamed {}", row + 1).into());
+        let name = row_names::create_row_name(label, &self.draft.row_names);
         let added = self.draft.add_row(&name, -INFINITY, INFINITY);
         added.map_err(|error| error.with_line_number(line_number))?;
         if !self.lexer.starts_line && self.lexer.token != Token::Label {
