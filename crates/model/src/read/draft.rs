@@ -6,7 +6,7 @@ use super::{
     ParsedModel,
     encoding::{ComposedNames, FileEncoding},
     error::{ParseResult, bail, try_push},
-    lines::{LineReader, check_expansion},
+    lines::LineReader,
     logic_draft::LogicDraft,
     names::NameTable,
     size::ModelSize,
@@ -139,18 +139,12 @@ impl ModelDraft {
     /// Refuses a small compressed file that expands to a large model, and what the caller refuses.
     pub fn check_density(&self, lines: &LineReader) -> ParseResult {
         lines.check_size(self.get_size())?;
-        let stored_byte_count = lines.get_stored_byte_count();
         // The linear form has a row for each member of a set.
         let row_count = self.row_lower.len() + self.logic.sets.len() + self.logic.member_count;
-        check_expansion("rows", row_count as u64, ROW_DENSITY_LIMIT, stored_byte_count)?;
+        lines.check_expansion("rows", row_count as u64, ROW_DENSITY_LIMIT)?;
         let column_count = self.objective.len() as u64;
-        check_expansion("columns", column_count, COLUMN_DENSITY_LIMIT, stored_byte_count)?;
-        check_expansion(
-            "nonzeros",
-            self.indices.len() as u64,
-            NONZERO_DENSITY_LIMIT,
-            stored_byte_count,
-        )
+        lines.check_expansion("columns", column_count, COLUMN_DENSITY_LIMIT)?;
+        lines.check_expansion("nonzeros", self.indices.len() as u64, NONZERO_DENSITY_LIMIT)
     }
 
     /// Records that `convention` was applied to `subject`. The first subjects are listed, and the

@@ -8,7 +8,7 @@ use std::{
 };
 
 use super::{
-    decompression::decompress_stream,
+    decompression::{Decoder, create_decoder},
     error::{OUT_OF_MEMORY, ParseError, ParseResult, ReadError, bail},
     size::{ModelSize, SizeCheck},
 };
@@ -60,22 +60,6 @@ pub(super) fn parse_limited_stream<T>(
     result.map_err(|error| error.add_location(file_name, lines.line_number))
 }
 
-/// Refuses more than `base` items of `kind` plus `per_byte` for each byte before decompression.
-pub(super) fn check_expansion(
-    kind: &str,
-    count: u64,
-    (base, per_byte): (u64, u64),
-    stored_byte_count: u64,
-) -> ParseResult {
-    if count > base + per_byte * stored_byte_count {
-        bail!(
-            "{stored_byte_count} compressed bytes expand to {count} {kind}, which exceeds the limit \
-             of {base} plus {per_byte} per byte; remove repeated {kind}, or decompress the file"
-        );
-    }
-    Ok(())
-}
-
 #[inline]
 fn check_line_length(length: usize) -> ParseResult {
     if length > MAX_LINE_BYTES {
@@ -101,6 +85,7 @@ impl<R: Read> Read for CountingReader<'_, R> {
 pub(crate) struct LineReader<'a> {
     input: Box<dyn Read + 'a>,
     raw_byte_count: &'a Cell<u64>,
+    density_factor: u64,
     size_check: SizeCheck<'a>,
     last_size: Cell<ModelSize>,
     byte_count: u64,
@@ -120,8 +105,10 @@ impl<'a> LineReader<'a> {
         raw_byte_count: &'a Cell<u64>,
         size_check: SizeCheck<'a>,
     ) -> ParseResult<Self> {
+        let Decoder { output: input, density_factor } = create_decoder(input)?;
         let mut lines = Self {
-            input: decompress_stream(input)?,
+            input,
+            density_factor,
             raw_byte_count,
             size_check,
             last_size: Cell::default(),
@@ -185,9 +172,22 @@ impl<'a> LineReader<'a> {
             .map(move |end| &unread[std::mem::replace(&mut start, end + 1)..end])
     }
 
-    /// Returns the number of bytes read so far, before decompression.
-    pub fn get_stored_byte_count(&self) -> u64 {
-        self.raw_byte_count.get()
+    /// Refuses more than `base` items of `kind` plus `per_byte` for each byte before decompression.
+    pub fn check_expansion(
+        &self,
+        kind: &str,
+        count: u64,
+        (base, per_byte): (u64, u64),
+    ) -> ParseResult {
+        let (stored_byte_count, per_byte) =
+            (self.raw_byte_count.get(), per_byte * self.density_factor);
+        if count > base + per_byte * stored_byte_count {
+            bail!(
+                "{stored_byte_count} compressed bytes expand to {count} {kind}, which exceeds the \
+                 limit of {base} plus {per_byte} per byte; remove repeated {kind}, or decompress the file"
+            );
+        }
+        Ok(())
     }
 
     /// Passes `size`, with the size of the buffer, to the caller's check.

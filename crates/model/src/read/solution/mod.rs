@@ -22,14 +22,14 @@ use self::columns::ColumnIndex;
 use super::{
     encoding::FileEncoding,
     error::{ParseResult, ReadError, bail},
-    lines::{LineReader, check_expansion, open_file, parse_stream},
+    lines::{LineReader, open_file, parse_stream},
     text::{
         check_line_spacing, check_name_length, decode_text, is_invisible, parse_number, quote_text,
     },
 };
 use crate::{Model, NamedSolution};
 
-/// See [`check_expansion`]. A line with a distinct name takes about 2 compressed bytes.
+/// See [`LineReader::check_expansion`]. A line with a distinct name takes about 2 compressed bytes.
 const LINE_DENSITY_LIMIT: (u64, u64) = (1_000_000, 2);
 /// A file may have this size, plus the name and `MAX_ENTRY_BYTES` for each row and column.
 const UNRESTRICTED_BYTES: usize = 64 << 20;
@@ -73,8 +73,8 @@ fn read_text(lines: &mut LineReader, model: &Model) -> ParseResult<String> {
         UNRESTRICTED_BYTES + names.map(|name| name.len() + MAX_ENTRY_BYTES).sum::<usize>();
     let (mut bytes, mut encoding, mut is_xml) = (Vec::new(), FileEncoding::default(), None);
     while lines.read_line()?.is_some() {
-        let (line, stored_byte_count) = (lines.get_line(), lines.get_stored_byte_count());
-        check_expansion("lines", lines.line_number, LINE_DENSITY_LIMIT, stored_byte_count)?;
+        let line = lines.get_line();
+        lines.check_expansion("lines", lines.line_number, LINE_DENSITY_LIMIT)?;
         if bytes.len() + line.len() > max_bytes {
             bail!("the solution exceeds the limit of {} MiB for this model", max_bytes >> 20);
         }
