@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, str::FromStr};
 
-use shunter_model::{Logic, is_integer};
+use shunter_model::{Logic, get_repeated_label, is_integer};
 use wildmatch::WildMatch;
 
 use crate::{
@@ -143,7 +143,11 @@ impl Draft {
         let names = &self.model.row_names[..self.model.problem.row_count()];
         let mut matches = vec![None; names.len()];
         for RowPattern { pattern, penalty } in patterns {
-            let mut rows = (0..names.len()).filter(|&row| pattern.matches(&names[row])).peekable();
+            let is_match = |name: &str| {
+                pattern.matches(name)
+                    || get_repeated_label(name).is_some_and(|label| pattern.matches(label))
+            };
+            let mut rows = (0..names.len()).filter(|&row| is_match(&names[row])).peekable();
             if rows.peek().is_none() {
                 let example = names.first().map(|name| format!(", such as {name:?}"));
                 return Err(format!(
