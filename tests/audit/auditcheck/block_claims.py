@@ -1,4 +1,4 @@
-"""The claims of a decomposition: its cuts and column bounds, and each block's bound and tree."""
+"""The claims of a certificate: its cuts and column bounds, and each block's bound and tree."""
 
 import math
 from collections.abc import Iterator
@@ -15,7 +15,7 @@ from .replay import Claim, replay_refinements
 NO_LATTICE = Export({"objective_lattice": None}, [], [])
 
 
-def list_block_checks(decomposition: Decomposition) -> Iterator[Check]:
+def list_block_checks(decomposition: Decomposition, is_result_bound: bool) -> Iterator[Check]:
     for index, cut in enumerate(decomposition.cuts):
         yield Check("cuts", partial(check_row, decomposition, f"cut {index}", cut))
     old, new = decomposition.model.box, decomposition.box
@@ -24,23 +24,23 @@ def list_block_checks(decomposition: Decomposition) -> Iterator[Check]:
             name, row = f"the bound of column {column}", Row(lower, upper, {column: 1.0})
             yield Check("column bounds", partial(check_row, decomposition, name, row))
     for block in decomposition.blocks:
-        yield Check("block bounds", partial(check_block_bound, decomposition, block))
+        solve_claim = partial(check_block_bound, decomposition, block)
+        yield Check("block bounds", solve_claim, supports_result=is_result_bound)
         if block.tree:
-            yield from replay_block_tree(block, block.tree)
+            yield from replay_block_tree(block, block.tree, is_result_bound)
 
 
 def check_row(decomposition: Decomposition, name: str, row: Row, time_limit: float) -> bool:
-    """Checks that `row` holds: for the blocks that it touches, or else for the whole model."""
+    """Checks that `row` holds: for the rows near it, or else for the whole model."""
     model, is_decided = decomposition.model, True
-    blocks = [block for block in decomposition.blocks if block.costs.keys() & row.entries.keys()]
-    block_rows = [block_row for block in blocks for block_row in block.model_rows]
+    nearby_rows = decomposition.list_nearby_rows(row)
     scale = max(map(abs, row.entries.values()), default=0.0) or 1.0
     for divisor, side in (scale, row.lower), (-scale, row.upper):
         claim = Claim(name, None, side / divisor)
         if claim.threshold == -math.inf:
             continue
         costs = {column: value / divisor for column, value in row.entries.items()}
-        relaxation = model.create_submodel(costs, model.box, block_rows)
+        relaxation = model.create_submodel(costs, model.box, nearby_rows)
         cutoff = claim.threshold - NO_LATTICE.get_tolerance(claim.threshold)
         if relaxation.solve_box(relaxation.box, cutoff, time_limit).bound < cutoff:
             limit = decomposition.objective_limit - model.offset
@@ -61,7 +61,7 @@ def check_block_bound(decomposition: Decomposition, block: Block, time_limit: fl
     return check_empty_region(NO_LATTICE, model, Claim(block.name, None, block.bound), time_limit)
 
 
-def replay_block_tree(block: Block, record: JsonObject) -> Iterator[Check]:
+def replay_block_tree(block: Block, record: JsonObject, is_result_bound: bool) -> Iterator[Check]:
     model = read_presolved_model(record["presolved_mps"])
     header = {**NO_LATTICE.header, "root_leaf_id": record["root_leaf_id"]}
     tree = replay_refinements(Export(header, record["refinements"], record["open_leaves"]), model)
@@ -70,4 +70,5 @@ def replay_block_tree(block: Block, record: JsonObject) -> Iterator[Check]:
     require(claimed <= tree.get_bound(), message)
     for claim in tree.closed_claims + tree.bound_claims:
         named = Claim(f"{claim.description} of {block.name}", claim.region, claim.threshold)
-        yield Check("block leaves", partial(check_empty_region, NO_LATTICE, model, named))
+        solve_claim = partial(check_empty_region, NO_LATTICE, model, named)
+        yield Check("block leaves", solve_claim, is_result_bound and claim.threshold >= claimed)

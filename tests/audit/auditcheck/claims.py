@@ -6,11 +6,11 @@ from dataclasses import dataclass
 
 from .counting import count_points
 from .export import SATURATED_COUNT, AuditError, Export, require
-from .model import Model
+from .model import Model, Tolerance
 from .replay import Claim, create_box
 
-#: Bounds refer to exactly feasible points, so a counterexample may not use the usual tolerance.
-COUNTEREXAMPLE_TOLERANCE = 1e-9
+#: Bounds refer to exactly feasible points. This covers the error of HiGHS's continuous values.
+COUNTEREXAMPLE_TOLERANCE = Tolerance(1e-9)
 #: Converts the time limit into a deterministic limit for the counter.
 COUNTING_STEPS_PER_SECOND = 1_000_000
 
@@ -21,6 +21,8 @@ class Check:
 
     kind: str
     solve_claim: Callable[[float], bool]
+    #: Whether the reported result rests on this claim. It does not on a bound that it exceeds.
+    supports_result: bool = False
 
 
 def compute_cutoff(export: Export, claim: Claim) -> float:

@@ -5,7 +5,7 @@ import sys
 from dataclasses import replace
 
 from .export import SATURATED_COUNT, Export, get_optimality_tolerance, parse_value, require
-from .model import FEASIBILITY_TOLERANCE, Model
+from .model import LITERAL_MODEL_TOLERANCE, SOLUTION_TOLERANCE, Model
 from .replay import Tree
 
 #: Presolve ends a job with one of these if it finds no feasible point.
@@ -18,8 +18,9 @@ def check_solution(export: Export, original: Model) -> None:
     if text is None:
         return
     values = original.parse_solution(text)
-    # The shortest decimal of each factor can differ from its binary value by half an epsilon.
-    violation = original.find_violation(values, FEASIBILITY_TOLERANCE, 2 * sys.float_info.epsilon)
+    is_canonical = export.header["format_version"] >= 3
+    row_tolerance = SOLUTION_TOLERANCE if is_canonical else LITERAL_MODEL_TOLERANCE
+    violation = original.find_violation(values, row_tolerance)
     require(violation is None, f"the solution is infeasible: {violation}")
     actual = original.compute_objective(values)
     tolerance = min(export.get_tolerance(objective), get_optimality_tolerance(objective))
@@ -126,11 +127,19 @@ def is_at_least(export: Export, value: float, minimum: float) -> bool:
     return value >= minimum - export.get_tolerance(minimum) * (1 + 1e-6)
 
 
-def check_bound(export: Export, tree: Tree) -> None:
-    """Checks the reported bound against the weakest claim among the leaves."""
+def compute_result_bound(export: Export) -> float:
+    """Returns the threshold of the claims that the reported result rests on."""
+    if export.job["status"] in ("infeasible", "cutoff"):
+        return compute_limit_cutoff(export)
+    return -math.inf if export.is_counting else export.get_value("bound", -math.inf)
+
+
+def check_bound(export: Export, tree: Tree, certified_bound: float) -> None:
+    """Checks the reported bound against the certificate, or the weakest claim among the leaves."""
     if export.is_counting:
         return
-    proven, bound = export.round_up(tree.get_bound()), export.get_value("bound", -math.inf)
+    proven = export.round_up(max(tree.get_bound(), certified_bound))
+    bound = export.get_value("bound", -math.inf)
     require(is_at_least(export, proven, bound), f"the bound is {bound}, but {proven} is proven")
     if export.job["status"] in ("infeasible", "cutoff"):
         limit = compute_limit_cutoff(export)

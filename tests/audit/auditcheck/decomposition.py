@@ -36,15 +36,11 @@ def convert_to_term(value: float) -> Term:
     return Fraction(value) if math.isfinite(value) else value
 
 
-def minimize_product(factor: Fraction, lower: float, upper: float) -> Term:
-    return factor * convert_to_term(lower if factor > 0 else upper) if factor else factor
-
-
 class Decomposition:
     """`cuts` and `box` are claimed to hold for the points up to `objective_limit`."""
 
     def __init__(self, record: JsonObject, model: Model) -> None:
-        self.model, self._reported_bound = copy.copy(model), parse_value(record["bound"])
+        self.model, self.reported_bound = copy.copy(model), parse_value(record["bound"])
         self.model.is_integer = list(model.is_integer)
         for column in record["implied_integers"]:
             self.model.is_integer[column] = True
@@ -63,6 +59,24 @@ class Decomposition:
         ]
         self._master_costs = self._distribute_costs(record["copies"])
 
+    def convert_number(self, value: float) -> Fraction:
+        """Block costs are derived from the binary values of the model's numbers."""
+        return Fraction(value)
+
+    def get_objective(self) -> tuple[float, list[float]]:
+        """Returns the constant and the costs of the objective that the terms bound."""
+        return self.model.offset, self.model.costs
+
+    def list_nearby_rows(self, row: Row) -> list[Row]:
+        """Returns rows of the model that are likely to imply `row`."""
+        blocks = [block for block in self.blocks if block.costs.keys() & row.entries.keys()]
+        return [block_row for block in blocks for block_row in block.model_rows]
+
+    def _minimize_product(self, factor: Fraction, lower: float, upper: float) -> Term:
+        if math.isfinite(value := lower if factor > 0 else upper):
+            return factor * self.convert_number(value)
+        return -math.inf if factor else factor
+
     def _parse_block(self, index: int, block: JsonObject) -> Block:
         rows = [self.rows[row] for row in block["rows"]]
         cuts = [self.cuts[cut] for cut in block["cuts"]]
@@ -75,10 +89,10 @@ class Decomposition:
 
     def _distribute_costs(self, copies: list[JsonObject]) -> dict[int, Fraction]:
         """Sets the costs of the blocks, and returns those of the columns outside them."""
-        costs = dict(enumerate(map(Fraction, self.model.costs)))
+        costs = dict(enumerate(map(self.convert_number, self.get_objective()[1])))
         for row, multiplier in self._links:
             for column, coefficient in row.entries.items() if multiplier else ():
-                costs[column] -= Fraction(multiplier) * Fraction(coefficient)
+                costs[column] -= Fraction(multiplier) * self.convert_number(coefficient)
         owners: dict[int, Block] = {}
         for block in self.blocks:
             for column in block.costs.keys() & costs.keys():
@@ -91,17 +105,22 @@ class Decomposition:
             block.costs[column] += multiplier
         return costs
 
-    def derive_bound(self) -> float:
-        """Returns the reported bound, after checking that it follows from those of the blocks."""
+    def sum_terms(self) -> Term:
         terms = [convert_to_term(block.bound) for block in self.blocks]
         # One empty block leaves no point, whatever the other terms are.
         is_empty = math.inf in terms
-        terms.append(Fraction(self.model.offset))
+        terms.append(self.convert_number(self.get_objective()[0]))
         for row, multiplier in self._links:
-            terms.append(minimize_product(Fraction(multiplier), row.lower, row.upper))
+            terms.append(self._minimize_product(Fraction(multiplier), row.lower, row.upper))
         for column, cost in self._master_costs.items():
-            terms.append(minimize_product(cost, self.box.lower[column], self.box.upper[column]))
-        proven = min(math.inf if is_empty else sum(terms), self.objective_limit)
-        message = f"the decomposition reports {self._reported_bound}, but sums to {float(proven)}"
-        require(self._reported_bound <= proven, message)
-        return self._reported_bound
+            terms.append(
+                self._minimize_product(cost, self.box.lower[column], self.box.upper[column])
+            )
+        return math.inf if is_empty else sum(terms)
+
+    def check_bound(self) -> bool:
+        """Checks that the reported bound follows from the terms. Returns whether it decided."""
+        proven = min(self.sum_terms(), self.objective_limit)
+        message = f"the certificate reports {self.reported_bound}, but sums to {float(proven)}"
+        require(self.reported_bound <= proven, message)
+        return True

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Any
 
 JsonObject = dict[str, Any]
-FORMAT_VERSIONS = (1, 2)
+FORMAT_VERSIONS = (1, 2, 3)
 MAX_EXACT_INTEGER = 2**53
 #: A job fails when its count reaches this value.
 SATURATED_COUNT = 2**128 - 1
@@ -84,6 +84,7 @@ class Export:
     refinements: list[JsonObject]
     open_leaves: list[JsonObject]
     decompositions: list[JsonObject] = field(default_factory=list)
+    dual_certificates: list[JsonObject] = field(default_factory=list)
 
     @property
     def job(self) -> JsonObject:
@@ -148,9 +149,9 @@ def read_export(path: Path) -> Export:
     require(version in FORMAT_VERSIONS, f"format_version is {version}, not in {FORMAT_VERSIONS}")
     require(end["type"] == "end", "the export is truncated: the last line is not of type end")
     lists = []
-    for name in ["refinement", "open_leaf"] + ["decomposition"] * (version > 1):
+    for name in "refinement", "open_leaf", "decomposition", "dual_certificate":
         lists.append([record for record in records if record["type"] == name])
-        expected, actual = end[f"{name}_count"], len(lists[-1])
+        expected, actual = end.get(f"{name}_count", 0), len(lists[-1])
         require(expected == actual, f"{name}_count is {expected}, but {actual} are listed")
     require(sum(map(len, lists)) + 2 == len(records), "a line has an unknown type")
     return Export(header, *lists)

@@ -1,4 +1,5 @@
-"""Checks audit exports. Exits with 1 if one is refuted, or if --strict leaves a claim unproven."""
+"""Checks audit exports. Exits with 1 if one is refuted, or if --strict leaves a claim unproven.
+Exits with 3 if nothing is confirmed that the result of an export rests on."""
 
 import argparse
 import math
@@ -14,6 +15,7 @@ from .block_claims import list_block_checks
 from .claims import Check, check_counted_region, check_empty_region, check_unboundedness
 from .conclusions import EMPTY_STATUSES
 from .decomposition import Decomposition
+from .dual_certificate import DualCertificate
 from .export import (
     MAX_EXACT_INTEGER,
     AuditError,
@@ -28,6 +30,9 @@ from .replay import Claim, replay_refinements
 
 #: These statuses claim no bound, and the ledger discards their trees.
 UNBOUNDED_STATUSES = ("unbounded", "infeasible_or_unbounded")
+UNCONFIRMED_EXIT_CODE = 3
+#: Counts the confirmed claims that the reported result rests on.
+SUPPORT_KEY = "claims behind results confirmed"
 
 
 @dataclass(frozen=True)
@@ -58,7 +63,30 @@ def check_export(export: Export, options: Options) -> Counter[str]:
     if not options.is_original_skipped:
         is_decided = check_original(export, original, options.time_limit_seconds)
         counts["original models confirmed" if is_decided else "original models undecided"] += 1
-    return counts
+        counts[SUPPORT_KEY] += is_decided
+    return +counts
+
+
+def describe_unconfirmed_result(export: Export, counts: Counter[str]) -> str | None:
+    """Returns None if the result rests on a confirmed claim, or claims nothing but a solution."""
+    job = export.job
+    has_claim = (
+        job["status"] in (*UNBOUNDED_STATUSES, *EMPTY_STATUSES)
+        or job["solution_count"]
+        or conclusions.compute_result_bound(export) > -math.inf
+    )
+    if counts[SUPPORT_KEY] or not has_claim:
+        return None
+    fields = [name for name in ("status", "bound", "solution_count") if job[name] is not None]
+    return (
+        f"no claim behind {', '.join(f'{name}={job[name]}' for name in fields)} is confirmed "
+        f"({'; '.join(f'{name}: {counts[name]}' for name in list_open_kinds(counts))}); "
+        "raise --time-limit or --sample"
+    )
+
+
+def list_open_kinds(counts: Counter[str]) -> list[str]:
+    return sorted(name for name in counts if name.endswith(("undecided", "not sampled")))
 
 
 def check_tree(export: Export, original: Model, options: Options) -> Counter[str]:
@@ -66,7 +94,11 @@ def check_tree(export: Export, original: Model, options: Options) -> Counter[str
     tree = replay_refinements(export, model)
     counts = Counter({"lattices undecided": int(not conclusions.check_lattice(export, model))})
     conclusions.check_cutoffs(export)
-    conclusions.check_bound(export, tree)
+    certificates = [Decomposition(record, model) for record in export.decompositions]
+    certificates += [DualCertificate(record, model) for record in export.dual_certificates]
+    bounds = (export.round_up(certificate.reported_bound) for certificate in certificates)
+    certified_bound = max(bounds, default=-math.inf)
+    conclusions.check_bound(export, tree, certified_bound)
     conclusions.check_count(export, tree)
     # Presolve rounds an inexact objective constant down. Its lattice is then null or integral.
     is_exact = export.lattice not in (None, Lattice(step=1, offset=0))
@@ -74,25 +106,37 @@ def check_tree(export: Export, original: Model, options: Options) -> Counter[str
     check_empty = partial(check_empty_region, estimate_error=None if is_exact else estimate)
     check_closed = check_counted_region if export.is_counting else check_empty
     checks: list[Check] = []
-    block_bound = -math.inf
-    for record in export.decompositions:
-        decomposition = Decomposition(record, model)
-        block_bound = max(block_bound, export.round_up(decomposition.derive_bound()))
-        checks += list_block_checks(decomposition)
-        counts["decompositions"] += 1
+    result_bound = conclusions.compute_result_bound(export)
+
+    def reaches_result(bound: float) -> bool:
+        return conclusions.is_at_least(export, export.round_up(bound), result_bound)
+
+    for certificate in certificates:
+        is_decided = certificate.check_bound()
+        is_result_bound = reaches_result(certificate.reported_bound)
+        counts[f"certificate sums {'confirmed' if is_decided else 'undecided'}"] += 1
+        counts["results implied by certificates"] += is_decided and is_result_bound
+        # A sum of block bounds is no evidence without one of them.
+        counts[SUPPORT_KEY] += is_decided and is_result_bound and not certificate.blocks
+        checks += list_block_checks(certificate, is_result_bound)
+    for record in export.dual_certificates:
+        counts["relaxations undecided"] += record["relaxed_mps"] is not None
     for name, claims, check_claim in (
         ("closed regions", tree.closed_claims, check_closed),
         ("open bounds", tree.bound_claims, check_empty),
     ):
         for claim in claims:
             if (
-                export.decompositions
-                and conclusions.is_at_least(export, block_bound, claim.threshold)
+                certificates
+                and conclusions.is_at_least(export, certified_bound, claim.threshold)
                 and claim.point_count == 0
             ):
-                counts[f"{name} implied by blocks"] += 1
+                counts[f"{name} implied by certificates"] += 1
             else:
-                checks.append(Check(name, partial(check_claim, export, model, claim)))
+                solve_claim = partial(check_claim, export, model, claim)
+                is_relevant = claims is tree.closed_claims or not export.is_counting
+                supports_result = is_relevant and reaches_result(claim.threshold)
+                checks.append(Check(name, solve_claim, supports_result))
     return counts + run_sample(checks, options)
 
 
@@ -105,6 +149,7 @@ def run_sample(checks: list[Check], options: Options) -> Counter[str]:
         for check in sample:
             is_decided = check.solve_claim(options.time_limit_seconds)
             counts[f"{kind} {'confirmed' if is_decided else 'undecided'}"] += 1
+            counts[SUPPORT_KEY] += is_decided and check.supports_result
     return counts
 
 
@@ -168,7 +213,12 @@ def main() -> int:
     counts, exit_code = Counter[str](), 0
     for path in arguments.exports:
         try:
-            counts += check_export(read_export(path), options)
+            export = read_export(path)
+            export_counts = check_export(export, options)
+            counts += export_counts
+            if message := describe_unconfirmed_result(export, export_counts):
+                print(f"{path}: unconfirmed: {message}", file=sys.stderr)
+                exit_code = exit_code or UNCONFIRMED_EXIT_CODE
         except AuditError as error:
             print(f"{path}: refuted: {error}", file=sys.stderr)
             exit_code = 1
@@ -177,7 +227,7 @@ def main() -> int:
             exit_code = 1
     for name, count in sorted(counts.items()):
         print(f"{name}: {count}")
-    if arguments.strict and any(name.endswith(("undecided", "not sampled")) for name in counts):
+    if arguments.strict and list_open_kinds(counts):
         print("--strict: some claims are neither confirmed nor refuted", file=sys.stderr)
         exit_code = 1
     return exit_code

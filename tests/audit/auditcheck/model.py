@@ -14,7 +14,6 @@ import highspy
 
 from .export import AuditError, require
 
-FEASIBILITY_TOLERANCE = 1e-6
 #: How often presolve may round a term on its way into the objective constant.
 ROUNDING_COUNT = 64
 #: Presolve makes no substitution that adds a larger term to the objective constant.
@@ -53,8 +52,20 @@ class Row:
     entries: dict[int, float]
 
 
-def exceeds_digit_count(value: float, digit_count: int) -> bool:
-    return value % 1 != 0 and float(f"{value:.{digit_count}g}") != value
+@dataclass(frozen=True)
+class Tolerance:
+    """A row may be violated by `absolute`, plus `relative` of its inexact terms."""
+
+    absolute: float
+    relative: float = 0.0
+    #: Whether terms of integer columns are exact, and a row of only such terms has no tolerance.
+    are_integer_terms_exact: bool = True
+
+
+#: Only rounding error. The epsilon covers the difference between a value and its shortest decimal.
+SOLUTION_TOLERANCE = Tolerance(1e-11, 1e-15 + sys.float_info.epsilon)
+#: Before format version 3, an export has the sides of the file instead of the canonical ones.
+LITERAL_MODEL_TOLERANCE = Tolerance(1e-6, 2 * sys.float_info.epsilon, are_integer_terms_exact=False)
 
 
 def create_highs() -> highspy.Highs:
@@ -202,33 +213,29 @@ class Model:
         terms = (abs(self.costs[index] * constant) for constant in constants)
         return max((term for term in terms if term <= MAX_SUBSTITUTED_TERM), default=0.0)
 
-    def find_violation(
-        self, values: Sequence[float], tolerance: float, relative_error: float = 0.0
-    ) -> str | None:
-        """Describes a violated bound, integrality or row, if there is one.
-
-        A row is summed in decimal. It also allows `relative_error` of each continuous term, of
-        each term with a coefficient of over 15 digits, and of a side with over 13.
-        """
+    def find_violation(self, values: Sequence[float], tolerance: Tolerance) -> str | None:
+        """Describes a violated bound, integrality or row, if any. Rows are summed in decimal."""
         activities = [Fraction(0)] * len(self.row_names)
-        inexact_magnitudes = [0.0] * len(self.row_names)
+        inexact_magnitudes: dict[int, float] = {}
         for index, value in enumerate(values):
-            is_fractional = self.is_integer[index] and value != round(value)
-            lower, upper = self.box.lower[index] - tolerance, self.box.upper[index] + tolerance
-            if is_fractional or not lower <= value <= upper:
+            is_integer = self.is_integer[index]
+            is_exact = is_integer and tolerance.are_integer_terms_exact
+            margin = 0.0 if is_exact else tolerance.absolute
+            lower, upper = self.box.lower[index] - margin, self.box.upper[index] + margin
+            if (is_integer and value != round(value)) or not lower <= value <= upper:
                 return f"{self.names[index]} = {value} is outside its domain"
-            for row, coefficient in self.columns[index] if value else []:
-                activities[row] += Fraction(str(coefficient)) * Fraction(str(value))
-                if not self.is_integer[index] or exceeds_digit_count(coefficient, 15):
-                    inexact_magnitudes[row] += abs(coefficient * value)
+            for row, coefficient in self.columns[index]:
+                if value:
+                    activities[row] += Fraction(str(coefficient)) * Fraction(str(value))
+                if not is_exact:
+                    term = 0.0 if is_integer and coefficient % 1 == 0 else coefficient * value
+                    inexact_magnitudes[row] = inexact_magnitudes.get(row, 0.0) + abs(term)
         for row, (name, activity) in enumerate(zip(self.row_names, activities, strict=True)):
-            lower, upper = self.row_box.lower[row], self.row_box.upper[row]
+            lower, upper, limit = self.row_box.lower[row], self.row_box.upper[row], 0.0
+            if row in inexact_magnitudes or not tolerance.are_integer_terms_exact:
+                limit = tolerance.absolute + tolerance.relative * inexact_magnitudes.get(row, 0.0)
             for side, sign in (lower, -1), (upper, 1):
-                if math.isinf(side):
-                    continue
-                magnitude = inexact_magnitudes[row] + abs(side) * exceeds_digit_count(side, 13)
-                violation = float(sign * (activity - Fraction(str(side))))
-                if violation > tolerance + relative_error * magnitude:
+                if math.isfinite(side) and float(sign * (activity - Fraction(str(side)))) > limit:
                     return f"row {name} has activity {float(activity)}, outside [{lower}, {upper}]"
         return None
 
@@ -250,7 +257,7 @@ class Model:
         if box.is_empty():
             return SolveResult(math.inf, None)
         if not self.names:
-            is_feasible = self.find_violation([], FEASIBILITY_TOLERANCE) is None
+            is_feasible = self.find_violation([], SOLUTION_TOLERANCE) is None
             return SolveResult(self.offset, []) if is_feasible else SolveResult(math.inf, None)
         highs = create_highs()
         options = {

@@ -107,7 +107,7 @@ def test_valid_decomposition_is_fully_confirmed(tmp_path):
     counts = check_decomposition(create_decomposition(), tmp_path)
     expected = {"block bounds": 2, "block leaves": 3, "cuts": 1, "column bounds": 1}
     assert {kind: counts[f"{kind} confirmed"] for kind in expected} == expected
-    assert counts["open bounds implied by blocks"] == 1
+    assert counts["open bounds implied by certificates"] == 1
 
 
 def test_cut_may_assume_an_implied_integer(tmp_path):

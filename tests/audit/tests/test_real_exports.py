@@ -99,4 +99,4 @@ def test_block_bound_is_confirmed(run_command, tmp_path, is_linked):
     limits = Options(sample_size=30, time_limit_seconds=60, is_original_skipped=True)
     counts = check_export(read_export(tmp_path / "audit.jsonl"), limits)
     assert counts["block bounds confirmed"] and not counts["block bounds undecided"]
-    assert counts["open bounds implied by blocks"] + counts["closed regions implied by blocks"]
+    assert counts["results implied by certificates"] == 1

@@ -6,6 +6,7 @@ at (1, 0, 1), and it has 6 feasible points. The column c3 is continuous and fixe
 
 import gzip
 import json
+from contextlib import nullcontext
 
 import pytest
 
@@ -59,7 +60,7 @@ class Proof:
         self.objective, self.bound, self.solution = -8, -8, "=obj= -8\nc0 1\nc2 1\n"
         self.original_mps = self.presolved_mps = PURE_INTEGER_MPS if is_counting else MPS
         self.lattice, self.open_leaves = {"step": 1.0, "offset": 0.0}, []
-        self.decompositions = []
+        self.decompositions, self.dual_certificates, self.version = [], [], 1
         cutoff, counts = ("inf", (4, 2, 0)) if is_counting else (-8, (0, 0, 0))
         first_nodes = [create_branch(0), create_closed(counts[0]), create_open("up", -10.5)]
         second_nodes = [create_branch(1), create_closed(counts[1]), create_closed(counts[2])]
@@ -76,18 +77,22 @@ class Proof:
     def write(self, path):
         values = {"objective": self.objective, "bound": self.bound}
         job = {"status": self.status, "solution_count": self.solution_count, **values}
-        header = {"type": "header", "format_version": 1, "job": {**job, "options": self.options}}
+        header = {"type": "header", "format_version": self.version}
+        header["job"] = {**job, "options": self.options}
         header |= {**values, "objective_limit": self.options["cutoff"], "root_leaf_id": "root"}
         header |= {"objective_lattice": self.lattice, "solution": self.solution}
         header |= {"original_mps": self.original_mps, "presolved_mps": self.presolved_mps}
         end = {"refinement_count": len(self.refinements), "open_leaf_count": len(self.open_leaves)}
         if self.decompositions:
             header["format_version"], end["decomposition_count"] = 2, len(self.decompositions)
+        if self.version == 3:
+            end["dual_certificate_count"] = len(self.dual_certificates)
         records = [
             header,
             *({"type": "refinement", **refinement} for refinement in self.refinements),
             *({"type": "open_leaf", **leaf} for leaf in self.open_leaves),
             *({"type": "decomposition", **record} for record in self.decompositions),
+            *({"type": "dual_certificate", **record} for record in self.dual_certificates),
             {"type": "end", **end},
         ]
         path.write_text("".join(json.dumps(record) + "\n" for record in records))
@@ -211,7 +216,7 @@ def test_tampered_proof_is_refuted(tmp_path, kind, tamper, message):
         (lambda lines: lines[:-1], "truncated"),
         (lambda lines: lines[1:], "not a header"),
         (lambda lines: lines[:2] + lines[3:], "refinement_count"),
-        (lambda lines: [lines[0].replace('version": 1', 'version": 3'), *lines[1:]], "version"),
+        (lambda lines: [lines[0].replace('version": 1', 'version": 4'), *lines[1:]], "version"),
         (lambda lines: [lines[0].replace('"bound": -8', '"bound": -7', 1), *lines[1:]], "header's"),
     ],
 )
@@ -366,3 +371,20 @@ def test_large_row_allows_only_the_rounding_error_of_continuous_terms(
     check_entry(valid_entry)
     with pytest.raises(AuditError, match="row capacity"):
         check_entry(invalid_entry)
+
+
+@pytest.mark.parametrize(
+    "text, side, is_accepted",
+    [
+        (MPS, "2.999999999999", True),
+        (MPS, "2.9999999999", False),
+        (PURE_INTEGER_MPS, "3", True),
+        (PURE_INTEGER_MPS, "2.999999999999", False),
+    ],
+)
+def test_canonical_sides_are_not_widened_again(tmp_path, text, side, is_accepted):
+    proof, model = Proof("optimal"), read_model(text.replace("capacity 4", f"capacity {side}"))
+    check_solution(read_export(proof.write(tmp_path / "audit.jsonl")), model)
+    proof.version = 3
+    with nullcontext() if is_accepted else pytest.raises(AuditError, match="row capacity"):
+        check_solution(read_export(proof.write(tmp_path / "audit.jsonl")), model)

@@ -13,6 +13,8 @@ from .log_events import count_log_events
 from .resources import Trend, check_trends, list_trends, read_samples
 
 AUDIT_CHECKER = Path(__file__).resolve().parents[2] / "audit" / "check_audit.py"
+#: With the short time limit of a run, the checker may confirm nothing. That refutes nothing.
+UNREFUTED_EXIT_CODES = (0, 3)
 PRINTED_VIOLATIONS_PER_PROMISE = 3
 RESOURCE_FILE_NAME = "resources.jsonl"
 
@@ -74,7 +76,7 @@ def check_audits(paths: list[Path], sample_size: int | None) -> Report:
     options = ["--sample", str(sample_size), "--time-limit", "0.5", "--skip-original"]
     command = [sys.executable, str(AUDIT_CHECKER), *options, *map(str, paths)]
     result = subprocess.run(command, capture_output=True, text=True)
-    if result.returncode != 0:
+    if result.returncode not in UNREFUTED_EXIT_CODES:
         return Report([Violation("audit", result.stderr[-2000:])])
     totals = (line.rpartition(": ") for line in result.stdout.splitlines())
     return Report([], Counter({f"audit {name}": int(count) for name, _, count in totals}))
