@@ -1,13 +1,11 @@
 //! Recognizes a set cover problem.
 
-use shunter_model::{FEASIBILITY_TOLERANCE, Problem};
+use shunter_model::Problem;
 
 use crate::pricing::COLUMNS_PER_ROW;
 
 /// The engine computes in `f32`, which has to resolve differences between sums of costs.
 const COST_RANGE: std::ops::RangeInclusive<f64> = 1e-6..=1e9;
-/// The verifier may accept a row with a smaller side although no column covers it.
-const MIN_DEMAND: f64 = 2.0 * FEASIBILITY_TOLERANCE;
 /// Each subproblem on the stack has two bit matrices of up to this many entries.
 const ENGINE_ENTRY_LIMIT: usize = 1 << 24;
 const HEURISTIC_ENTRY_LIMIT: usize = 1 << 28;
@@ -29,8 +27,8 @@ impl CoverProblem {
         let is_covering = |row: usize| {
             let (lower, upper) = (problem.row_lower[row], problem.row_upper[row]);
             let values = problem.get_row(row).values;
-            let is_lower_form = lower > MIN_DEMAND && upper == f64::INFINITY;
-            let is_upper_form = upper < -MIN_DEMAND && lower == f64::NEG_INFINITY;
+            let is_lower_form = lower > 0.0 && upper == f64::INFINITY;
+            let is_upper_form = upper < 0.0 && lower == f64::NEG_INFINITY;
             !values.is_empty()
                 && (is_lower_form && values.iter().all(|&value| value >= lower)
                     || is_upper_form && values.iter().all(|&value| value <= upper))

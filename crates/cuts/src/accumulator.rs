@@ -1,5 +1,6 @@
 //! Sums of linear terms that account for their own rounding error.
 
+use shunter_defects::Defect;
 use shunter_propagate::get_representation_error;
 
 use crate::point::Point;
@@ -104,10 +105,8 @@ impl Accumulator {
         self.error += f64::EPSILON * (2.0 * value.abs() + self.constant.abs());
     }
 
-    /// Adds `weight * a x` for the coefficients `a` of `row`. It stands for the activity variable,
-    /// from which it differs by the carried tolerance of the row.
+    /// Adds `weight * a x` for the coefficients `a` of `row`.
     pub fn add_row_terms(&mut self, point: &Point, row: usize, weight: f64) {
-        self.error += weight.abs() * point.get_row_tolerance(row);
         for (column, value) in point.problem.get_row(row).iter() {
             self.add_product(point, column, weight, value);
         }
@@ -138,6 +137,10 @@ impl Accumulator {
         let get_term = |&variable: &usize| (variable, sign * self.coefficients[variable]);
         let mut terms: Vec<_> = self.support.iter().map(get_term).collect();
         let threshold = 1e-12 * find_largest_magnitude(terms.iter().map(|term| term.1));
+        if shunter_defects::is_enabled(Defect::IgnoreCutRounding) {
+            terms.retain(|term| term.1.abs() > threshold);
+            return Inequality { terms, upper: -sign * self.constant };
+        }
         let (mut upper, mut length) = (self.error - sign * self.constant, 0);
         // Branch-free, because zeros and residues are frequent and unpredictable.
         for position in 0..terms.len() {

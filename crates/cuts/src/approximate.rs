@@ -151,7 +151,6 @@ impl Separator<'_> {
         let &ApproximateSolution { problem, values, tolerance } = solution;
         let (lower, upper) = (&problem.column_lower, &problem.column_upper);
         Point {
-            row_tolerances: self.row_tolerances.clone(),
             slack_tolerance: tolerance.max(TOLERANCE),
             ..Point::new(problem, lower, upper, values, &self.is_integral, &self.magnitudes)
         }
@@ -182,7 +181,6 @@ impl Separator<'_> {
             model_nonzero_count: self.model_nonzero_count * rows.len()
                 / self.model_row_count.max(1),
             magnitudes: select_values(&self.magnitudes, columns),
-            row_tolerances: select_values(&self.row_tolerances, rows).into(),
             witness: self.witness.as_ref().map(|values| select_values(values, columns).into()),
             cliques: Cow::Owned(restrict_cliques(&self.cliques, columns)),
             variable_bounds: self.variable_bounds.iter().filter_map(restrict_bound).collect(),

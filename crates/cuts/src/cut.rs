@@ -139,6 +139,7 @@ impl Cut {
             let scale = (-get_largest_coefficient(&inequality).log2().floor()).exp2();
             inequality.terms.iter_mut().for_each(|term| term.1 *= scale);
             inequality.upper *= scale;
+            inequality.upper += bound_representation_error(&inequality, point);
         }
         let Inequality { mut terms, upper } = inequality;
         terms.sort_by_key(|term| term.0);
@@ -150,6 +151,17 @@ impl Cut {
 
 fn get_largest_coefficient(inequality: &Inequality) -> f64 {
     find_largest_magnitude(inequality.terms.iter().map(|term| term.1))
+}
+
+/// Bounds the violation that the last bits of the numbers of `inequality` can cause. Certificates take
+/// each for its shortest decimal, and allow no tolerance. Where a column has no finite magnitude, the
+/// accumulator has moved its coefficient instead.
+fn bound_representation_error(inequality: &Inequality, point: &Point) -> f64 {
+    let terms = inequality.terms.iter().map(|term| (term.1, point.variables[term.0].magnitude));
+    (terms.chain([(inequality.upper, 1.0)]))
+        .filter(|&(value, magnitude)| value != f64::from(value as f32) && magnitude.is_finite())
+        .map(|(value, magnitude)| 4.0 * f64::EPSILON * value.abs() * magnitude)
+        .sum()
 }
 
 fn remove_small_coefficients(inequality: &mut Inequality, point: &Point) -> Option<()> {

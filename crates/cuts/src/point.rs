@@ -1,8 +1,5 @@
 //! The LP solution to separate, with columns and row activities as one kind of variable.
 
-use std::sync::Arc;
-
-use shunter_defects::Defect;
 use shunter_model::Problem;
 use shunter_presolve::is_integer;
 
@@ -50,8 +47,6 @@ pub struct Point<'a> {
     pub has_fractional_column: Vec<bool>,
     /// A row with at most this slack counts as tight.
     pub slack_tolerance: f64,
-    /// The carried tolerance of each row of the model. Cuts have none.
-    pub row_tolerances: Arc<[f64]>,
 }
 
 impl<'a> Point<'a> {
@@ -95,7 +90,6 @@ impl<'a> Point<'a> {
             is_fractional,
             has_fractional_column,
             slack_tolerance: TOLERANCE,
-            row_tolerances: Arc::default(),
         }
     }
 
@@ -104,14 +98,6 @@ impl<'a> Point<'a> {
         let get_price = |(row, value): (usize, f64)| row_duals.get(row).unwrap_or(&0.0) * value;
         self.problem.objective[column]
             - self.problem.get_column(column).iter().map(get_price).sum::<f64>()
-    }
-
-    /// Returns the violation of `row` that a cut has to allow. The bounds of an integral row include it.
-    #[inline]
-    pub fn get_row_tolerance(&self, row: usize) -> f64 {
-        let tolerance = self.row_tolerances.get(row).copied().unwrap_or(0.0);
-        let is_ignored = shunter_defects::is_enabled(Defect::IgnoreCutTolerance);
-        if self.get_row_variable(row).is_integral || is_ignored { 0.0 } else { tolerance }
     }
 
     pub fn get_row_variable(&self, row: usize) -> &Variable {

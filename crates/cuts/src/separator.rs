@@ -4,7 +4,6 @@ use std::{borrow::Cow, sync::Arc};
 
 use shunter_model::Problem;
 use shunter_presolve::{CliqueTable, Implication};
-use shunter_propagate::RowTolerance;
 use shunter_relax::Simplex;
 
 use crate::{
@@ -51,7 +50,6 @@ pub struct Separator<'a> {
     pub(crate) effort: f64,
     pub(crate) model_nonzero_count: usize,
     pub(crate) magnitudes: Vec<f64>,
-    pub(crate) row_tolerances: Arc<[f64]>,
     pub(crate) witness: Option<Arc<[f64]>>,
     pub(crate) cliques: Cow<'a, CliqueTable>,
     pub(crate) variable_bounds: Vec<VariableBound>,
@@ -70,8 +68,6 @@ impl<'a> Separator<'a> {
         let is_integral = |column: usize| {
             problem.is_integer[column] || is_implied_integer.get(column) == Some(&true)
         };
-        let tolerances = RowTolerance::compute_all(problem).into_iter();
-        let row_tolerances: Arc<[f64]> = tolerances.map(RowTolerance::get_carried_value).collect();
         Self {
             model_row_count: problem.row_count(),
             is_integral: (0..problem.column_count()).map(is_integral).collect(),
@@ -85,8 +81,7 @@ impl<'a> Separator<'a> {
             model_nonzero_count: problem.nonzero_count(),
             magnitudes: compute_magnitudes(problem, f64::INFINITY),
             cliques: Cow::Borrowed(cliques),
-            variable_bounds: collect_variable_bounds(problem, &row_tolerances, implications),
-            row_tolerances,
+            variable_bounds: collect_variable_bounds(problem, implications),
         }
     }
 
@@ -163,15 +158,14 @@ impl<'a> Separator<'a> {
     }
 
     pub(crate) fn create_point<'p>(&self, problem: &'p Problem, simplex: &Simplex) -> Point<'p> {
-        let point = Point::new(
+        Point::new(
             problem,
             simplex.get_column_lower(),
             simplex.get_column_upper(),
             simplex.get_column_values(),
             &self.is_integral,
             &self.magnitudes,
-        );
-        Point { row_tolerances: self.row_tolerances.clone(), ..point }
+        )
     }
 
     /// Runs the separators that need no basis.

@@ -2,7 +2,6 @@
 
 use shunter_model::Problem;
 use shunter_presolve::Implication;
-use shunter_propagate::{find_sensitive_columns, is_short_decimal};
 
 use crate::{accumulator::Inequality, point::Point};
 
@@ -33,10 +32,9 @@ impl VariableBound {
 /// Collects the variable bounds on non-binary columns from rows of length 2 and from implications.
 pub fn collect_variable_bounds(
     problem: &Problem,
-    row_tolerances: &[f64],
     implications: &[Implication],
 ) -> Vec<VariableBound> {
-    let (mut bounds, is_sensitive) = (Vec::new(), find_sensitive_columns(problem));
+    let mut bounds = Vec::new();
     for row in (0..problem.row_count()).filter(|&row| problem.get_row(row).len() == 2) {
         let entries: Vec<_> = problem.get_row(row).iter().collect();
         for ((column, value), (integer_column, integer_value)) in
@@ -46,17 +44,7 @@ pub fn collect_variable_bounds(
                 && problem.column_upper[column] - problem.column_lower[column] <= 1.0;
             for (sign, side) in [(1.0, problem.row_upper[row]), (-1.0, -problem.row_lower[row])] {
                 if problem.is_integer[integer_column] && !is_binary && side.is_finite() {
-                    let (mut weight, mut side) = (-sign * integer_value, side);
-                    // A rounded coefficient needs no tolerance while its column is 0.
-                    if problem.column_lower[integer_column] == 0.0
-                        && is_short_decimal(side)
-                        && (side == 0.0 || is_short_decimal(value))
-                        && !is_sensitive[column]
-                    {
-                        weight += row_tolerances[row];
-                    } else {
-                        side += row_tolerances[row];
-                    }
+                    let weight = -sign * integer_value;
                     let (coefficient, constant) = (weight / value.abs(), side / value.abs());
                     bounds.push(VariableBound {
                         column,

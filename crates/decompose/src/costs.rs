@@ -4,7 +4,7 @@
 
 use shunter_relax::{CertifiedBound, CompensatedSum, ProductSum};
 
-use crate::structure::{Block, LinkOrigin, Structure};
+use crate::structure::{Block, Structure};
 
 /// Representable costs for the columns of a block.
 pub(crate) struct BlockCosts {
@@ -66,16 +66,6 @@ impl Block {
 }
 
 impl Structure {
-    /// Returns how far the tolerance of the linking rows lets a point lie below the bound of `multipliers`.
-    pub fn compute_tolerance_gain(&self, multipliers: &[f64]) -> f64 {
-        let gains =
-            self.links.iter().zip(multipliers).map(|(link, multiplier)| match link.origin {
-                LinkOrigin::Row(row) => multiplier.abs() * self.covered.get_tolerance(row),
-                LinkOrigin::Copy { .. } => 0.0,
-            });
-        self.covered.bound_gain + gains.sum::<f64>()
-    }
-
     /// Returns the terms outside the blocks: the offset, `y b` and the minimum of the master columns.
     pub fn compute_constant_term(&self, multipliers: &[f64]) -> CertifiedBound {
         let mut sum = CompensatedSum::default();

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shunter_first_order::{FirstOrderSolver, RunOptions};
 use shunter_model::{Problem, SparseVector, decode_solution, encode_solution};
-use shunter_relax::{CertifiedBound, RoundedRows};
+use shunter_relax::CertifiedBound;
 use shunter_task::{SubMip, SubMipEffort, SubMipTree, TaskContext};
 use shunter_tree::get_optimality_tolerance;
 
@@ -105,16 +105,12 @@ pub(crate) fn describe_proof<'a>(sub_mip: SubMip<'a>, sums: &'a [SparseVector]) 
 /// Returns a certified bound and an estimate of the LP optimum. Unlike the simplex method, a first-order
 /// method takes a predictable time on a block with many cuts.
 fn bound_relaxation(
-    structure: &Structure,
     problem: &Problem,
     context: &dyn TaskContext,
     limits: TaskLimits,
 ) -> (CertifiedBound, f64) {
     let (mut solver, deadline) =
         (FirstOrderSolver::new(problem), Instant::now() + limits.time_limit / LP_TIME_DIVISOR);
-    if !structure.covered.is_empty() {
-        solver.cover_tolerances(RoundedRows::new(problem).covered);
-    }
     let should_stop = || limits.should_stop(context, deadline);
     let options = RunOptions {
         tolerance: LP_TOLERANCE,
@@ -140,7 +136,7 @@ impl ProofRequest {
             problem.verify_solution(&mut values).ok().map(|objective| (objective, values))
         });
         let lp = (self.is_lp_only || (start.is_none() && self.region.is_none()))
-            .then(|| bound_relaxation(structure, &problem, context, limits));
+            .then(|| bound_relaxation(&problem, context, limits));
         let mut bound = sum_bounds([lp.map_or(CertifiedBound::TRIVIAL, |lp| lp.0), correction]);
         if self.is_lp_only {
             return ProofResult { bound: bound.get_value(), region: None, points: Vec::new() };
@@ -159,7 +155,7 @@ impl ProofRequest {
         bound = bound.max(scaling.convert_bound(result.bound.get_value()));
         // The simplex method may not have finished the root.
         if !result.is_exhausted && result.tree.iter().all(|tree| tree.subtree.nodes().len() == 1) {
-            let lp_bound = bound_relaxation(structure, &problem, context, limits).0;
+            let lp_bound = bound_relaxation(&problem, context, limits).0;
             bound = bound.max(scaling.convert_bound(lp_bound.get_value()));
         }
         let solutions = result.solutions.iter();

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use shunter_defects::{Defect, is_enabled};
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_relax::{CoveredTolerances, ImpliedBounds, RoundedRows};
+use shunter_relax::ImpliedBounds;
 
 use crate::{
     Partition,
@@ -64,8 +64,6 @@ pub(crate) struct Structure {
     pub links: Vec<Link>,
     /// The median magnitude of the nonzero costs.
     pub cost_scale: f64,
-    /// The tolerances that a reported bound has to cover.
-    pub covered: CoveredTolerances,
 }
 
 #[derive(Clone, Default)]
@@ -175,7 +173,6 @@ impl Structure {
             master,
             links,
             cost_scale: compute_cost_scale(problem),
-            covered: RoundedRows::new(problem).covered,
         }
     }
 }

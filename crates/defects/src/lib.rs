@@ -20,7 +20,7 @@ pub enum Defect {
     SkipFsync,
     AnswerFromDeposedLeader,
     IgnorePresolveRounding,
-    IgnoreCutTolerance,
+    IgnoreCutRounding,
     IgnoreCertificateRounding,
     DropBlockLeaf,
     RepeatSharedCost,

@@ -6,7 +6,7 @@
 use shunter_relax::{CertifiedBound, get_rounding_error_factor};
 
 use crate::{
-    local_model::{CHUNK_BLOCK_COUNT, ColumnValues, LocalBounds, LocalModel, LocalTolerance},
+    local_model::{CHUNK_BLOCK_COUNT, ColumnValues, LocalBounds, LocalModel},
     simd::{Block, LANE_COUNT, Simd, iterate_lanes},
     simplex::DualRay,
     tableau::{Tableau, WIDE_RANGE, get_bit, get_sign, grow_to},
@@ -108,8 +108,7 @@ impl Certificate {
         bounds: &LocalBounds,
     ) -> CertifiedBound {
         let (value, error) = self.evaluate_duals(simd, model, bounds, 0.0);
-        let tolerance = self.sum_tolerances(model, |tolerance| 0.5 * tolerance.feasibility);
-        CertifiedBound::from_value_and_error(value, error + tolerance).into_infeasibility_bound()
+        CertifiedBound::from_value_and_error(value, error).into_infeasibility_bound()
     }
 
     /// Returns what the last bound may have lost to the rounding of reduced costs, in local units.
@@ -121,22 +120,6 @@ impl Certificate {
         get_rounding_error_factor(duals.len() + 2)
             * dual_norm
             * uppers.filter(|upper| upper.is_finite()).sum::<f64>()
-    }
-
-    /// Returns how far a point that uses the tolerance of rounded rows can lie below the last bound.
-    #[inline(always)]
-    pub fn compute_objective_gain(&self, model: &LocalModel) -> f64 {
-        model.bound_gain
-            + model.objective_unit * self.sum_tolerances(model, |tolerance| tolerance.for_bound)
-    }
-
-    #[inline(always)]
-    fn sum_tolerances(&self, model: &LocalModel, select: impl Fn(LocalTolerance) -> f64) -> f64 {
-        if !model.has_tolerance {
-            return 0.0;
-        }
-        let duals = self.duals[..self.dual_count].iter();
-        duals.map(|dual| dual.value.abs() * select(model.tolerances[dual.row as usize])).sum()
     }
 
     /// Returns the Lagrangian value for `cost_weight` (0 or 1) times the costs, and its error.

@@ -2,7 +2,7 @@
 
 use shunter_engine::{NodeEngine, NodeResult, SearchContext};
 use shunter_model::{Array, Problem};
-use shunter_relax::{CertifiedBound, ImpliedBounds, RoundedRows};
+use shunter_relax::{CertifiedBound, ImpliedBounds};
 use shunter_tree::{Decision, Hint, Side};
 
 use crate::{
@@ -42,7 +42,6 @@ pub struct DenseEngine {
     instruction_set: InstructionSet,
     problem: Problem,
     column_units: Vec<f64>,
-    rounded_rows: RoundedRows,
     /// With the result of [`relax_huge_bounds`] that they follow from.
     implied_bounds: Option<(ImpliedBounds, Problem)>,
     /// A last child reuses the frame of its parent, so this is shorter than the path.
@@ -70,7 +69,6 @@ impl DenseEngine {
             instruction_set,
             problem: problem.clone(),
             column_units: compute_column_units(problem),
-            rounded_rows: RoundedRows::new(problem),
             implied_bounds: relaxed
                 .map(|relaxed| (compute_padded_bounds(&relaxed, f64::INFINITY), relaxed)),
             frames: vec![Frame::default()],
@@ -141,13 +139,7 @@ impl DenseEngine {
         let (index, work) = (self.get_frame_index(), self.get_work());
         grow_to(&mut self.models, index + 1);
         let (frame, model) = (&mut self.frames[index], &mut self.models[index]);
-        model.build(
-            &self.problem,
-            &self.column_units,
-            &self.rounded_rows.covered,
-            &self.region,
-            &mut frame.bounds,
-        )?;
+        model.build(&self.problem, &self.column_units, &self.region, &mut frame.bounds)?;
         model.threshold = threshold;
         frame.tableau.load_slack_basis(model, &frame.bounds);
         (frame.model_index, frame.start_work) = (index, work);
@@ -251,7 +243,7 @@ impl DenseEngine {
     }
 }
 
-/// An implied bound includes the tolerance of its row. The padding keeps a continuous column from
+/// An implied bound is rounded outward from its row. The padding keeps a continuous column from
 /// resting on it, which single precision could not tell from resting on the row.
 fn compute_padded_bounds(problem: &Problem, objective_limit: f64) -> ImpliedBounds {
     let mut implied = ImpliedBounds::compute(problem, objective_limit);

@@ -190,11 +190,7 @@ impl Enumeration {
         let chunk_count = model.costs.0.len();
         for row in 0..=model.row_count() {
             let (chunks, sides) = match model.sides.get(row) {
-                Some(&[lower, upper]) => {
-                    let tolerance = model.tolerances[row].feasibility;
-                    let chunks = &model.matrix.0[row * chunk_count..][..chunk_count];
-                    (chunks, [lower - tolerance, upper + tolerance])
-                }
+                Some(&sides) => (&model.matrix.0[row * chunk_count..][..chunk_count], sides),
                 None => (&model.costs.0[..], [f64::NEG_INFINITY, node.objective_limit]),
             };
             let mut sums = simd.splat_double(0.0);

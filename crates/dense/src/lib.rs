@@ -3,8 +3,7 @@
 //! Invariants:
 //! - The single-precision tableau is never trusted. Every prune and every reduced-cost fixing
 //!   follows from duals that are certified in double precision against the model data.
-//! - Enumeration closes a node only if no assignment passes a test that is relaxed for rounding
-//!   and for the feasibility tolerance.
+//! - Enumeration closes a node only if no assignment passes a test that is relaxed for rounding.
 //! - A node whose tableau has drifted is solved again from the model data. If that fails too, the
 //!   node is abandoned, which leaves it open for another engine.
 //! - A node allocates nothing once the stack has reached its depth.

@@ -4,8 +4,8 @@
 //! exact and each side is rounded outward. Local columns are nonnegative, so a reduced cost that is
 //! rounded down gives a valid bound.
 
-use shunter_model::{FEASIBILITY_TOLERANCE, Problem, is_integer};
-use shunter_relax::{CoveredTolerances, get_rounding_error_factor};
+use shunter_model::Problem;
+use shunter_relax::get_rounding_error_factor;
 
 use crate::{
     scaling::get_normalizing_factor,
@@ -92,15 +92,6 @@ pub struct LocalColumn {
     pub unit: f64,
 }
 
-/// The violations of a row that certificates cover, in local units.
-#[derive(Clone, Copy, Debug)]
-pub struct LocalTolerance {
-    /// The tolerance of the row and of its continuous columns' bounds. A Farkas ray covers half.
-    pub feasibility: f64,
-    /// For the bound of an open node: see [`CoveredTolerances`].
-    pub for_bound: f64,
-}
-
 /// Why a region has no local model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BuildError {
@@ -120,11 +111,6 @@ pub struct LocalModel {
     pub sides: Vec<[f64; 2]>,
     /// The sides as computed, for primal values.
     pub nominal_sides: Vec<[f64; 2]>,
-    pub tolerances: Vec<LocalTolerance>,
-    /// Whether any row has a tolerance.
-    pub has_tolerance: bool,
-    /// See [`CoveredTolerances::bound_gain`].
-    pub bound_gain: f64,
     /// Row-major, each row padded like `costs`. No entry exceeds 1 in absolute value.
     pub matrix: ColumnValues,
     /// No cost exceeds 1 in absolute value.
@@ -161,7 +147,6 @@ impl LocalModel {
         &mut self,
         problem: &Problem,
         column_units: &[f64],
-        rounded_rows: &CoveredTolerances,
         region: &Region,
         bounds: &mut LocalBounds,
     ) -> Result<(), BuildError> {
@@ -170,12 +155,8 @@ impl LocalModel {
         self.build_objective(problem);
         self.sides.clear();
         self.nominal_sides.clear();
-        self.tolerances.clear();
-        self.has_tolerance = false;
-        self.bound_gain = rounded_rows.bound_gain;
         self.matrix.0.clear();
-        (0..problem.row_count())
-            .try_for_each(|row| self.append_row(problem, row, rounded_rows, bounds))
+        (0..problem.row_count()).try_for_each(|row| self.append_row(problem, row, bounds))
     }
 
     fn build_columns(
@@ -252,7 +233,6 @@ impl LocalModel {
         &mut self,
         problem: &Problem,
         row: usize,
-        rounded_rows: &CoveredTolerances,
         bounds: &LocalBounds,
     ) -> Result<(), BuildError> {
         let (start, chunk_start) = (self.matrix.len(), self.matrix.0.len());
@@ -260,10 +240,7 @@ impl LocalModel {
         let (entries, uppers) = (&mut self.matrix[start..], &*bounds.upper);
         let (mut shift, mut shift_magnitude) = (0.0, 0.0);
         let (mut minimum, mut maximum, mut largest_entry) = (0.0f64, 0.0f64, 0.0f64);
-        let (mut has_tolerance, mut continuous_weight) = (false, 0.0);
         for (column, value) in problem.get_row(row).iter() {
-            has_tolerance |= !problem.is_integer[column] | !is_integer(value);
-            continuous_weight += if problem.is_integer[column] { 0.0 } else { value.abs() };
             let term = value * self.origins[column];
             shift += term;
             shift_magnitude += term.abs();
@@ -284,10 +261,7 @@ impl LocalModel {
         let (row_lower, row_upper) = (problem.row_lower[row], problem.row_upper[row]);
         let lower = row_lower - shift - get_error(row_lower);
         let upper = row_upper - shift + get_error(row_upper);
-        let tolerance = FEASIBILITY_TOLERANCE * (f64::from(has_tolerance) + continuous_weight);
-        if maximum * (1.0 + error_factor) < lower - tolerance
-            || minimum * (1.0 + error_factor) > upper + tolerance
-        {
+        if maximum * (1.0 + error_factor) < lower || minimum * (1.0 + error_factor) > upper {
             return Err(BuildError::Infeasible);
         }
         // Dropping a row is a relaxation, so this test needs no rounding.
@@ -298,11 +272,6 @@ impl LocalModel {
         let factor = get_normalizing_factor(largest_entry);
         entries.iter_mut().for_each(|entry| *entry *= factor);
         self.sides.push([lower * factor, upper * factor]);
-        self.has_tolerance |= has_tolerance;
-        self.tolerances.push(LocalTolerance {
-            feasibility: tolerance * factor,
-            for_bound: rounded_rows.get_tolerance(row) * factor,
-        });
         self.nominal_sides.push([row_lower, row_upper].map(|side| (side - shift) * factor));
         Ok(())
     }

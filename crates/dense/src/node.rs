@@ -152,7 +152,7 @@ impl NodeSolver {
             _ => return self.solve_with_refinement(simd, frame, model, context),
         }
         let bound = self.certificate.certify_bound(simd, model, &frame.bounds);
-        if self.is_pruned(model, bound, threshold, matches!(termination, Termination::Optimal)) {
+        if bound.get_value() > threshold {
             return NodeOutcome::PRUNED;
         }
         let gap = (threshold - bound.get_value()) * model.objective_factor;
@@ -194,8 +194,6 @@ impl NodeSolver {
                     objective_limit: convert_to_local(model, threshold),
                 },
             );
-        let bound =
-            bound.cover_tolerance(self.certificate.compute_objective_gain(model), threshold);
         Some(if is_empty { NodeOutcome::PRUNED } else { NodeOutcome::Branched(bound) })
     }
 
@@ -324,16 +322,14 @@ impl NodeSolver {
                     let is_optimal;
                     (bound, is_optimal) = self.solve_and_refine(simd, frame, model, tolerance);
                     let threshold = context.get_threshold();
-                    if self.is_pruned(model, bound, threshold, is_optimal) {
+                    if bound.get_value() > threshold {
                         return NodeOutcome::PRUNED;
                     } else if !is_optimal && tolerance == CANDIDATE_PRIMAL_TOLERANCE {
                         break;
                     } else if !is_optimal || has_drifted(frame, model, bound, threshold) {
-                        let gain = self.certificate.compute_objective_gain(model);
-                        return NodeOutcome::Failed(bound.cover_tolerance(gain, f64::INFINITY));
+                        return NodeOutcome::Failed(bound);
                     } else if self.is_tie_unresolved(frame, model, bound, threshold) {
-                        let gain = self.certificate.compute_objective_gain(model);
-                        return NodeOutcome::Tied(bound.cover_tolerance(gain, threshold));
+                        return NodeOutcome::Tied(bound);
                     } else if let Some(outcome) =
                         self.split_node(simd, frame, model, bound, threshold)
                     {
@@ -346,31 +342,13 @@ impl NodeSolver {
                         break;
                     }
                 }
-                let gain = self.certificate.compute_objective_gain(model);
                 let threshold = context.get_threshold();
-                let is_unresolved = self.is_tie_unresolved(frame, model, bound, threshold);
-                let bound = bound.cover_tolerance(gain, f64::INFINITY);
-                if is_unresolved {
+                if self.is_tie_unresolved(frame, model, bound, threshold) {
                     return NodeOutcome::Tied(bound);
                 }
                 self.branch_on_integral_node(frame, model, context, bound)
             },
         )
-    }
-
-    /// Only an optimal basis prunes without covering the tolerance, so that ties close. Other duals may
-    /// be on their way to a ray that the tolerance refutes.
-    #[inline(always)]
-    fn is_pruned(
-        &self,
-        model: &LocalModel,
-        bound: CertifiedBound,
-        threshold: f64,
-        is_optimal: bool,
-    ) -> bool {
-        bound.get_value() > threshold
-            && (is_optimal
-                || bound.get_value() - self.certificate.compute_objective_gain(model) > threshold)
     }
 
     /// Returns whether `bound` misses `threshold` by no more than the rounding error of its certificate.

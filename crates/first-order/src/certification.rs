@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use shunter_model::Problem;
-use shunter_relax::{CertifiedBound, Certifier, CoveredTolerances, RayDuals, ReducedCosts};
+use shunter_relax::{CertifiedBound, Certifier, RayDuals, ReducedCosts};
 
 use crate::dual_repair::DualRepair;
 
@@ -42,8 +42,6 @@ pub struct Certification {
     /// The last duals, after their repair.
     pub duals: Vec<f64>,
     pub farkas_ray: Vec<f64>,
-    /// The tolerances that `bound` covers. By default it holds only for exactly feasible points.
-    pub covered: CoveredTolerances,
     /// The best one so far.
     pub bound: CertifiedBound,
     /// The reduced costs behind `bound`.
@@ -66,7 +64,6 @@ impl Certification {
             useless_bound_count: Some(0),
             duals: Vec::new(),
             farkas_ray: vec![0.0; problem.row_count()],
-            covered: CoveredTolerances::default(),
             bound: CertifiedBound::TRIVIAL,
             reduced_costs: ReducedCosts::default(),
         }
@@ -249,8 +246,6 @@ impl Certification {
 
     /// `bound` is that of `self.duals`.
     fn record_bound(&mut self, bound: CertifiedBound) -> CertifiedBound {
-        let gain = self.covered.compute_objective_gain(&self.duals);
-        let bound = bound.cover_tolerance(gain, f64::INFINITY);
         if bound > self.bound {
             (self.bound, self.reduced_costs) = (bound, self.certifier.get_reduced_costs().clone());
         }
@@ -268,7 +263,6 @@ impl Certification {
         if old.useless_bound_count >= Some(USELESS_BOUND_LIMIT) {
             self.certifier.get_ray_duals().inspect(|x| x.include_wide_columns());
         }
-        self.covered = old.covered.clone();
         (self.loss_count, self.skip_count) = (old.loss_count, old.skip_count);
         (self.shrink_share, self.prefers_distant_repair) =
             (old.shrink_share, old.prefers_distant_repair);

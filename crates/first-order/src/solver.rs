@@ -3,7 +3,7 @@
 use std::sync::mpsc::Receiver;
 
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_relax::{CertifiedBound, CoveredTolerances, ReducedCosts};
+use shunter_relax::{CertifiedBound, ReducedCosts};
 
 use crate::certification::Certification;
 use crate::evaluation::{Evaluation, Point, fill_values, get_dual_range};
@@ -138,11 +138,6 @@ impl FirstOrderSolver {
         (self.policy.primal_weight, self.iteration_count) =
             (old.policy.primal_weight, old.iteration_count);
         self.set_iterate(&old.current.primal, &duals);
-    }
-
-    /// Makes later bounds hold for the points that use these tolerances of the first rows.
-    pub fn cover_tolerances(&mut self, covered: CoveredTolerances) {
-        self.certification.covered = covered;
     }
 
     /// Keeps a certification from solving an LP over the rows of the unbounded columns, which polls no

@@ -1,15 +1,15 @@
-//! Row activity bounds with their rounding error, and the numerical tolerances.
+//! Row activity bounds with their rounding error, and the numerical limits.
 
-/// Only a violation above this proves infeasibility.
-pub use shunter_model::FEASIBILITY_TOLERANCE;
 pub use shunter_model::is_integer;
 
-use shunter_propagate::{RowTolerance, derive_bound, get_representation_error};
+use shunter_propagate::{derive_bound, get_representation_error};
 
 use crate::working::WorkingProblem;
 
-/// The violation that one reduction may introduce in one row.
-pub const EPSILON: f64 = 1e-9;
+/// The rounding error that one reduction may add to one row.
+pub const ERROR_LIMIT: f64 = 1e-9;
+/// A violation that the acceptance of a solution takes for rounding error at every magnitude.
+pub const NEGLIGIBLE_ERROR: f64 = 1e-12;
 /// Integers below this magnitude are added and compared exactly, with a margin below 2^53.
 pub const EXACT_LIMIT: f64 = 4e15;
 /// Derived bounds beyond this magnitude would make later activities inaccurate.
@@ -109,12 +109,6 @@ pub struct RowActivity {
     negated_maximum: Activity,
     /// The largest difference between the maximum and the minimum of one term.
     pub largest_term_range: f64,
-    /// The violation that a proof of infeasibility or a bound on an integer column has to allow.
-    pub tolerance: f64,
-    /// The violation that a bound on a continuous column or a combination of rows has to allow.
-    pub carried_tolerance: f64,
-    /// The activity that columns add by exceeding their rounded bounds.
-    pub bound_tolerance: f64,
 }
 
 impl RowActivity {
@@ -153,52 +147,36 @@ impl WorkingProblem<'_> {
     pub fn compute_activity(&mut self, row: usize) -> RowActivity {
         self.work += self.rows[row].entries.len() as u64;
         let mut activity = RowActivity::default();
-        let mut tolerance = RowTolerance::from_sides(self.rows[row].lower, self.rows[row].upper);
         for (column, coefficient) in self.iterate_row(row) {
             let state = &self.columns[column];
             activity.minimum.add_product(coefficient, state.get_minimizer(coefficient));
             activity.negated_maximum.add_product(-coefficient, state.get_minimizer(-coefficient));
             let range = coefficient.abs() * (state.upper - state.lower);
             activity.largest_term_range = activity.largest_term_range.max(range);
-            if state.is_sensitive {
-                activity.bound_tolerance += coefficient.abs() * FEASIBILITY_TOLERANCE;
-            }
-            tolerance.add_entry(coefficient, !state.is_integral(), state.is_sensitive);
         }
-        activity.tolerance = tolerance.value + self.rows[row].error;
-        activity.carried_tolerance = tolerance.get_carried_value() + self.rows[row].error;
         activity
-    }
-
-    /// See [`RowTolerance::has_rounded_data`].
-    pub fn has_rounded_data(&self, row: usize) -> bool {
-        let mut tolerance = RowTolerance::from_sides(self.rows[row].lower, self.rows[row].upper);
-        for (column, coefficient) in self.iterate_row(row) {
-            tolerance.add_entry(coefficient, false, self.columns[column].is_sensitive);
-        }
-        tolerance.has_rounded_data
     }
 
     /// Returns whether reductions may assume that `row` holds without any violation.
     pub fn is_row_exact(&self, row: usize) -> bool {
-        self.rows[row].error == 0.0 && !self.has_rounded_data(row)
+        self.rows[row].error == 0.0
     }
 
-    /// Returns an upper bound on `side - minimum` for `sign * a x <= side`, without the tolerance.
+    /// Returns an upper bound on `side - minimum` for `sign * a x <= side`, with the error of `row`.
     pub fn compute_slack(&self, row: usize, sign: f64, minimum: f64) -> f64 {
         let side = self.rows[row].get_side(sign);
         let slack = side - minimum;
-        slack + 2.0 * (get_representation_error(side) + get_representation_error(slack))
+        let data_error: f64 =
+            [side, minimum, slack].into_iter().map(get_representation_error).sum();
+        slack + (2.0 * data_error + self.rows[row].error)
     }
 
-    /// Returns the bounds on the column of `entry` that `row`, violated by at most `tolerance`, and
-    /// the bounds of its other columns imply.
+    /// Returns the bounds on the column of `entry` that `row` and the bounds of its other columns imply.
     pub fn get_implied_bounds(
         &self,
         row: usize,
         activity: &RowActivity,
         (column, coefficient): (usize, f64),
-        tolerance: f64,
         is_integer: bool,
     ) -> (f64, f64) {
         let [first, second] = [-1.0, 1.0].map(|sign: f64| {
@@ -209,7 +187,7 @@ impl WorkingProblem<'_> {
             } else {
                 activity.get_minimum(sign).get_residual_bound(term)
             };
-            let slack = self.compute_slack(row, sign, residual) + tolerance;
+            let slack = self.compute_slack(row, sign, residual);
             derive_bound(0.0, sign * coefficient, slack, is_integer)
         });
         if coefficient > 0.0 { (first, second) } else { (second, first) }

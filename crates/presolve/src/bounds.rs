@@ -4,14 +4,10 @@ use shunter_model::EXACT_INTEGER_LIMIT;
 
 use crate::{
     Mode,
-    activity::{BOUND_LIMIT, EPSILON, FEASIBILITY_TOLERANCE, RowActivity, is_unbounded_term},
-    number::Number,
-    rows::convert_to_short_decimal,
+    activity::{BOUND_LIMIT, NEGLIGIBLE_ERROR, RowActivity, is_unbounded_term},
+    number::{Decimal, Number, SplitSum},
     working::{Outcome, WorkingProblem},
 };
-
-/// The verifier allows the rounding error of a fractional side with a larger mantissa.
-const EXACT_MANTISSA_LIMIT: i128 = 10i128.pow(13);
 
 impl WorkingProblem<'_> {
     /// Intersects the bounds of `column` with `lower..=upper`, which must not be disjoint from
@@ -38,15 +34,17 @@ impl WorkingProblem<'_> {
         }
     }
 
-    /// Returns whether moving `column` by `range` changes no row and no cost by more than `EPSILON`.
+    /// Returns whether moving `column` by `range` changes no row and no cost by more than `NEGLIGIBLE_ERROR`.
     fn is_range_negligible(&self, column: usize, range: f64) -> bool {
         range <= 0.0
-            || range * self.columns[column].cost.abs().max(1.0) <= EPSILON
-                && self.iterate_column(column).all(|(_, value)| range * value.abs() <= EPSILON)
+            || range * self.columns[column].cost.abs().max(1.0) <= NEGLIGIBLE_ERROR
+                && self
+                    .iterate_column(column)
+                    .all(|(_, value)| range * value.abs() <= NEGLIGIBLE_ERROR)
     }
 
     pub fn tighten_column_bounds(&mut self, row: usize, activity: &RowActivity) -> Outcome {
-        if self.rows[row].length == 1 && self.absorb_continuous_singleton(row, activity) {
+        if self.rows[row].length == 1 && self.absorb_continuous_singleton(row) {
             return Ok(());
         }
         // Fixing a column shifts the sides, so all bounds are computed before the first is applied.
@@ -57,13 +55,12 @@ impl WorkingProblem<'_> {
             let mut is_absorbed = is_singleton;
             let (lower, upper) = if state.is_integral() {
                 let exact_bounds = self
-                    .get_unit_singleton_bounds(row, activity, entry.1)
+                    .get_unit_singleton_bounds(row, entry.1)
                     .or_else(|| self.get_decimal_singleton_bounds(row, entry.1));
                 // Other bounds are rounded outward, and a count verifies only points near the side of a row.
                 is_absorbed &= exact_bounds.is_some() || self.mode != Mode::CountPreserving;
-                let bounds = exact_bounds.unwrap_or_else(|| {
-                    self.get_implied_bounds(row, activity, entry, activity.tolerance, true)
-                });
+                let bounds = exact_bounds
+                    .unwrap_or_else(|| self.get_implied_bounds(row, activity, entry, true));
                 if bounds.0.max(state.lower) > bounds.1.min(state.upper) {
                     return Err(self.create_conflict(row));
                 }
@@ -92,65 +89,46 @@ impl WorkingProblem<'_> {
 
     /// Returns the bounds that a row with one unit `coefficient` and integer sides gives its integer column.
     /// Unlike derived bounds, they have no rounding error.
-    fn get_unit_singleton_bounds(
-        &self,
-        row: usize,
-        activity: &RowActivity,
-        coefficient: f64,
-    ) -> Option<(f64, f64)> {
+    fn get_unit_singleton_bounds(&self, row: usize, coefficient: f64) -> Option<(f64, f64)> {
         let (lower, upper) = (self.rows[row].lower, self.rows[row].upper);
         let is_exact = self.rows[row].length == 1
             && coefficient.abs() == 1.0
-            && activity.tolerance < 1.0
+            && self.rows[row].error < 1.0
             && [lower, upper].into_iter().all(|side| {
                 side.is_infinite() || side.fract() == 0.0 && side.abs() < EXACT_INTEGER_LIMIT
             });
         is_exact.then_some(if coefficient > 0.0 { (lower, upper) } else { (-upper, -lower) })
     }
 
-    /// As [`Self::get_unit_singleton_bounds`], for numbers with up to 5 decimal places. Their tolerance admits
-    /// no further integer.
+    /// As [`Self::get_unit_singleton_bounds`], for decimal numbers.
     fn get_decimal_singleton_bounds(&self, row: usize, coefficient: f64) -> Option<(f64, f64)> {
         if self.rows[row].length != 1 || !self.is_row_exact(row) {
             return None;
         }
-        let divisor = convert_to_short_decimal(coefficient.abs())?;
+        let divisor = Decimal::from_float(coefficient.abs())?;
         let compute_bound = |sign: f64| {
             let side = self.rows[row].get_side(sign);
             if side.is_infinite() {
                 return Some(side);
             }
-            let side = convert_to_short_decimal(side).filter(|side| {
-                side.place_count == 0 || side.mantissa.abs() < EXACT_MANTISSA_LIMIT
-            })?;
-            let bound = (side.mantissa * 10i128.pow(divisor.place_count))
-                .div_euclid(divisor.mantissa * 10i128.pow(side.place_count))
-                as f64;
+            let bound = Decimal::from_float(side)?.divide_to_floor(divisor) as f64;
             (bound.abs() < EXACT_INTEGER_LIMIT).then_some(bound)
         };
         Some((0.0 - compute_bound(-coefficient)?, compute_bound(coefficient)?))
     }
 
-    /// Replaces a row of one continuous column by bounds, unless that loses its tolerance.
-    fn absorb_continuous_singleton(&mut self, row: usize, activity: &RowActivity) -> bool {
+    /// Replaces a row of one continuous column by bounds.
+    fn absorb_continuous_singleton(&mut self, row: usize) -> bool {
         let (column, coefficient) = self.iterate_row(row).next().expect("the row has length 1");
         let (state, error) = (&self.columns[column], self.rows[row].error);
-        // The rounding of the coefficient does not move a bound of 0.
-        let sides = [self.rows[row].lower, self.rows[row].upper];
-        let needs_tolerance = activity.carried_tolerance > error
-            && (state.is_sensitive
-                || sides.into_iter().any(|side| side != 0.0 && side.is_finite()));
-        if state.is_integral()
-            || error > 0.1 * FEASIBILITY_TOLERANCE
-            || needs_tolerance && (state.length > 1 || coefficient.abs() < 1.0)
-        {
+        if state.is_integral() {
             return false;
         }
         let [negated_lower, upper] = [-coefficient, coefficient].map(|sign| {
             let side = Number::from(self.rows[row].get_side(sign)).add_error(error);
             (side / coefficient.abs()).get_upper_bound()
         });
-        // The search decides on a conflict that is within the tolerance.
+        // The search decides on a conflict that is within the rounding error.
         if state.lower.max(-negated_lower) > state.upper.min(upper) {
             return false;
         }
@@ -177,26 +155,42 @@ impl WorkingProblem<'_> {
             if self.rows[row].get_side(sign) - residual >= maximum {
                 return f64::INFINITY;
             }
-            let slack = *slacks[usize::from(sign > 0.0)].get_or_insert_with(|| {
-                -self.sum_finite_minimum_terms(row, sign) + self.rows[row].get_side(sign)
-            });
-            let reference = direction * state.get_minimizer(direction);
-            let step = slack.add_error(activity.carried_tolerance) / coefficient.abs();
-            (step + if is_unbounded_term(minimum) { 0.0 } else { reference }).get_upper_bound()
+            let slack = *slacks[usize::from(sign > 0.0)]
+                .get_or_insert_with(|| self.compute_finite_slack(row, sign));
+            self.derive_continuous_bound((column, sign * coefficient), slack)
         });
         (-negated_lower, upper)
     }
 
-    /// Returns the minimum of `sign * a x` without its infinite terms.
-    pub fn sum_finite_minimum_terms(&self, row: usize, sign: f64) -> Number {
-        self.iterate_row(row).fold(Number::default(), |sum, (column, value)| {
+    /// Returns the upper bound on `signum(coefficient) * x` in an inequality with the finite `slack`.
+    pub fn derive_continuous_bound(
+        &self,
+        (column, coefficient): (usize, f64),
+        slack: Number,
+    ) -> f64 {
+        let minimizer = self.columns[column].get_minimizer(coefficient);
+        let is_unbounded = is_unbounded_term(coefficient * minimizer);
+        let reference = if is_unbounded { 0.0 } else { coefficient.signum() * minimizer };
+        (slack / coefficient.abs() + reference).get_upper_bound()
+    }
+
+    /// Returns the largest slack of `sign * a x <= side` without its infinite terms, with the error of `row`.
+    pub fn compute_finite_slack(&self, row: usize, sign: f64) -> Number {
+        let state = &self.rows[row];
+        -self.sum_finite_minimum_terms(row, sign, -state.get_side(sign)).add_error(state.error)
+    }
+
+    /// Returns the minimum of `constant + sign * a x` without its infinite terms.
+    pub fn sum_finite_minimum_terms(&self, row: usize, sign: f64, constant: f64) -> Number {
+        let mut sum = SplitSum::default();
+        sum.add_term(constant.into());
+        for (column, value) in self.iterate_row(row) {
             let bound = self.columns[column].get_minimizer(sign * value);
-            if is_unbounded_term(bound * sign * value) {
-                sum
-            } else {
-                sum + Number::from(bound) * (sign * value)
+            if bound != 0.0 && !is_unbounded_term(bound * sign * value) {
+                sum.add_term(Number::from(bound) * (sign * value));
             }
-        })
+        }
+        sum.compute_total()
     }
 
     /// Discards implied bounds that gain too little. They would converge slowly and leave tiny
@@ -206,7 +200,7 @@ impl WorkingProblem<'_> {
         let (lower, upper) = (lower.max(state.lower), upper.min(state.upper));
         if !state.is_integral() && upper - lower < 1e-3 {
             let range = (upper - state.lower).min(state.upper - lower);
-            let is_fixed = !state.is_sensitive && self.is_range_negligible(column, range.abs());
+            let is_fixed = self.is_range_negligible(column, range.abs());
             return if is_fixed { (lower, upper) } else { (state.lower, state.upper) };
         }
         let range = state.upper - state.lower;

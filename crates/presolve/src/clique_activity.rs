@@ -4,7 +4,6 @@
 //! `start = sum(t * x[t])` with `sum(x[t]) = 1`.
 
 use crate::{
-    activity::FEASIBILITY_TOLERANCE,
     number::Number,
     working::{Outcome, WorkingProblem},
 };
@@ -142,8 +141,7 @@ impl WorkingProblem<'_> {
 
     /// Fixes the binaries that would use more than `slack`, and returns whether there were any.
     fn fix_heavy_binaries(&mut self, row: usize, terms: &[Term], slack: f64) -> Outcome<bool> {
-        let limit = slack + self.compute_activity(row).tolerance + FEASIBILITY_TOLERANCE;
-        if limit < 0.0 {
+        if slack < 0.0 {
             return Err(self.create_conflict(row));
         }
         let mut fixings = Vec::new();
@@ -151,9 +149,9 @@ impl WorkingProblem<'_> {
         {
             let minimum = self.get_group_minimum(group, 1.0);
             for term in group {
-                if (-minimum + term.value).get_lower_bound() > limit {
+                if (-minimum + term.value).get_lower_bound() > slack {
                     fixings.push((term.column, 0.0));
-                } else if group.len() == 1 && -term.value > limit {
+                } else if group.len() == 1 && -term.value > slack {
                     fixings.push((term.column, 1.0));
                 }
             }

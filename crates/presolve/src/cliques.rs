@@ -3,8 +3,6 @@
 use serde::{Deserialize, Serialize};
 use shunter_model::Problem;
 
-use shunter_propagate::RowTolerance;
-
 use crate::activity::Sum;
 
 /// The most table entries that the greedy phase of one extension visits.
@@ -187,7 +185,7 @@ impl CliqueSearch<'_> {
 pub(crate) fn extract_cliques(problem: &Problem) -> Vec<Vec<Literal>> {
     let mut cliques = Vec::new();
     let mut weights: Vec<(f64, Literal)> = Vec::new();
-    for (row, tolerance) in RowTolerance::compute_all(problem).into_iter().enumerate() {
+    for row in 0..problem.row_count() {
         for (sign, side) in [(1.0, problem.row_upper[row]), (-1.0, -problem.row_lower[row])] {
             if side.is_infinite() {
                 continue;
@@ -201,7 +199,8 @@ pub(crate) fn extract_cliques(problem: &Problem) -> Vec<Vec<Literal>> {
                     weights.push((value.abs(), Literal::new(column, sign * value > 0.0)));
                 }
             }
-            let capacity = slack.get_value() + slack.get_error() + tolerance.value;
+            // The factor covers the rounding of two weights and of their sum.
+            let capacity = (slack.get_value() + slack.get_error()) * (1.0 + 4.0 * f64::EPSILON);
             if capacity.is_finite() && weights.iter().any(|entry| 2.0 * entry.0 > capacity) {
                 extract_knapsack_cliques(&mut weights, capacity, &mut cliques);
             }

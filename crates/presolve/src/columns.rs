@@ -50,7 +50,7 @@ impl WorkingProblem<'_> {
                 continue;
             }
             self.work += state.entries.len() as u64;
-            if state.lower == state.upper && !state.is_sensitive {
+            if state.lower == state.upper {
                 self.fix_column(column, self.columns[column].lower);
             } else if self.allows_dual_reductions() {
                 self.fix_unlocked_column(column);
@@ -68,10 +68,6 @@ impl WorkingProblem<'_> {
         let Some(&(_, bound)) = bounds.iter().find(|(direction, _)| is_free(*direction)) else {
             return;
         };
-        let state = &self.columns[column];
-        if state.is_sensitive && state.length > 0 && bound.is_finite() {
-            return;
-        }
         if bound.abs() <= BOUND_LIMIT || bound.is_finite() && cost != 0.0 {
             self.fix_column(column, bound);
         } else if bound.is_infinite() && cost == 0.0 {
@@ -137,7 +133,6 @@ impl WorkingProblem<'_> {
             let term = state.get_term_range(-sign * value).0;
             let others_maximum = -activity.get_minimum(-sign).get_residual_bound(term);
             let excess = Number::from(others_maximum) - self.rows[row].get_side(sign);
-            let excess = excess.add_error(activity.bound_tolerance);
             let bound = (excess / value.abs()).get_upper_bound();
             threshold = threshold.max(if state.is_integral() { bound.ceil() } else { bound });
         }

@@ -9,11 +9,13 @@ use std::collections::BTreeMap;
 
 use shunter_model::{Problem, ProblemBuilder};
 
-use crate::{activity::FEASIBILITY_TOLERANCE, number::Number, substitution::MIN_COST_ROW_LENGTH};
+use crate::{number::Number, substitution::MIN_COST_ROW_LENGTH};
 
 const MAX_TOTAL_COUNT: usize = 64;
 /// Each further row of a total receives all of its terms.
 const MAX_TOTAL_ROW_COUNT: usize = 6;
+/// The relaxation loses little by ignoring a range of a total that is this narrow.
+const NEGLIGIBLE_WIDTH: f64 = 1e-5;
 
 /// A relaxation with the column indices, column bounds and row indices of its problem. It contains
 /// each feasible point of that problem, at the same or a lower objective.
@@ -148,7 +150,7 @@ impl Draft<'_> {
             let (first, second) = (value * column_lower[other], value * column_upper[other]);
             range = [range[0] + first.min(second), range[1] + first.max(second)];
         }
-        let margin = if is_integer[column] { 1.0 } else { FEASIBILITY_TOLERANCE };
+        let margin = if is_integer[column] { 1.0 } else { NEGLIGIBLE_WIDTH };
         // Most bounds in the direction of a lower cost are derived ones. A bound of 0 can define an excess,
         // as in `max(0, c x - budget)`, which has the minimizers of `c x` only if it is the only cost.
         let is_only_cost = self.costs.iter().filter(|&&cost| cost != 0.0).count() == 1;
@@ -195,7 +197,7 @@ impl Definition {
     fn from_row(mut row: Row, column: usize) -> Option<Self> {
         let pivot = row.entries.remove(&column)?;
         let width = row.upper - row.lower;
-        if width.is_finite() && width > FEASIBILITY_TOLERANCE {
+        if width.is_finite() && width > NEGLIGIBLE_WIDTH {
             return None;
         }
         let divide = |(other, value): (usize, f64)| {

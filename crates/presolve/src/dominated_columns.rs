@@ -123,7 +123,6 @@ impl WorkingProblem<'_> {
             // Whole units of `worse` could leave a continuous `better` just short of its bound.
             || !first.is_integral() && second.is_integral() && first.upper.is_finite()
             || second.lower.is_infinite()
-            || second.is_sensitive
             || self.should_stop(search.work_limit)
         {
             return false;
@@ -180,12 +179,10 @@ impl WorkingProblem<'_> {
                 continue;
             }
             let slack = self.compute_slack(row, sign, minimum);
-            if slack + activity.carried_tolerance <= 0.0
-                || second.is_integral() && value.abs() > slack + activity.tolerance
-            {
+            if slack <= 0.0 || second.is_integral() && value.abs() > slack {
                 return true;
             }
-            is_unneeded &= activity.bound_tolerance - minimum <= self.rows[row].get_side(-sign);
+            is_unneeded &= -minimum <= self.rows[row].get_side(-sign);
         }
         is_unneeded
     }
@@ -209,7 +206,7 @@ impl WorkingProblem<'_> {
             let activity = self.compute_activity(row);
             let excess =
                 Number::from(activity.get_maximum_bound(sign)) - self.rows[row].get_side(sign);
-            let shortfall = excess.add_error(activity.bound_tolerance).get_upper_bound();
+            let shortfall = excess.get_upper_bound();
             for (column, value) in self.iterate_row(row) {
                 let cost = self.columns[column].cost;
                 if is_candidate[column] && value.abs() >= shortfall && cost < cheapest[row].0 {

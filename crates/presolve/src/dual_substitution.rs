@@ -9,7 +9,7 @@ use crate::{
     working::{Outcome, WorkingProblem},
 };
 
-/// Returns the sum, rounded toward positive infinity. Beside a big-M, rounding to nearest would drop a tolerance.
+/// Returns the sum, rounded toward positive infinity. Beside a big-M, rounding to nearest would drop a small term.
 fn add_upward(first: f64, second: f64) -> f64 {
     let sum = first + second;
     let added = sum - first;
@@ -55,18 +55,11 @@ impl WorkingProblem<'_> {
         let activity = activities.get_activity(self, row);
         let sign = (value * direction).signum();
         let side = self.rows[row].get_side(sign);
-        let excess = add_upward(
-            add_upward(activity.get_maximum_bound(sign), -side),
-            activity.bound_tolerance,
-        );
+        let excess = add_upward(activity.get_maximum_bound(sign), -side);
         let slack = self.compute_slack(row, sign, activity.get_minimum(sign).get_bound());
         let state = &self.columns[column];
         // The weight that a binary needs to make the row redundant, and to leave the column no room.
-        let room = if state.is_integral() {
-            -add_upward(2.0 * activity.tolerance, -get_minimum_magnitude(value))
-        } else {
-            -activity.carried_tolerance
-        };
+        let room = if state.is_integral() { get_minimum_magnitude(value).next_down() } else { 0.0 };
         let weight = excess.max(add_upward(slack, -room));
         if weight > activity.largest_term_range || weight.is_nan() {
             return None;

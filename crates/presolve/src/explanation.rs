@@ -72,14 +72,8 @@ impl Explainer<'_> {
         let subsystem = self.problem.extract_subsystem(rows, self.lower, self.upper);
         self.work += 1000 + 10 * subsystem.nonzero_count() as u64;
         let (lower, upper) = (&subsystem.column_lower, &subsystem.column_upper);
-        let Ok(mut working) = WorkingProblem::new(
-            &subsystem,
-            lower,
-            upper,
-            Mode::Full,
-            &|column| !subsystem.is_integer[column],
-            self.stop,
-        ) else {
+        let Ok(mut working) = WorkingProblem::new(&subsystem, lower, upper, Mode::Full, self.stop)
+        else {
             return true;
         };
         let is_infeasible = working.run_reductions().is_err();

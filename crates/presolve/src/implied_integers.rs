@@ -3,6 +3,7 @@
 use crate::{
     activity::is_integer,
     disjoint_sets::DisjointSets,
+    number::is_multiple,
     working::{Kind, WorkingProblem},
 };
 
@@ -35,7 +36,7 @@ impl WorkingProblem<'_> {
     /// Returns whether one scale makes the continuous coefficients +-1 and all other data integral.
     fn has_integral_scaling(&self, row: usize) -> bool {
         let Some((_, scale)) = self.iterate_continuous_entries(row).next() else { return true };
-        let is_multiple = |value: f64| value.is_infinite() || is_integer(value / scale);
+        let is_multiple = |value: f64| is_multiple(value, scale);
         is_multiple(self.rows[row].lower)
             && is_multiple(self.rows[row].upper)
             && self.iterate_row(row).all(|(column, value)| match self.columns[column].kind {
@@ -47,7 +48,7 @@ impl WorkingProblem<'_> {
 
     fn mark_implied_integer(&mut self, column: usize) {
         let state = &mut self.columns[column];
-        let (lower, upper) = ((state.lower - 1e-7).ceil(), (state.upper + 1e-7).floor());
+        let (lower, upper) = (state.lower.ceil(), state.upper.floor());
         if lower <= upper {
             (state.kind, state.lower, state.upper) = (Kind::ImpliedInteger, lower + 0.0, upper);
             self.is_column_dirty[column] = true;

@@ -1,14 +1,11 @@
 //! Objective granularity.
 
-use std::cell::LazyCell;
-
 use shunter_model::{Problem, is_integer};
-use shunter_propagate::RowTolerance;
 use shunter_tree::ObjectiveLattice;
 
 use crate::{activity::Sum, number::Decimal, rows::find_integral_scale};
 
-/// A smaller step is below what the tolerance of the continuous columns can change.
+/// A smaller step prunes little more than the optimality tolerance does.
 const MIN_DECIMAL_STEP: f64 = 1e-4;
 
 /// Returns the greatest common divisor of `costs`, as fractions or as decimal numbers.
@@ -39,7 +36,7 @@ pub fn find_objective_lattice(
 ) -> Option<ObjectiveLattice> {
     let mut costs = problem.objective.to_vec();
     let mut shift = Sum::default();
-    let (mut work, tolerances) = (0, LazyCell::new(|| RowTolerance::compute_all(problem)));
+    let mut work = 0;
     for column in (0..costs.len()).filter(|&column| !is_integral(column)) {
         if costs[column] == 0.0 {
             continue;
@@ -49,7 +46,6 @@ pub fn find_objective_lattice(
             work += problem.get_row(row).len();
             work <= 10 * problem.nonzero_count()
                 && problem.row_lower[row] == problem.row_upper[row]
-                && !tolerances[row].has_rounded_data
                 && problem
                     .get_row(row)
                     .iter()

@@ -5,7 +5,7 @@
 //!   problem with the same objective value, and the two optimal values are equal. An unbounded
 //!   problem stays unbounded, and only an infeasible one is reported as infeasible.
 //! - A row carries its rounding error through every reduction, and the reduced row is widened by it.
-//!   A row with rounded data is never combined with another, which would lose its tolerance.
+//!   No reduction allows any other violation, so the first invariant holds up to rounding error only.
 //! - In [`Mode::CountPreserving`], postsolve is a bijection between the feasible points.
 //! - Integer columns of the reduced problem have integral bounds.
 //! - Limits count work and not time, so the result is deterministic unless `stop` is set.
@@ -55,13 +55,9 @@ pub use postsolve::Postsolve;
 pub use probing::Implication;
 pub use rows::find_integral_scale;
 use shunter_model::{Problem, RowBlocks};
-use shunter_propagate::find_sensitive_columns;
 use shunter_tree::ObjectiveLattice;
 
-use crate::{
-    explanation::Explainer,
-    working::{Outcome, WorkingProblem},
-};
+use crate::{explanation::Explainer, working::WorkingProblem};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
@@ -160,25 +156,12 @@ fn reduce_problem(
     options: &Options,
     stop: &AtomicBool,
 ) -> Result<Presolved, Infeasible> {
-    let reduce = |is_sensitive: &dyn Fn(usize) -> bool| {
-        let mut working =
-            WorkingProblem::new(problem, lower, upper, options.mode, is_sensitive, stop)?;
-        let implications = working.run_reductions();
-        Ok((working, implications))
-    };
-    let is_proof = options.mode != Mode::Fast;
-    let is_sensitive = if is_proof { find_sensitive_columns(problem) } else { Vec::new() };
-    let mut result: Outcome<_> = reduce(&|column| is_proof && is_sensitive[column]);
-    // Infeasibility has to hold for every point within the tolerance.
-    if is_proof && !matches!(result, Ok((_, Ok(_)))) && problem.is_integer.contains(&false) {
-        result = reduce(&|column| !problem.is_integer[column]);
-    }
-    let (working, implications) =
-        result.map_err(|conflict| Infeasible { rows: conflict.0.into_iter().collect() })?;
-    let implications = implications.map_err(|conflict| {
+    let mut working = WorkingProblem::new(problem, lower, upper, options.mode, stop)
+        .map_err(|conflict| Infeasible { rows: conflict.0.into_iter().collect() })?;
+    let implications = working.run_reductions().map_err(|conflict| {
         let mut explainer = Explainer { problem, lower, upper, stop, work: 0 };
         Infeasible {
-            rows: if is_proof {
+            rows: if options.mode != Mode::Fast {
                 explainer.explain_conflict(&working, conflict)
             } else {
                 Vec::new()

@@ -50,6 +50,12 @@ impl Decimal {
             .then(|| mantissa as i64 as f64 / 10i64.pow(place_count) as f64)
     }
 
+    /// Returns the largest integer of at most `self / divisor`, for a positive `divisor`.
+    pub fn divide_to_floor(self, divisor: Self) -> i128 {
+        (self.mantissa * 10i128.pow(divisor.place_count))
+            .div_euclid(divisor.mantissa * 10i128.pow(self.place_count))
+    }
+
     fn add_decimal(self, other: Self) -> Option<Self> {
         let place_count = self.place_count.max(other.place_count);
         let align = |number: Self| number.mantissa * 10i128.pow(place_count - number.place_count);
@@ -72,6 +78,12 @@ impl Decimal {
 #[inline]
 fn is_exact_integer(value: f64) -> bool {
     is_integer(value) && value.abs() < EXACT_INTEGER_LIMIT
+}
+
+/// Returns whether `value` is infinite, or an exact integer multiple of `divisor`.
+pub fn is_multiple(value: f64, divisor: f64) -> bool {
+    value.is_infinite()
+        || is_integer(value / divisor) && (Number::from(value) / divisor).error == 0.0
 }
 
 /// An exact result lies within `error` of a number that rounds to `value`.

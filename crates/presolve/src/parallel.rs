@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 use rustc_hash::FxHasher;
 
 use crate::{
-    activity::{EPSILON, is_integer},
+    activity::{ERROR_LIMIT, is_integer},
     number::Number,
     postsolve::Step,
     working::{Kind, Outcome, WorkingProblem},
@@ -54,7 +54,7 @@ impl WorkingProblem<'_> {
         let rows = self.list_active_rows().into_iter();
         for mut group in group_by_hash(rows.map(|row| (hash_direction(self.iterate_row(row)), row)))
         {
-            // The row with the largest coefficients has the strictest tolerance, so it is kept.
+            // The row with the largest coefficients is kept, since an LP solution violates it least.
             let get_magnitude =
                 |row: usize| self.iterate_row(row).next().map_or(0.0, |entry| entry.1.abs());
             group.sort_by(|&first, &second| get_magnitude(second).total_cmp(&get_magnitude(first)));
@@ -76,11 +76,7 @@ impl WorkingProblem<'_> {
         let sides = [second.lower, second.upper]
             .map(|side| Number::from(side).add_error(second.error) * scale);
         let error = error + sides[0].error.max(sides[1].error);
-        // Scaling a row up would tighten its tolerance.
-        if first.length != second.length
-            || error > EPSILON
-            || scale.abs() != 1.0 && self.has_rounded_data(removed)
-        {
+        if first.length != second.length || error > ERROR_LIMIT {
             return Ok(());
         }
         let lower = first.lower.max(sides[0].value.min(sides[1].value));
@@ -89,9 +85,7 @@ impl WorkingProblem<'_> {
             self.remove_row(removed);
             self.rows[kept].error = self.rows[kept].error.max(error);
             self.set_sides(kept, lower, upper);
-        } else if (Number::from(lower) - upper).get_lower_bound()
-            > self.compute_activity(kept).tolerance * (1.0 + scale.abs()) + error
-        {
+        } else if (Number::from(lower) - upper).get_lower_bound() > first.error + error {
             return Err(self.create_conflict(removed));
         }
         Ok(())
@@ -129,8 +123,6 @@ impl WorkingProblem<'_> {
         let (minimum, maximum) = second.get_term_range(scale);
         let bounds = [first.lower, first.upper, minimum, maximum];
         if first.kind == Kind::Integer && !has_no_gaps
-            || first.is_sensitive
-            || second.is_sensitive
             || !(1e-3..=1e3).contains(&scale.abs())
             || bounds.iter().any(|bound| bound.is_finite() && bound.abs() > 1e7)
         {

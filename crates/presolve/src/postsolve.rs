@@ -2,10 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    activity::{FEASIBILITY_TOLERANCE, Sum},
-    working::Entry,
-};
+use crate::{activity::Sum, working::Entry};
 
 /// `lower <= coefficient * x + entries * y <= upper` for an eliminated column `x`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -173,8 +170,13 @@ fn solve_constraints(domain: &Domain, constraints: &[Constraint], values: &[f64]
     if domain.is_integer && lower == upper {
         return lower.round();
     } else if domain.is_integer {
-        let margin = 0.5 * FEASIBILITY_TOLERANCE / largest_coefficient.max(1.0);
-        (lower, upper) = ((lower - margin).ceil(), (upper + margin).floor());
+        // The reduction guarantees an integer, so only rounding error can leave none.
+        let has_integer = lower.ceil().max(domain.lower) <= upper.floor().min(domain.upper);
+        (lower, upper) = if has_integer {
+            (lower.ceil(), upper.floor())
+        } else {
+            (lower.round(), upper.round())
+        };
     }
     let value = 0.0f64.clamp(domain.lower, domain.upper).max(lower).min(upper);
     // A residual violation goes to the bound or to the rows, wherever it is smaller.

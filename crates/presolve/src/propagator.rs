@@ -1,6 +1,6 @@
 //! Incremental bound propagation on a snapshot of the working problem, for probing.
 
-use shunter_propagate::derive_bound;
+use shunter_propagate::{derive_bound, get_rounding_error_factor};
 
 use crate::{Literal, activity::BOUND_LIMIT, working::WorkingProblem};
 
@@ -35,10 +35,8 @@ impl Bound {
 /// `sum(weight * (signed column - its lower bound)) <= slack`, with positive weights.
 #[derive(Clone, Copy)]
 struct Inequality {
-    /// Includes the carried tolerance of the row.
+    /// Includes the rounding error of the row.
     slack: f64,
-    /// The rest of the tolerance, for conflicts and integer columns.
-    tolerance: f64,
     largest_term_range: f64,
     start: u32,
     end: u32,
@@ -92,17 +90,11 @@ impl Propagator {
                     this.occurrence_starts[index + 1] += 1;
                 }
                 // The margin covers the rounding error of the incremental updates.
-                let slack = slack + 1e-13 * slack.abs() + activity.carried_tolerance;
-                let tolerance = activity.tolerance - activity.carried_tolerance;
+                let update_count = problem.rows[row].length as usize + PARTIAL_CHANGE_LIMIT;
+                let slack = slack + get_rounding_error_factor(update_count) * slack.abs();
                 let (largest_term_range, end) =
                     (activity.largest_term_range, this.terms.len() as u32);
-                this.inequalities.push(Inequality {
-                    slack,
-                    tolerance,
-                    largest_term_range,
-                    start,
-                    end,
-                });
+                this.inequalities.push(Inequality { slack, largest_term_range, start, end });
             }
         }
         for index in 0..this.bounds.len() {
@@ -199,7 +191,7 @@ impl Propagator {
             let state = &mut self.inequalities[inequality as usize];
             self.slack_trail.push((inequality, state.slack));
             state.slack -= weight * (value - old_value);
-            if state.slack < -state.tolerance {
+            if state.slack < 0.0 {
                 return false;
             } else if state.slack < state.largest_term_range && !self.is_queued[inequality as usize]
             {
@@ -211,16 +203,15 @@ impl Propagator {
     }
 
     fn propagate_inequality(&mut self, inequality: usize, partial_count: &mut usize) -> bool {
-        let Inequality { slack, tolerance, start, end, .. } = self.inequalities[inequality];
+        let Inequality { slack, start, end, .. } = self.inequalities[inequality];
         self.work += u64::from(end - start);
         for position in start as usize..end as usize {
             let (index, weight) = (self.terms[position].0 as usize, self.terms[position].1);
             let (lower, upper) = (self.bounds[index], -self.bounds[index ^ 1]);
-            if weight * (upper - lower) <= slack + tolerance {
+            if weight * (upper - lower) <= slack {
                 continue;
             }
             let is_integral = self.is_integral[index / 2];
-            let slack = if is_integral { slack + tolerance } else { slack.max(0.0) };
             let bound = derive_bound(lower, weight, slack, is_integral);
             if bound - lower < 0.95 * (upper - lower) && bound.abs() <= BOUND_LIMIT {
                 *partial_count += usize::from(bound > lower);

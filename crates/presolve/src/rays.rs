@@ -8,15 +8,15 @@ use shunter_model::ProblemBuilder;
 use shunter_relax::{Limits, LpStatus, Simplex};
 
 use crate::{
-    activity::{FEASIBILITY_TOLERANCE, Sum},
+    activity::{ERROR_LIMIT, Sum},
     postsolve::{Constraint, Shift, Step},
     working::{Column, Entry, Kind, WorkingProblem},
 };
 
 /// The largest entry of a ray. A longer period leaves too many values to branch on.
 const ENTRY_LIMIT: f64 = 10_000.0;
-/// The product of a ray with a row counts as 0 below this share of the magnitude of its terms, up to the
-/// feasibility tolerance.
+/// The product of a ray with a row counts as 0 below this share of the magnitude of its terms, up to
+/// [`ERROR_LIMIT`].
 const ZERO_SHARE: f64 = 1e-14;
 /// Above this share it is a step, and in between the ray is refused.
 const STEP_SHARE: f64 = 1e-6;
@@ -36,7 +36,7 @@ fn compute_rate(terms: impl Iterator<Item = f64>) -> Option<f64> {
         magnitude += term.abs();
     }
     match sum.get_value() {
-        rate if rate.abs() <= (ZERO_SHARE * magnitude).min(FEASIBILITY_TOLERANCE) => Some(0.0),
+        rate if rate.abs() <= (ZERO_SHARE * magnitude).min(ERROR_LIMIT) => Some(0.0),
         rate => (rate.abs() >= STEP_SHARE * magnitude).then_some(rate),
     }
 }

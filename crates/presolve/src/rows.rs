@@ -2,11 +2,11 @@
 
 use num_integer::gcd;
 
-use shunter_propagate::{derive_bound, get_representation_error};
+use shunter_propagate::derive_bound;
 
 use crate::{
     Mode,
-    activity::{BOUND_LIMIT, EPSILON, EXACT_LIMIT, FEASIBILITY_TOLERANCE, RowActivity, is_integer},
+    activity::{BOUND_LIMIT, ERROR_LIMIT, EXACT_LIMIT, NEGLIGIBLE_ERROR, RowActivity, is_integer},
     number::{Decimal, Number},
     working::{Outcome, WorkingProblem},
 };
@@ -14,10 +14,8 @@ use crate::{
 /// Multipliers that make the usual decimal and fractional coefficients integral.
 const DENOMINATORS: [f64; 4] = [1.0, 60.0, 6720.0, 240_000.0];
 
-/// Returns `value` as a decimal number with up to 5 places. Any other may be a rounded fraction.
-pub fn convert_to_short_decimal(value: f64) -> Option<Decimal> {
-    Decimal::from_float(value).filter(|decimal| decimal.place_count <= 5)
-}
+/// Coefficient tightening creates no smaller coefficient.
+const MIN_EXCESS: f64 = 1e-3;
 
 /// Returns a multiplier that turns `values` into coprime integers, up to representation error.
 pub fn find_integral_scale(values: impl Iterator<Item = f64> + Clone) -> Option<(f64, f64)> {
@@ -33,8 +31,7 @@ pub fn find_integral_scale(values: impl Iterator<Item = f64> + Clone) -> Option<
                 || denominator > 1.0 && (value - value.round()).abs() <= 4e-16 * value.min(1e9);
             if value >= EXACT_LIMIT
                 || !is_integer(value) && !is_close()
-                || denominator > 1.0
-                    && convert_to_short_decimal(coefficient).is_some_and(keeps_fraction)
+                || denominator > 1.0 && Decimal::from_float(coefficient).is_some_and(keeps_fraction)
             {
                 return None;
             } else if divisor != 1 {
@@ -43,6 +40,28 @@ pub fn find_integral_scale(values: impl Iterator<Item = f64> + Clone) -> Option<
         }
         (divisor > 0).then_some((denominator, divisor as f64))
     })
+}
+
+/// Returns the floor of `(side + shift) * denominator / divisor`, or an upper bound on it that differs only
+/// through rounding error.
+fn scale_upper_side(side: f64, shift: f64, denominator: f64, divisor: f64) -> f64 {
+    if side.is_infinite() {
+        return side;
+    } else if (shift, denominator, divisor) == (0.0, 1.0, 1.0) {
+        return side.floor();
+    }
+    let Some(Decimal { mantissa, place_count }) = Decimal::from_float(side) else {
+        return derive_bound(0.0, divisor / denominator, side + shift, true);
+    };
+    // Only the remainder is rounded, so that a large side admits no further integers.
+    let (numerator, step) =
+        (mantissa * denominator as i128, divisor as i128 * 10i128.pow(place_count));
+    let fraction = numerator.rem_euclid(step) as f64 / step as f64;
+    let carry = match shift {
+        0.0 => 0.0,
+        _ => derive_bound(fraction, divisor / denominator, shift, true),
+    };
+    numerator.div_euclid(step) as f64 + carry
 }
 
 impl WorkingProblem<'_> {
@@ -67,10 +86,13 @@ impl WorkingProblem<'_> {
             (-activity.get_maximum_bound(-1.0), activity.get_maximum_bound(1.0));
         let slack =
             self.compute_slack(row, 1.0, minimum).min(self.compute_slack(row, -1.0, -maximum));
-        if slack + activity.tolerance < 0.0 {
+        if slack < 0.0 {
             return Err(self.create_conflict(row));
         }
-        let is_redundant = (minimum >= lower - EPSILON, maximum <= upper + EPSILON);
+        let is_redundant = (
+            self.is_side_redundant(row, &activity, -1.0),
+            self.is_side_redundant(row, &activity, 1.0),
+        );
         if self.rows[row].length == 0 || is_redundant == (true, true) {
             self.remove_row(row);
             return Ok(());
@@ -96,6 +118,22 @@ impl WorkingProblem<'_> {
         Ok(())
     }
 
+    /// Returns whether the column bounds imply `sign * a x <= side`, up to a negligible rounding error.
+    fn is_side_redundant(&self, row: usize, activity: &RowActivity, sign: f64) -> bool {
+        let (side, row_error) = (self.rows[row].get_side(sign), self.rows[row].error);
+        let maximum = activity.get_maximum_bound(sign);
+        let sum_error = activity.get_minimum(-sign).finite_part.get_error();
+        maximum <= side
+            || maximum <= side + row_error + 3.0 * sum_error
+                && self.compute_excess(row, sign).get_upper_bound()
+                    <= row_error + (2.0 * sum_error).min(NEGLIGIBLE_ERROR)
+    }
+
+    /// Returns the maximum of `sign * a x - side`, which must be finite.
+    fn compute_excess(&self, row: usize, sign: f64) -> Number {
+        -self.sum_finite_minimum_terms(row, -sign, self.rows[row].get_side(sign))
+    }
+
     /// Scales a row of integer columns to coprime integer coefficients, and rounds its sides.
     pub fn normalize_integer_row(&mut self, row: usize) -> Outcome {
         if !self.iterate_row(row).all(|(column, _)| self.columns[column].is_integral()) {
@@ -106,39 +144,31 @@ impl WorkingProblem<'_> {
         let old_sides = (self.rows[row].lower, self.rows[row].upper);
         let is_too_large =
             |side: f64| side.is_finite() && side.abs() * denominator > EXACT_LIMIT * divisor;
-        // The rounded sides would include the row's error, and a count would take them for exact.
-        let admits_further_points =
-            self.mode == Mode::CountPreserving && self.rows[row].error > FEASIBILITY_TOLERANCE;
-        if is_too_large(old_sides.0) || is_too_large(old_sides.1) || admits_further_points {
+        if is_too_large(old_sides.0) || is_too_large(old_sides.1) {
             return Ok(());
         }
         // A coefficient that is no decimal number changes by its representation error.
-        let get_scaling_error =
-            |(column, value): (usize, f64)| match convert_to_short_decimal(value) {
-                Some(_) => 0.0,
-                None => {
-                    4e-16 * value.abs() * self.columns[column].get_term_error(1.0).min(BOUND_LIMIT)
-                }
-            };
-        let mut tolerance = FEASIBILITY_TOLERANCE + std::mem::take(&mut self.rows[row].error);
-        if denominator > 1.0 {
-            tolerance += self.iterate_row(row).map(get_scaling_error).sum::<f64>();
-        }
-        let scale_side = |side: f64| {
-            let step = divisor / denominator;
-            let is_exact_integer =
-                is_integer(side) && (denominator == 1.0 || get_representation_error(side) == 0.0);
-            match (Number::from(side) * denominator / divisor).get_exact_value() {
-                _ if side.is_infinite() => side,
-                Some(scaled) if is_integer(scaled) && tolerance < step => scaled,
-                // The rounding error that `derive_bound` adds would admit further integers beside a large side.
-                _ if is_exact_integer && tolerance * denominator < 1.0 => {
-                    (side as i128 * denominator as i128).div_euclid(divisor as i128) as f64
-                }
-                _ => derive_bound(0.0, step, side + tolerance, true),
-            }
+        let get_scaling_error = |(column, value): (usize, f64)| match Decimal::from_float(value) {
+            Some(_) => 0.0,
+            None => 4e-16 * value.abs() * self.columns[column].get_term_error(1.0).min(BOUND_LIMIT),
         };
-        let (lower, upper) = (0.0 - scale_side(-old_sides.0), scale_side(old_sides.1));
+        let scaling_error: f64 = match denominator {
+            1.0 => 0.0,
+            _ => self.iterate_row(row).map(get_scaling_error).sum(),
+        };
+        let scale_sides = |shift: f64| {
+            let scale = |side: f64| scale_upper_side(side, shift, denominator, divisor);
+            (0.0 - scale(-old_sides.0), scale(old_sides.1))
+        };
+        let error = self.rows[row].error + scaling_error;
+        let (lower, upper) = scale_sides(error);
+        // The rounded sides would admit points that only the error admits, and a count would take them for exact.
+        if (self.mode == Mode::CountPreserving || scaling_error > NEGLIGIBLE_ERROR)
+            && scale_sides(-error) != (lower, upper)
+        {
+            return Ok(());
+        }
+        self.rows[row].error = 0.0;
         if lower > upper {
             return Err(self.create_conflict(row));
         }
@@ -156,12 +186,8 @@ impl WorkingProblem<'_> {
     /// In `sign * a x <= side`, shrinks the coefficient of each integer column that makes the row
     /// redundant by moving one unit away from its worst bound.
     fn tighten_coefficients(&mut self, row: usize, activity: &RowActivity, sign: f64) {
-        let side = self.rows[row].get_side(sign);
-        let excess = activity.get_maximum_bound(sign) + activity.bound_tolerance - side;
-        // The new row is at the scale of `excess`, so the error must be negligible at that scale.
-        if !(1e-3..EXACT_LIMIT).contains(&excess)
-            || activity.get_minimum(-sign).finite_part.get_error() > EPSILON
-        {
+        let excess = activity.get_maximum_bound(sign) - self.rows[row].get_side(sign);
+        if !(MIN_EXCESS..EXACT_LIMIT).contains(&excess) {
             return;
         }
         let is_reducible = |&(column, value): &(usize, f64)| {
@@ -171,15 +197,15 @@ impl WorkingProblem<'_> {
         if entries.is_empty() {
             return;
         }
-        let excess = -self.sum_finite_minimum_terms(row, -sign) - side;
-        if excess.error > EPSILON {
+        // The new row is at the scale of `excess`, so the error must be negligible at that scale.
+        let excess = self.compute_excess(row, sign);
+        if excess.error > ERROR_LIMIT || excess.value < MIN_EXCESS {
             return;
         }
-        let weight = excess.value + activity.bound_tolerance;
         for (column, value) in entries {
-            self.set_coefficient(row, column, weight.copysign(value));
+            self.set_coefficient(row, column, excess.value.copysign(value));
         }
-        let side = -self.sum_finite_minimum_terms(row, -sign) - excess;
+        let side = -self.sum_finite_minimum_terms(row, -sign, 0.0) - excess;
         self.rows[row].error += side.error;
         if sign > 0.0 {
             self.set_sides(row, f64::NEG_INFINITY, side.value);

@@ -6,7 +6,7 @@
 use rustc_hash::FxHashMap;
 
 use crate::{
-    activity::{FEASIBILITY_TOLERANCE, is_integer},
+    activity::is_integer,
     convex_hull::{DIMENSION_LIMIT, Vector, compute_facets},
     working::WorkingProblem,
 };
@@ -152,8 +152,8 @@ impl WorkingProblem<'_> {
                 (0..stride * (size - 1))
                     .for_each(|index| activities.push(activities[index] + value));
             }
-            let tolerance = FEASIBILITY_TOLERANCE + self.rows[row].error;
-            let sides = self.rows[row].lower - tolerance..=self.rows[row].upper + tolerance;
+            let error = self.rows[row].error;
+            let sides = self.rows[row].lower - error..=self.rows[row].upper + error;
             is_feasible
                 .iter_mut()
                 .zip(activities)

@@ -4,6 +4,8 @@ use crate::{number::Number, working::WorkingProblem};
 
 /// A larger multiple would amplify the residual of the equality.
 const MULTIPLIER_LIMIT: f64 = 1e3;
+/// A smaller remainder of a cancellation would make its row badly scaled.
+const MIN_COEFFICIENT: f64 = 1e-5;
 
 impl WorkingProblem<'_> {
     pub fn cancel_nonzeros(&mut self, work_limit: u64) {
@@ -62,14 +64,14 @@ impl WorkingProblem<'_> {
     /// Changes nothing unless all results are exact.
     fn subtract_equality(&mut self, equality: usize, multiplier: f64, row: usize) -> Option<()> {
         let subtract = |value: f64, term: f64| {
-            let difference = Number::from(value) - Number::from(term) * multiplier;
-            difference.get_exact_value().filter(|&value| shunter_propagate::is_short_decimal(value))
+            (Number::from(value) - Number::from(term) * multiplier).get_exact_value()
         };
         let side = self.rows[equality].upper;
         let (lower, upper) =
             (subtract(self.rows[row].lower, side)?, subtract(self.rows[row].upper, side)?);
         let subtract_entry = |(column, value): (usize, f64)| {
-            Some((column, subtract(self.get_coefficient(row, column), value)?))
+            let value = subtract(self.get_coefficient(row, column), value)?;
+            (value == 0.0 || value.abs() >= MIN_COEFFICIENT).then_some((column, value))
         };
         let entries: Vec<_> =
             self.iterate_row(equality).map(subtract_entry).collect::<Option<_>>()?;

@@ -4,8 +4,8 @@ use shunter_propagate::derive_bound;
 
 use crate::{
     Mode,
-    activity::{ActivityCache, EPSILON, FEASIBILITY_TOLERANCE, is_integer},
-    number::Number,
+    activity::{ActivityCache, ERROR_LIMIT, RowActivity, is_integer},
+    number::{Number, is_multiple},
     postsolve::{Constraint, Step},
     working::{Column, Kind, Outcome, WorkingProblem},
 };
@@ -44,7 +44,7 @@ impl WorkingProblem<'_> {
                 continue;
             } else if self.should_stop(work_limit) {
                 break;
-            } else if self.has_rounded_data(row) || self.rows[row].error > EPSILON {
+            } else if self.rows[row].error > ERROR_LIMIT {
                 continue;
             }
             let mut columns: Vec<usize> = self.iterate_row(row).map(|entry| entry.0).collect();
@@ -76,12 +76,7 @@ impl WorkingProblem<'_> {
             let minimizer = Number::from(self.columns[column].get_minimizer(coefficient));
             let slack = side * sign - minimizer * coefficient;
             if state.is_integral() {
-                derive_bound(
-                    0.0,
-                    value.abs(),
-                    slack.get_upper_bound() + FEASIBILITY_TOLERANCE,
-                    true,
-                )
+                derive_bound(0.0, value.abs(), slack.get_upper_bound(), true)
             } else {
                 (slack / value.abs()).get_upper_bound()
             }
@@ -114,14 +109,14 @@ impl WorkingProblem<'_> {
     pub fn can_substitute(&self, column: usize, equality: &Constraint, row: Option<usize>) -> bool {
         let (state, pivot) = (&self.columns[column], equality.coefficient);
         let mut largest_ratio = 0.0f64;
-        let mut is_integral = is_integer(equality.upper / pivot);
+        let mut is_integral = is_multiple(equality.upper, pivot);
         for &(other, value) in &equality.entries {
             let ratio = value / pivot;
             // A row that only defines `column`, such as the total cost, amplifies no integer's error.
             if state.length > 1 || self.columns[other as usize].kind != Kind::Integer {
                 largest_ratio = largest_ratio.max(ratio.abs());
             }
-            is_integral &= self.columns[other as usize].is_integral() && is_integer(ratio);
+            is_integral &= self.columns[other as usize].is_integral() && is_multiple(value, pivot);
             if ratio.abs() < 1e-6 || !is_accurate(state.cost * ratio) {
                 return false;
             }
@@ -139,7 +134,6 @@ impl WorkingProblem<'_> {
                     && is_usable(value * constant)
                     && is_accurate(value * largest_ratio)
             })
-            && (is_total || !state.is_sensitive)
             && self.has_small_rounding_error(column, equality, row)
     }
 
@@ -166,7 +160,7 @@ impl WorkingProblem<'_> {
         let (row, _) = self.iterate_column(column).next().expect("a total has a row");
         let equality = self.copy_constraint(row, column);
         self.work += equality.entries.len() as u64;
-        // A bound that the terms imply would only leave a long row, which its tolerance keeps in the problem.
+        // A bound that the terms imply would only leave a long row.
         let constant = equality.upper / equality.coefficient;
         let (mut minimum, mut maximum) = (constant, constant);
         for &(other, value) in &equality.entries {
@@ -230,7 +224,7 @@ impl WorkingProblem<'_> {
         let is_target_accurate = |(target, multiplier): (usize, f64)| {
             Some(target) == row
                 || compute_error(multiplier, &|other| self.get_coefficient(target, other))
-                    <= EPSILON
+                    <= ERROR_LIMIT
         };
         compute_error(self.columns[column].cost, &|other| self.columns[other].cost)
             <= OBJECTIVE_ERROR_LIMIT
@@ -302,9 +296,6 @@ impl WorkingProblem<'_> {
                     Constraint { lower: side, upper: side, ..self.copy_constraint(row, column) };
                 if (self.keeps_objective_bounded(column, &equality) || self.is_cost_total(column))
                     && self.has_small_fill(column, row)
-                    && (self.columns[column].length == 1
-                        || self.is_cost_total(column)
-                        || !self.has_rounded_data(row))
                     && self.can_substitute(column, &equality, Some(row))
                 {
                     activities.invalidate_column(self, column);
@@ -358,20 +349,40 @@ impl WorkingProblem<'_> {
     }
 
     fn is_implied_free(&mut self, column: usize, activities: &mut ActivityCache) -> bool {
-        let (mut lower, mut upper) = (f64::NEG_INFINITY, f64::INFINITY);
-        for (row, value) in self.iterate_column(column).collect::<Vec<_>>() {
-            let activity = activities.get_activity(self, row);
-            let is_integer = self.columns[column].kind == Kind::Integer;
-            if !is_integer && value.abs() < PIVOT_THRESHOLD {
-                continue;
-            }
-            let tolerance = if is_integer { 2.0 * activity.tolerance } else { 0.0 };
-            let (row_lower, row_upper) =
-                self.get_implied_bounds(row, &activity, (column, value), tolerance, is_integer);
-            (lower, upper) = (lower.max(row_lower), upper.min(row_upper));
+        let entries: Vec<_> = self.iterate_column(column).collect();
+        [-1.0, 1.0].into_iter().all(|direction: f64| {
+            self.columns[column].get_minimizer(-direction).is_infinite()
+                || entries.iter().any(|&(row, value)| {
+                    let activity = activities.get_activity(self, row);
+                    self.implies_bound(row, &activity, (column, value), direction)
+                })
+        })
+    }
+
+    /// Returns whether `row` implies the upper bound of `direction * x`, up to its outward rounding.
+    fn implies_bound(
+        &mut self,
+        row: usize,
+        activity: &RowActivity,
+        (column, value): (usize, f64),
+        direction: f64,
+    ) -> bool {
+        let is_integer = self.columns[column].kind == Kind::Integer;
+        if !is_integer && value.abs() < PIVOT_THRESHOLD {
+            return false;
         }
-        lower >= self.columns[column].lower - EPSILON
-            && upper <= self.columns[column].upper + EPSILON
+        let bound = direction * self.columns[column].get_minimizer(-direction);
+        let (lower, upper) = self.get_implied_bounds(row, activity, (column, value), is_integer);
+        let excess = if direction > 0.0 { upper } else { -lower } - bound;
+        let rounding_error = 8.0 * f64::EPSILON * bound.abs();
+        excess <= ERROR_LIMIT
+            && (excess <= rounding_error || {
+                let sign = direction * value.signum();
+                self.work += u64::from(self.rows[row].length);
+                let slack = self.compute_finite_slack(row, sign);
+                self.derive_continuous_bound((column, sign * value), slack)
+                    <= bound + rounding_error
+            })
     }
 
     /// Returns whether no other column gets a cost that improves toward an infinite bound. Such a
@@ -409,14 +420,13 @@ impl WorkingProblem<'_> {
         if state.length != 1
             || !self.allows_substitution()
             || state.cost != 0.0
-            || state.is_sensitive
             || !(self.allows_dual_reductions() || self.rows[row].is_equality())
             || ![minimum, maximum].into_iter().all(|term| term.is_infinite() || is_accurate(term))
         {
             return false;
         }
         self.work += self.rows[row].entries.len() as u64;
-        let is_multiple = |value: f64| value.is_infinite() || is_integer(value / pivot);
+        let is_multiple = |value: f64| is_multiple(value, pivot);
         state.kind != Kind::Integer
             || sides.into_iter().all(is_multiple)
                 && self.iterate_row(row).all(|(other, value)| {

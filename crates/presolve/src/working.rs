@@ -2,13 +2,13 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use shunter_model::{Problem, compute_decimal_residual, order_by_clusters};
-use shunter_propagate::{get_representation_error, get_side_error, is_short_decimal};
+use shunter_model::{Problem, order_by_clusters};
+use shunter_propagate::get_representation_error;
 
 use crate::{
     Mode,
-    activity::{FEASIBILITY_TOLERANCE, is_integer},
-    number::{Number, SplitSum},
+    activity::is_integer,
+    number::{Decimal, Number, SplitSum},
     postsolve::Step,
 };
 
@@ -41,9 +41,6 @@ pub struct Column {
     pub lower: f64,
     pub upper: f64,
     pub kind: Kind,
-    /// See [`shunter_propagate::find_sensitive_columns`]. Its rows have the tolerance of its bounds
-    /// only while it stays in them.
-    pub is_sensitive: bool,
     /// The number of entries in active rows.
     pub length: u32,
     /// Ascending. Entries of removed rows remain until `compact_entries`.
@@ -57,26 +54,17 @@ impl Column {
         column: usize,
         (mut lower, mut upper): (f64, f64),
         entries: Vec<Entry>,
-        is_sensitive: bool,
     ) -> Outcome<Self> {
         let kind = if problem.is_integer[column] { Kind::Integer } else { Kind::Continuous };
         if kind == Kind::Integer {
-            lower = (lower - FEASIBILITY_TOLERANCE).ceil() + 0.0;
-            upper = (upper + FEASIBILITY_TOLERANCE).floor();
+            lower = lower.ceil() + 0.0;
+            upper = upper.floor();
         }
-        if lower > upper + FEASIBILITY_TOLERANCE || lower == f64::INFINITY || upper < f64::MIN {
+        if lower > upper || lower == f64::INFINITY || upper < f64::MIN {
             return Err(Conflict(None));
         }
         let cost = problem.objective[column];
-        Ok(Self {
-            cost,
-            lower: lower.min(upper),
-            upper,
-            kind,
-            is_sensitive,
-            length: entries.len() as u32,
-            entries,
-        })
+        Ok(Self { cost, lower, upper, kind, length: entries.len() as u32, entries })
     }
 
     pub fn is_integral(&self) -> bool {
@@ -193,26 +181,19 @@ impl<'a> WorkingProblem<'a> {
         lower: &[f64],
         upper: &[f64],
         mode: Mode,
-        is_sensitive: &dyn Fn(usize) -> bool,
         stop: &'a AtomicBool,
     ) -> Outcome<Self> {
         let mut objective_offset = SplitSum::default();
         objective_offset.add_term(problem.objective_offset.into());
         let mut offset_representation_error = get_representation_error(problem.objective_offset);
         let mut fixed_activities = vec![Number::default(); problem.row_count()];
-        let mut fixing_errors = vec![0.0; problem.row_count()];
         let mut row_lengths = vec![0u32; problem.row_count()];
         let (mut original_columns, mut initial_values) = (Vec::new(), Vec::new());
         let (column_order, row_order) = choose_order(problem, mode);
         for column in column_order.into_iter().map(|column| column as usize) {
-            if !is_fixed(problem, column, lower[column], upper[column]) || is_sensitive(column) {
+            if !is_fixed(problem, column, lower[column], upper[column]) {
                 original_columns.push(column as u32);
                 problem.get_column(column).iter().for_each(|(row, _)| row_lengths[row] += 1);
-                if lower[column] == upper[column] {
-                    for (row, value) in problem.get_column(column).iter() {
-                        fixing_errors[row] += estimate_fixing_error(value, lower[column]);
-                    }
-                }
             } else if lower[column] != 0.0 {
                 initial_values.push((column as u32, lower[column]));
                 objective_offset.add_term(Number::from(lower[column]) * problem.objective[column]);
@@ -228,14 +209,10 @@ impl<'a> WorkingProblem<'a> {
         let (mut rows, mut original_rows) = (Vec::new(), Vec::new());
         for row in row_order.into_iter().map(|row| row as usize) {
             let ((lower, upper), length) = (get_effective_sides(problem, row), row_lengths[row]);
-            let mut state = Row {
-                error: get_hidden_side_error(problem, row, is_sensitive) + fixing_errors[row],
-                ..Row::new(lower, upper)
-            };
+            let mut state = Row::new(lower, upper);
             state.shift_sides(fixed_activities[row], fixed_activities[row]);
             let Row { lower, upper, error, .. } = state;
-            let tolerance = FEASIBILITY_TOLERANCE + error;
-            if lower > upper + tolerance || length == 0 && lower.max(-upper) > tolerance {
+            if lower > upper + 2.0 * error || length == 0 && lower.max(-upper) > error {
                 return Err(Conflict(Some(row)));
             } else if length > 0 {
                 working_rows[row] = rows.len() as u32;
@@ -252,13 +229,7 @@ impl<'a> WorkingProblem<'a> {
             for &(row, value) in &entries {
                 rows[row as usize].entries.push((columns.len() as u32, value));
             }
-            columns.push(Column::new(
-                problem,
-                column,
-                (lower[column], upper[column]),
-                entries,
-                is_sensitive(column),
-            )?);
+            columns.push(Column::new(problem, column, (lower[column], upper[column]), entries)?);
         }
         Ok(Self {
             mode,
@@ -393,7 +364,7 @@ impl<'a> WorkingProblem<'a> {
         let number: Number = value.into();
         if number.value != 0.0 {
             self.has_rounded_fixing |=
-                self.columns[column].cost != 0.0 && !is_short_decimal(number.value);
+                self.columns[column].cost != 0.0 && Decimal::from_float(number.value).is_none();
             self.steps.push(Step::Fix { column: column as u32, value: number.value });
         }
         self.remove_column(column, number);
@@ -428,37 +399,7 @@ fn choose_order(problem: &Problem, mode: Mode) -> (Vec<u32>, Vec<u32>) {
     ((0..problem.column_count() as u32).collect(), (0..problem.row_count() as u32).collect())
 }
 
-/// Returns the rounding error of a large side if fixing a general integer column can cancel that side,
-/// after which nothing else accounts for it. A big-M row gets none, which would leak through it.
-fn get_hidden_side_error(
-    problem: &Problem,
-    row: usize,
-    is_sensitive: &dyn Fn(usize) -> bool,
-) -> f64 {
-    let (error, entries) =
-        (get_side_error(problem.row_lower[row], problem.row_upper[row]), problem.get_row(row));
-    let is_large_general_term = |(column, value): (usize, f64)| {
-        let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
-        problem.is_integer[column]
-            && upper - lower > 1.0
-            && get_side_error(value * lower, value * upper) > 0.0
-    };
-    let is_hidden = error > 0.0
-        && entries.iter().any(is_large_general_term)
-        && entries.iter().any(|entry| is_sensitive(entry.0));
-    if is_hidden { error } else { 0.0 }
-}
-
-/// Returns the rounding error of the term of a sensitive column that is fixed at a computed `value`, or 0 if it is
-/// negligible. Such errors can make the LP infeasible by less than a ray has to cover, which stalls the simplex method.
-fn estimate_fixing_error(coefficient: f64, value: f64) -> f64 {
-    const NEGLIGIBLE_ERROR: f64 = 1e-11;
-    // A reported solution may violate a row by twice its rounding error.
-    let error = 2.0 * f64::EPSILON * (coefficient * value).abs();
-    if error > NEGLIGIBLE_ERROR && compute_decimal_residual(value).is_none() { error } else { 0.0 }
-}
-
-/// Rounds the sides of a row of integers without tolerance, as the verifier does.
+/// Rounds the sides of a row of integers, before any rounding error can blur them.
 fn get_effective_sides(problem: &Problem, row: usize) -> (f64, f64) {
     let (lower, upper) = (problem.row_lower[row], problem.row_upper[row]);
     let is_integral =

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use shunter_model::{Problem, SparseVector};
 
-use crate::{RowTolerance, Slack, derive_bound};
+use crate::{Slack, derive_bound};
 
 /// Propagation visits each row at most this many times.
 const ROW_VISIT_LIMIT: u8 = 12;
@@ -40,7 +40,6 @@ impl ImpliedBounds {
             (0u32..).zip(problem.objective.iter().copied()).filter(|entry| entry.1 != 0.0).unzip();
         let objective_side = (objective_limit - problem.objective_offset).next_up();
 
-        let tolerances = RowTolerance::compute_all(problem);
         let objective_row = problem.row_count();
         let mut queue: VecDeque<usize> = (0..=objective_row).rev().collect();
         let mut is_queued = vec![true; objective_row + 1];
@@ -53,12 +52,7 @@ impl ImpliedBounds {
                 let entries = SparseVector { indices: &indices, values: &values };
                 (entries, f64::NEG_INFINITY, objective_side)
             } else {
-                let tolerance = tolerances[row].value;
-                (
-                    problem.get_row(row),
-                    problem.row_lower[row] - tolerance,
-                    problem.row_upper[row] + tolerance,
-                )
+                (problem.get_row(row), problem.row_lower[row], problem.row_upper[row])
             };
             bounds.propagate_inequality(problem, entries, 1.0, upper, &mut changed_columns);
             bounds.propagate_inequality(problem, entries, -1.0, -lower, &mut changed_columns);
@@ -104,7 +98,7 @@ impl ImpliedBounds {
                 continue;
             }
             let reference = if reference.is_finite() { reference } else { 0.0 };
-            let limit = derive_bound(reference, coefficient, slack.get_upper_bound(0.0), false);
+            let limit = derive_bound(reference, coefficient, slack.get_upper_bound(), false);
             let (original, implied, direction) = if coefficient > 0.0 {
                 (problem.column_upper[column], &mut self.upper[column], 1.0)
             } else {

@@ -1,5 +1,14 @@
 //! The slack of an inequality over a box, and the column bounds that follow from it.
 
+use shunter_model::{EXACT_INTEGER_LIMIT, is_integer};
+
+/// Bounds the distance of `value` from the decimal number that it stands for.
+#[inline]
+pub fn get_representation_error(value: f64) -> f64 {
+    let is_exact = is_integer(value) && value.abs() < EXACT_INTEGER_LIMIT || value.is_infinite();
+    if is_exact { 0.0 } else { 0.5 * f64::EPSILON * value.abs() }
+}
+
 /// Returns `factor` such that a sum of `term_count` products, evaluated in `f64` in any order, with
 /// or without FMA, differs from its exact value by at most `factor * magnitude`. `magnitude` is the
 /// sum of the absolute values of the products, and may itself be computed in `f64`.
@@ -38,19 +47,17 @@ impl Slack {
         Self { finite_part, infinite_term_count, magnitude, term_count }
     }
 
-    /// Returns an upper bound on `finite_part` for the decimal data, with `tolerance` added to the side.
+    /// Returns an upper bound on `finite_part` for the decimal data.
     #[inline]
-    pub fn get_upper_bound(&self, tolerance: f64) -> f64 {
+    pub fn get_upper_bound(&self) -> f64 {
         // The 4 extra terms cover the rounding of each coefficient and bound, and these additions.
-        self.finite_part
-            + tolerance
-            + get_rounding_error_factor(self.term_count + 4) * self.magnitude
+        self.finite_part + get_rounding_error_factor(self.term_count + 4) * self.magnitude
     }
 }
 
 /// Returns the bound on `x` that `coefficient * (x - reference) <= slack` implies: an upper bound if
 /// `coefficient` is positive, else a lower bound. It is rounded outward, and then inward to an
-/// integer if `is_integer`. `slack` includes the tolerance and its own rounding error.
+/// integer if `is_integer`. `slack` includes its own rounding error.
 #[inline]
 pub fn derive_bound(reference: f64, coefficient: f64, slack: f64, is_integer: bool) -> f64 {
     const MAX_INWARD_STEP: f64 = 1e300;
@@ -93,7 +100,7 @@ mod tests {
     fn slack_of_a_row_that_is_tight_in_decimal_is_not_negative() {
         let slack = Slack::compute(0.3, [0.1, 0.2, f64::NEG_INFINITY].into_iter());
         assert!(slack.finite_part < 0.0);
-        assert!((0.0..1e-14).contains(&slack.get_upper_bound(0.0)));
+        assert!((0.0..1e-14).contains(&slack.get_upper_bound()));
         assert_eq!(slack.infinite_term_count, 1);
     }
 }

@@ -77,7 +77,7 @@ impl ColumnBounds {
             };
             let sides = [(-value, -indicator.lower), (value, indicator.upper)];
             for (coefficient, side) in sides.into_iter().filter(|(_, side)| side.is_finite()) {
-                let slack = Slack::compute(side, std::iter::empty()).get_upper_bound(0.0);
+                let slack = Slack::compute(side, std::iter::empty()).get_upper_bound();
                 let key = (indicator.condition.column, column, coefficient > 0.0);
                 let pair = extents.entry(key).or_insert([(f64::INFINITY, indicator.row); 2]);
                 let entry = &mut pair[usize::from(indicator.condition.value)];

@@ -4,7 +4,6 @@
 //! is sufficient for every model. An estimate can also be so large that it stalls the search.
 
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_relax::FARKAS_TOLERANCE;
 
 use crate::{MAX_PENALTY, MipSolver};
 
@@ -66,8 +65,9 @@ impl PenaltyTrials<'_> {
         let cost = enforced.compute_objective(&values);
         let cost_limit = cost + MAX_RELATIVE_LOSS * cost.abs().max(1.0);
         // A proof of infeasibility may exclude a point with a larger violation.
-        let proves_feasibility =
-            |values: &[f64]| enforced.compute_largest_violation(values) <= FARKAS_TOLERANCE;
+        let proves_feasibility = |values: &[f64]| {
+            enforced.compute_largest_violation(values) <= shunter_model::FEASIBILITY_TOLERANCE
+        };
         let relaxed = self.create_problem(self.problem.objective.to_vec(), penalty);
         let Some(mut relaxed_values) = self.solve_problem(&relaxed) else {
             return proves_feasibility(&values);

@@ -8,15 +8,10 @@ mod ray_duals;
 use std::sync::{Arc, OnceLock};
 
 use shunter_model::Problem;
-use shunter_propagate::get_side_error;
-use shunter_propagate::{compute_rounding_share, has_rounded_digits, is_short_decimal};
 
 pub use self::ray_duals::RayDuals;
 use crate::reduced_costs::{SafeReducedCost, TIGHTENING_DISTANCE_LIMIT};
-use crate::{
-    CertifiedBound, CompensatedSum, FARKAS_TOLERANCE, ImpliedBounds, PlainSum, ProductSum,
-    ReducedCosts, has_row_tolerance, tolerance::UNROUNDED_RAY_TOLERANCE,
-};
+use crate::{CertifiedBound, CompensatedSum, ImpliedBounds, PlainSum, ProductSum, ReducedCosts};
 
 /// Smaller multipliers are replaced by 0, so that no product underflows.
 const MULTIPLIER_FLOOR: f64 = 1e-100;
@@ -107,15 +102,6 @@ pub struct Certifier {
     /// The result of [`Self::extend_implied_bounds`] for all clones. `None` once this one has taken it.
     shared_ray_duals: Option<Arc<OnceLock<Option<Arc<RayDuals>>>>>,
     reduced_costs: ReducedCosts,
-    /// The violation of each row and bound that a ray covers.
-    pub(crate) farkas_tolerance: f64,
-    /// The share of `farkas_tolerance` that rows and bounds without long numbers have, if not all of it.
-    pub(crate) short_row_share: Option<f64>,
-    /// Bounds the magnitude of each column in the current region. It is empty if that is unknown.
-    pub(crate) column_magnitudes: Vec<f64>,
-    ray_tolerance: f64,
-    /// By column. All zeros between calls.
-    ray_row: Vec<f64>,
 }
 
 impl Certifier {
@@ -137,11 +123,6 @@ impl Certifier {
             ray_duals: None,
             shared_ray_duals: Some(Arc::default()),
             reduced_costs: ReducedCosts::default(),
-            farkas_tolerance: FARKAS_TOLERANCE,
-            short_row_share: None,
-            column_magnitudes: Vec::new(),
-            ray_tolerance: 0.0,
-            ray_row: Vec::new(),
         }
     }
 
@@ -167,11 +148,6 @@ impl Certifier {
         &self.multipliers
     }
 
-    /// Returns the part of the last ray's value that the feasibility tolerance can explain.
-    pub(crate) fn get_ray_tolerance(&self) -> f64 {
-        self.ray_tolerance
-    }
-
     pub(crate) fn clear_reduced_costs(&mut self) {
         self.reduced_costs.entries.clear();
         self.reduced_costs.bound = CertifiedBound::TRIVIAL;
@@ -194,8 +170,7 @@ impl Certifier {
         }
     }
 
-    /// Returns an infinite bound if `ray` proves that no point within `lower..=upper` is feasible
-    /// within [`FARKAS_TOLERANCE`].
+    /// Returns an infinite bound if `ray` proves that no point within `lower..=upper` is feasible.
     /// A proof that needs bounds implied by the objective gives a large finite bound.
     pub fn certify_ray(&mut self, lower: &[f64], upper: &[f64], ray: &[f64]) -> CertifiedBound {
         let bound = match self.precision {
@@ -250,13 +225,7 @@ impl Certifier {
         upper: &[f64],
         ray: &[f64],
     ) -> CertifiedBound {
-        let mut objective = self.sum_finite_terms::<Sum>(lower, upper, ray, 0.0);
-        let max_share = self.compute_covered_violation(&self.multipliers) / self.farkas_tolerance;
-        self.ray_tolerance = self.farkas_tolerance * self.sum_tolerance_weights(false, max_share);
-        objective.loss += match self.column_magnitudes.is_empty() {
-            true => self.ray_tolerance,
-            false => self.farkas_tolerance * self.sum_tolerance_weights(true, max_share),
-        };
+        let objective = self.sum_finite_terms::<Sum>(lower, upper, ray, 0.0);
         if self.unbounded_columns.is_empty() {
             return objective.get_bound().into_infeasibility_bound();
         }
@@ -274,70 +243,6 @@ impl Certifier {
             }
         }
         CertifiedBound::TRIVIAL
-    }
-
-    /// Returns the largest violation of a row or bound that `ray` has to cover.
-    pub(crate) fn compute_covered_violation(&self, ray: &[f64]) -> f64 {
-        let problem = &self.problem;
-        let has_rounded_bound = |column: usize| {
-            !problem.is_integer[column]
-                && (has_rounded_digits(problem.column_lower[column])
-                    || has_rounded_digits(problem.column_upper[column]))
-        };
-        let is_rounded_row = |row: usize| {
-            let mut entries = problem.get_row(row).iter();
-            has_rounded_digits(problem.row_lower[row])
-                || has_rounded_digits(problem.row_upper[row])
-                || entries
-                    .any(|(column, value)| has_rounded_digits(value) || has_rounded_bound(column))
-        };
-        match (0..ray.len()).any(|row| ray[row] != 0.0 && is_rounded_row(row)) {
-            true => self.farkas_tolerance,
-            false => self.farkas_tolerance.min(UNROUNDED_RAY_TOLERANCE),
-        }
-    }
-
-    /// Returns the loss of the last multipliers per unit of tolerance on rows and column bounds.
-    pub(crate) fn compute_tolerance_weight(&mut self) -> f64 {
-        self.sum_tolerance_weights(false, 1.0)
-    }
-
-    /// With `is_local`, the result holds only in the region of `column_magnitudes`. No row or bound has
-    /// more than `max_share` of the tolerance.
-    fn sum_tolerance_weights(&mut self, is_local: bool, max_share: f64) -> f64 {
-        let get_magnitude =
-            |column: usize| if is_local { self.column_magnitudes[column] } else { 1.0 };
-        let (problem, ray_row) = (&self.problem, &mut self.ray_row);
-        ray_row.resize(problem.column_count(), 0.0);
-        let (mut weight, mut continuous_columns) = (0.0, Vec::new());
-        for (row, &multiplier) in self.multipliers.iter().enumerate() {
-            if multiplier == 0.0 || !has_row_tolerance(problem, row) {
-                continue;
-            }
-            let side_error = get_side_error(problem.row_lower[row], problem.row_upper[row]);
-            let share = (self.short_row_share).map_or(1.0, |share| {
-                share.max(compute_rounding_share(problem, row, get_magnitude))
-            });
-            weight += multiplier.abs() * (share.min(max_share) + side_error / FARKAS_TOLERANCE);
-            for (column, value) in problem.get_row(row).iter() {
-                if !problem.is_integer[column] {
-                    continuous_columns.extend((ray_row[column] == 0.0).then_some(column));
-                    ray_row[column] += value * multiplier;
-                }
-            }
-        }
-        let get_bound_weight = |column: usize| {
-            let weight = std::mem::take(&mut ray_row[column]).abs();
-            let bounds = [problem.column_lower[column], problem.column_upper[column]];
-            let is_short = || {
-                bounds.into_iter().all(is_short_decimal) && !problem.may_have_rounded_fixing(column)
-            };
-            match self.short_row_share {
-                Some(share) if is_short() => share.min(max_share) * weight,
-                _ => max_share * weight,
-            }
-        };
-        weight + continuous_columns.into_iter().map(get_bound_weight).sum::<f64>()
     }
 
     /// Sums the terms that are finite, and lists the others in `unbounded_columns`.

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a relaxation engine only proposes a dual vector or a Farkas ray. Only a
 //! [`CertifiedBound`], which accounts for rounding error against the unscaled data and for the
-//! rounding of decimal data to binary, may prune. A Farkas ray also covers [`FARKAS_TOLERANCE`].
+//! rounding of decimal data to binary, may prune. It allows no other violation of a row or bound.
 
 mod bound;
 mod certifier;
@@ -12,7 +12,6 @@ mod kernels;
 mod reduced_costs;
 mod simplex;
 mod summation;
-mod tolerance;
 mod work_vector;
 mod zero_cost_rays;
 
@@ -27,7 +26,4 @@ pub use simplex::{
     LpStatus, ProbeResult, Simplex, State,
 };
 pub use summation::{CompensatedSum, PlainSum, ProductSum};
-pub use tolerance::{
-    CoveredTolerances, FARKAS_TOLERANCE, RoundedRows, has_row_tolerance, widen_problem,
-};
 pub use zero_cost_rays::RayColumns;

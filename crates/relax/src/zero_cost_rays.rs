@@ -5,8 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shunter_model::{Problem, ProblemBuilder, SparseVector};
-use shunter_propagate::is_short_decimal;
+use shunter_model::{Problem, ProblemBuilder, SparseVector, is_integer};
 
 use crate::{ImpliedBounds, Limits, LpStatus, RayDuals, Simplex};
 
@@ -14,6 +13,13 @@ const LP_CYCLE_LIMIT: u64 = 2_000_000_000;
 /// Each finite limit above the optimum bounds the same columns.
 const OBJECTIVE_LIMIT: f64 = 1e30;
 const MIN_RAY_ENTRY: f64 = 1e-7;
+
+/// Returns whether the `coefficient` of a cut may be a rounded result. That decides only which cuts
+/// are worth using, and no proof depends on it.
+pub(crate) fn may_have_rounding_error(coefficient: f64) -> bool {
+    const GRID_SCALE: f64 = 1e5;
+    !is_integer(coefficient) && (coefficient * GRID_SCALE).round() / GRID_SCALE != coefficient
+}
 
 /// Found in floating point, so no proof may depend on them.
 #[derive(Debug, Default)]
@@ -41,7 +47,8 @@ impl RayColumns {
 
     /// Returns whether `cut` has no rounded coefficient on these columns.
     pub fn allows_cut(&self, cut: SparseVector) -> bool {
-        cut.iter().all(|(column, value)| !self.0.contains(&column) || is_short_decimal(value))
+        cut.iter()
+            .all(|(column, value)| !self.0.contains(&column) || !may_have_rounding_error(value))
     }
 }
 

@@ -29,10 +29,6 @@ const REGIONS_PER_THREAD: f64 = 2.0;
 const MAX_REGION_COUNT: usize = 180;
 /// Cuts may assume that the objective is at most this many times the first bound above it.
 const OBJECTIVE_LIMIT_FACTOR: f64 = 100.0;
-/// Duals are reset only if the covered tolerance costs their bound this share of the objective.
-const MIN_DRIFT_LOSS_SHARE: f64 = 1e-3;
-/// As a share of that loss: the largest duality gap, and the smallest distance to the best bound.
-const DRIFT_MARGIN_SHARE: f64 = 0.25;
 
 /// A resumable root solve. Every getter describes the relaxation of the last round.
 pub struct FirstOrderRoot {
@@ -225,7 +221,6 @@ impl FirstOrderRoot {
                 late_cuts.extend(unpacked.map(|entry| entry.0));
             }
         }
-        let has_dual_drift = self.has_dual_drift();
         let CutLp { model, solver, pool, .. } = &mut self.lp;
         let solution = ApproximateSolution {
             problem: model,
@@ -236,24 +231,7 @@ impl FirstOrderRoot {
         cuts.extend(pooled_cuts.into_iter().map(|cut| (cut, None)));
         self.lp.update_idle_weight();
         self.lp.replace_cuts(0, cuts);
-        if has_dual_drift {
-            tracing::debug!("resetting the first-order duals");
-            self.lp.reset_duals();
-        }
         self.schedule.start_round();
-    }
-
-    /// Duals can drift along a ray of the dual LP. That keeps their objective, so no iteration undoes it, but
-    /// the bound pays the tolerance of each row times its dual. Returns whether that loss keeps the bound of a
-    /// nearly solved LP far below an earlier one.
-    fn has_dual_drift(&self) -> bool {
-        let progress = self.lp.solver.get_progress();
-        let loss = self.lp.covered.compute_objective_gain(self.lp.solver.get_row_duals());
-        let magnitude = (progress.primal_objective - self.lp.model.objective_offset).abs();
-        let margin = DRIFT_MARGIN_SHARE * loss;
-        loss > MIN_DRIFT_LOSS_SHARE * magnitude
-            && (progress.primal_objective - progress.dual_objective).abs() < margin
-            && progress.dual_objective - loss < self.bound.get_value() - margin
     }
 }
 

@@ -4,7 +4,6 @@ use rustc_hash::FxHashSet;
 use shunter_cuts::{Cut, CutPool};
 use shunter_first_order::FirstOrderSolver;
 use shunter_model::Problem;
-use shunter_relax::{CoveredTolerances, RoundedRows};
 
 use crate::{cut_rows::append_cuts, method_scores::CutOrigin};
 
@@ -31,8 +30,6 @@ pub struct CutLp {
     /// By cut, until its method has been credited.
     pub origins: Vec<Option<CutOrigin>>,
     pub solver: FirstOrderSolver,
-    /// The tolerances that the bounds of `solver` cover.
-    pub covered: CoveredTolerances,
     pub pool: CutPool,
     /// A cut with at most this weight is inactive.
     idle_weight: f64,
@@ -40,27 +37,15 @@ pub struct CutLp {
 
 impl CutLp {
     pub fn new(model: &Problem, cuts: Vec<Cut>) -> Self {
-        let mut solver = FirstOrderSolver::new(&append_cuts(model, &cuts));
-        let covered = RoundedRows::new(model).covered;
-        solver.cover_tolerances(covered.clone());
+        let solver = FirstOrderSolver::new(&append_cuts(model, &cuts));
         Self {
             model: model.clone(),
             solver,
-            covered,
             origins: vec![None; cuts.len()],
             cuts,
             pool: CutPool::default(),
             idle_weight: 0.0,
         }
-    }
-
-    /// Discards the duals and the step sizes, and keeps the cuts and the primal values.
-    pub fn reset_duals(&mut self) {
-        let mut solver = FirstOrderSolver::new(self.solver.get_problem());
-        solver.cover_tolerances(self.covered.clone());
-        solver
-            .set_iterate(self.solver.get_primal_values(), &vec![0.0; solver.get_row_duals().len()]);
-        self.solver = solver;
     }
 
     /// Returns the absolute dual of cut `index`, as the solver has scaled it.

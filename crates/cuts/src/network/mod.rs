@@ -27,8 +27,7 @@ impl Flow<'_> {
     fn get_demand(&self, node: usize) -> f64 {
         let (row, sign) = self.network.nodes[node];
         let state = self.point.get_row_variable(row);
-        let demand = if sign == self.direction { state.lower } else { -state.upper };
-        demand - self.point.get_row_tolerance(row)
+        if sign == self.direction { state.lower } else { -state.upper }
     }
 
     fn is_inflow(&self, arc: &Arc) -> bool {
@@ -51,7 +50,7 @@ impl Flow<'_> {
         arcs: impl Iterator<Item = (&'b Arc, f64)>,
         demands: impl Iterator<Item = f64>,
     ) -> Inequality {
-        let upper = shunter_propagate::Slack::compute(0.0, demands).get_upper_bound(0.0);
+        let upper = shunter_propagate::Slack::compute(0.0, demands).get_upper_bound();
         let mut terms = Vec::new();
         for (arc, demand) in arcs {
             let (switch, value) = self.switches[arc.column as usize];

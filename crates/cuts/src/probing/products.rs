@@ -11,7 +11,7 @@ use super::create_domain;
 use crate::{CutKind, accumulator::Inequality, generator::Generator, point::Point};
 
 const MIN_FRACTIONALITY: f64 = 0.005;
-/// Covers the tolerance in the propagated bounds of continuous columns.
+/// Covers the outward rounding of the propagated bounds of continuous columns.
 const TIE_TOLERANCE: f64 = 1e-4;
 const MIN_VIOLATION: f64 = 0.005;
 
@@ -27,10 +27,10 @@ fn get_bounds(domain: &Domain, column: usize) -> [f64; 2] {
     [domain.get_lower()[column], domain.get_upper()[column]]
 }
 
-/// Returns an upper bound on `side + tolerance` less the sum of `terms`.
-fn compute_slack(side: f64, terms: impl Iterator<Item = f64>, tolerance: f64) -> f64 {
+/// Returns an upper bound on `side` less the sum of `terms`.
+fn compute_slack(side: f64, terms: impl Iterator<Item = f64>) -> f64 {
     let slack = Slack::compute(side, terms);
-    if slack.infinite_term_count == 0 { slack.get_upper_bound(tolerance) } else { f64::INFINITY }
+    if slack.infinite_term_count == 0 { slack.get_upper_bound() } else { f64::INFINITY }
 }
 
 impl Probe {
@@ -120,15 +120,14 @@ impl Multiplier<'_> {
         (activity > self.get_value() * side + MIN_VIOLATION).then_some(())?;
         let (kept, dropped): (Vec<_>, Vec<_>) = terms.partition(|&term| self.keeps_term(term));
         let minima = dropped.into_iter().map(|term| self.active.get_minimum(term));
-        self.combine_sides(kept, compute_slack(side, minima, self.point.get_row_tolerance(row)))
+        self.combine_sides(kept, compute_slack(side, minima))
     }
 
     /// Returns the inequality that bounds `terms` on both sides. They are at most `active_limit` on the
     /// active one.
     fn combine_sides(&self, mut terms: Vec<(usize, f64)>, active_limit: f64) -> Option<Inequality> {
-        let [active_maximum, inactive_maximum] = [self.active, self.inactive].map(|probe| {
-            compute_slack(0.0, terms.iter().map(|&term| -probe.get_maximum(term)), 0.0)
-        });
+        let [active_maximum, inactive_maximum] = [self.active, self.inactive]
+            .map(|probe| compute_slack(0.0, terms.iter().map(|&term| -probe.get_maximum(term))));
         let slope = active_maximum.min(active_limit) - inactive_maximum;
         let state = &self.point.variables[self.column];
         let [first, second] = [state.lower, state.upper].map(|x| self.sign * (x - self.origin));

@@ -77,10 +77,8 @@ pub(crate) struct Combiner {
     /// See [`crate::snapshot::encode_state`].
     certificate: [Bytes; 2],
     reported_bound: f64,
-    /// The largest gain from the tolerance among the bounds that were the best so far.
-    tolerance_gain: f64,
-    /// What the job was given for `reported_bound`: it, or it less `tolerance_gain`.
-    covered_bound: CertifiedBound,
+    /// The last bound that this combiner gave the job.
+    raised_bound: CertifiedBound,
     /// Those of the latest poll.
     shares: Option<Shares>,
 }
@@ -170,8 +168,7 @@ impl Combiner {
             publication: None,
             certificate: Default::default(),
             reported_bound: f64::NEG_INFINITY,
-            tolerance_gain: 0.0,
-            covered_bound: CertifiedBound::TRIVIAL,
+            raised_bound: CertifiedBound::TRIVIAL,
             shares: None,
         }
     }

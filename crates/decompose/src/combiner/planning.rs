@@ -303,7 +303,6 @@ impl Combiner {
         self.cut_round = previous.cut_round;
         self.improvement.inherit_methods(previous.improvement);
         (self.certificate, self.reported_bound) = (previous.certificate, previous.reported_bound);
-        self.tolerance_gain = previous.tolerance_gain;
         assembly.into_iter().for_each(|assembly| _ = self.improvement.offer_assembly(assembly));
     }
 }

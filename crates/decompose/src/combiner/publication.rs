@@ -24,9 +24,6 @@ impl Combiner {
             self.has_raised_bound |=
                 bound > self.get_job_bound() + SIGNIFICANT_FRACTION * self.get_gap();
             self.bounding.best_bound = bound;
-            let multipliers = &self.bounding.evaluation.multipliers;
-            let gain = self.bundle.structure.compute_tolerance_gain(multipliers);
-            self.tolerance_gain = self.tolerance_gain.max(gain);
             if self.is_audited() {
                 self.certificate =
                     [self.encoded_partition.clone(), encode_section(&self.bounding.evaluation)];
@@ -50,10 +47,9 @@ impl Combiner {
 
     pub(super) fn report_bound(&mut self, context: &dyn TaskContext) {
         self.reported_bound = self.reported_bound.max(self.get_reportable_bound());
-        let bound = CertifiedBound::from_remote_bound(self.reported_bound)
-            .cover_tolerance(self.tolerance_gain, self.job.get_committed_threshold().next_up());
-        if bound > self.covered_bound {
-            self.covered_bound = bound;
+        let bound = CertifiedBound::from_remote_bound(self.reported_bound);
+        if bound > self.raised_bound {
+            self.raised_bound = bound;
             context.raise_bound(bound);
         }
     }

@@ -3,10 +3,9 @@
 use shunter_model::Problem;
 
 use super::CostRelaxation;
-use crate::activity::FEASIBILITY_TOLERANCE;
 
 /// A smaller violation is the rounding error of a long sum.
-const NEGLIGIBLE_VIOLATION: f64 = 0.01 * FEASIBILITY_TOLERANCE;
+const NEGLIGIBLE_VIOLATION: f64 = 1e-8;
 /// Each trial of a move computes the activities of the rows of its column.
 const MAX_TRIAL_COUNT: usize = 64;
 

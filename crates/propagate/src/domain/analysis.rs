@@ -220,7 +220,7 @@ impl Domain {
             _ => sign * value * self.get_bound_before(column, sign * value < 0.0, position).0,
         };
         let slack = Slack::compute(limit, row.iter().map(get_minimum_term));
-        self.weaken_antecedents(analysis, -slack.get_upper_bound(self.get_tolerance(side)));
+        self.weaken_antecedents(analysis, -slack.get_upper_bound());
     }
 
     /// Sets `antecedents` to the local bounds in the lowest activity of `sign * row` at `position`.

@@ -9,12 +9,12 @@ mod conflicts;
 
 use std::{collections::VecDeque, sync::Arc};
 
-use shunter_model::{FEASIBILITY_TOLERANCE, Problem, SparseVector};
+use shunter_model::{Problem, SparseVector};
 use shunter_tree::{Decision, Side};
 
 use self::{analysis::Analysis, conflicts::ConflictStore};
 pub use self::{analysis::LearnedConflicts, conflicts::Conflict};
-use crate::{Slack, derive_bound, tolerance::iterate_bound_tolerances};
+use crate::{Slack, derive_bound};
 
 /// Derived bounds of larger magnitude harm the simplex method more than they help.
 const MAX_DERIVED_BOUND: f64 = 1e9;
@@ -93,8 +93,6 @@ struct RowSide {
     slack: f64,
     /// No column is tightened while `slack` is at least this.
     max_term_range: f32,
-    /// The tolerance beyond [`FEASIBILITY_TOLERANCE`], from the bounds of continuous columns.
-    extra_tolerance: f32,
     infinite_term_count: u32,
     is_queued: bool,
 }
@@ -166,11 +164,6 @@ impl Domain {
             changed_columns: Vec::new(),
             is_changed: vec![false; problem.column_count()],
         };
-        for (row, amount) in iterate_bound_tolerances(problem) {
-            for side in &mut domain.sides[2 * row..2 * row + 2] {
-                side.extra_tolerance = (side.extra_tolerance + amount as f32).next_up();
-            }
-        }
         for side in 0..domain.sides.len() {
             domain.reset_side(side);
         }
@@ -213,7 +206,7 @@ impl Domain {
     }
 
     /// Returns the current bounds of the integer columns and the initial ones of the others, whose
-    /// derived bounds include the tolerance and would let an LP solution use it up.
+    /// derived bounds are rounded outward, so that an LP solution on one would violate its row.
     pub fn get_integer_bounds(&self) -> (Vec<f64>, Vec<f64>) {
         let select = |current: &[f64], initial: &[f64]| {
             let is_integer = self.problem.is_integer.iter();
@@ -407,15 +400,7 @@ impl Domain {
         }
     }
 
-    #[inline]
-    fn get_tolerance(&self, side: usize) -> f64 {
-        match side + 1 == self.sides.len() {
-            true => 0.0,
-            false => FEASIBILITY_TOLERANCE + f64::from(self.sides[side].extra_tolerance),
-        }
-    }
-
-    /// Refreshes a side, and returns an upper bound on its slack that includes the tolerance.
+    /// Refreshes a side, and returns an upper bound on its slack.
     fn recompute_side(&mut self, side: usize) -> f64 {
         let (row, sign, limit) = self.get_side(side);
         let get_minimum_term = |(column, value): (usize, f64)| {
@@ -426,7 +411,7 @@ impl Domain {
         self.visited_entry_count += 8 + 2 * row.len() as u64;
         let state = &mut self.sides[side];
         (state.slack, state.infinite_term_count) = (slack.finite_part, slack.infinite_term_count);
-        slack.get_upper_bound(self.get_tolerance(side))
+        slack.get_upper_bound()
     }
 
     fn propagate_side(&mut self, side: usize) -> Result<(), Reason> {

@@ -13,13 +13,13 @@ use std::{
 };
 
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_propagate::{RowTolerance, is_short_decimal};
 
 use super::{Certifier, EnclosedMultipliers};
 use crate::{
     CertifiedBound, ImpliedBounds, Limits, LpStatus, Simplex,
     exact::{Correction, DoubtfulColumn, NOISE_SHARE, WORK_LIMIT},
     factor::is_factorization_stopped,
+    zero_cost_rays::may_have_rounding_error,
 };
 
 /// The dual vector leaves each unbounded column this share of its cost, where that is possible.
@@ -57,7 +57,7 @@ impl RayDuals {
     /// a ray without a cost leave it, so that it has a dual of 0 in every proof.
     pub fn list_rounded_rows(&self, problem: &Problem) -> BTreeSet<usize> {
         let entries = self.columns.iter().flat_map(|x| problem.get_column(x.column).iter());
-        entries.filter(|entry| !is_short_decimal(entry.1)).map(|entry| entry.0).collect()
+        entries.filter(|entry| may_have_rounding_error(entry.1)).map(|entry| entry.0).collect()
     }
 
     /// Returns the columns whose rows get new duals.
@@ -124,10 +124,7 @@ impl Certifier {
         let bound = self.certify_enclosure(&enclosed, false).get_value();
         bound.is_finite().then_some(())?;
         let duals = enclosed.multipliers;
-        let tolerances = RowTolerance::compute_all(problem);
-        let gain: f64 = duals.iter().zip(tolerances.iter()).map(|(y, x)| y.abs() * x.value).sum();
         let costs = list_reduced_costs(problem, &bounds, &duals);
-        let bound = CertifiedBound::from_value_and_error(bound, 2.0 * gain).get_value();
         let mut result =
             RayDuals { duals, columns, wide_columns, includes_wide_columns, bound, costs };
         // Each finite limit bounds the same columns.

@@ -198,11 +198,6 @@ impl BasisSolver {
             || factorization.update_cycles > cost_factor * factorization.triangles.estimated_cycles
     }
 
-    /// Solves `B x = vector` in place (FTRAN).
-    pub fn solve_column(&mut self, vector: &mut WorkVector) {
-        solve_columns::<1>(self, &mut [vector], 1, 0, false);
-    }
-
     /// Solves `B result = right_side`, without lists of nonzeros.
     pub fn solve_dense_column(&mut self, right_side: &[f64], result: &mut [f64]) {
         solve_dense_column(self, right_side, result);

@@ -4,6 +4,7 @@ use std::cell::Cell;
 
 use super::dual::{DualOutcome, LARGE_DUAL_INFEASIBILITY, Perturbation};
 use super::{DUAL_TOLERANCE, Limits, LpStatus, PRIMAL_TOLERANCE, Simplex};
+use crate::{Precision, get_rounding_error_factor};
 
 /// The dual infeasibility that an optimal basis may have, in the first rounds.
 const OPTIMALITY_TOLERANCE: f64 = 1e-9;
@@ -50,8 +51,6 @@ pub(super) struct Budget<'a> {
     pub primal_slot_cycles: u64,
     /// Whether the next run of the dual simplex starts far from the optimum.
     pub is_cold: Cell<bool>,
-    /// Whether the solve went on after a ray that was not certified.
-    has_rejected_ray: Cell<bool>,
 }
 
 impl Budget<'_> {
@@ -98,15 +97,7 @@ impl Simplex {
             let status = self.run_phases(budget);
             self.restore_costs();
             self.publish_basic_values();
-            match status {
-                _ if !self.objective.is_finite() => self.reset_to_logical_basis(),
-                LpStatus::Optimal
-                    if budget.has_rejected_ray.take() && self.find_widened_ray(&budget.limits) =>
-                {
-                    LpStatus::Infeasible
-                }
-                _ => status,
-            }
+            if self.objective.is_finite() { status } else { self.reset_to_logical_basis() }
         };
         *self.status.insert(status)
     }
@@ -121,7 +112,6 @@ impl Simplex {
             check_count: Cell::new(0),
             cycle_limit: u64::MAX,
             primal_slot_cycles: 0,
-            has_rejected_ray: Cell::new(false),
             is_cold: Cell::new(
                 self.iteration_count == 0 && !limits.is_estimate && self.is_logical_basis(),
             ),
@@ -319,7 +309,6 @@ impl Simplex {
                     if self.confirm_infeasibility(position, sign, limit) {
                         return LpStatus::Infeasible;
                     }
-                    budget.has_rejected_ray.set(true);
                     budget.count_recovery(self);
                     self.refresh_dual_state();
                 }
@@ -350,7 +339,7 @@ impl Simplex {
             return false;
         }
         self.scaled.unscale_multipliers(&self.inverse_row.values, sign, &mut self.farkas_ray);
-        if !self.is_phase_one && self.certify_infeasibility(objective_limit) {
+        if !self.is_phase_one && self.certify_infeasibility(objective_limit, Precision::Plain) {
             return true;
         }
         if self.solver.has_updates() {
@@ -365,15 +354,28 @@ impl Simplex {
             variable.tolerance = 2.0 * infeasibility;
             return false;
         }
-        // The verifier may accept points of this region, and the search then needs its bound. The
-        // ratio test allows half of the variable's tolerance.
-        let ray_tolerance = self.certifier.get_ray_tolerance();
-        if !self.is_phase_one && variable.tolerance < 2.0 * ray_tolerance {
-            self.widened_tolerances.push((index, variable.tolerance));
-            variable.tolerance = 2.5 * ray_tolerance;
-            return false;
+        if self.is_phase_one
+            || self.certify_infeasibility(objective_limit, Precision::Compensated)
+            || infeasibility > self.estimate_ray_error()
+        {
+            return true;
         }
-        true
+        // The decimal data may be feasible, and the search then needs a bound. The ratio test allows
+        // half of the variable's tolerance.
+        let tolerance = &mut self.variables[index].tolerance;
+        self.widened_tolerances.push((index, std::mem::replace(tolerance, 2.5 * infeasibility)));
+        false
+    }
+
+    /// Returns the rounding error of the Farkas ray's combination of rows at the basic solution.
+    fn estimate_ray_error(&mut self) -> f64 {
+        self.publish_basic_values();
+        let problem = &self.scaled.problem;
+        let estimate_error = |(row, multiplier): (usize, &f64)| {
+            let (_, magnitude) = problem.compute_activity_and_magnitude(row, &self.column_values);
+            multiplier.abs() * magnitude * get_rounding_error_factor(problem.get_row(row).len())
+        };
+        self.farkas_ray.iter().enumerate().filter(|entry| *entry.1 != 0.0).map(estimate_error).sum()
     }
 
     /// Perturbs the costs if degeneracy calls for it. Returns the new count of degenerate pivots.

@@ -10,7 +10,6 @@ use crate::{
     CertifiedBound, ExactResult,
     certifier::EnclosedMultipliers,
     exact::{Correction, DoubtfulColumn, WORK_LIMIT, solve_within_work},
-    widen_problem,
 };
 
 /// A bound this far from the value magnifies rounding errors too much.
@@ -60,7 +59,6 @@ impl Simplex {
     /// simplex method decides the ray's rows.
     pub(super) fn certify_corrected_ray(&mut self, target: f64) -> CertifiedBound {
         self.attempt_exact_proof(target, |simplex, remaining_work| {
-            (!simplex.list_doubtful_columns(true).is_empty()).then_some(())?;
             let bound = simplex.certify_correction(true, target, remaining_work);
             if bound.reaches(target) {
                 return Some(bound);
@@ -69,9 +67,7 @@ impl Simplex {
             let rows = Vec::from_iter((0..ray.len()).filter(|&row| ray[row] != 0.0));
             let subsystem =
                 problem.extract_subsystem(&rows, &simplex.column_lower, &simplex.column_upper);
-            let widened =
-                widen_problem(&subsystem, simplex.certifier.compute_covered_violation(ray));
-            (solve_within_work(&widened, remaining_work, &|| false) == ExactResult::Infeasible)
+            (solve_within_work(&subsystem, remaining_work, &|| false) == ExactResult::Infeasible)
                 .then_some(CertifiedBound::INFEASIBLE)
         })
     }

@@ -40,7 +40,7 @@ pub use self::warm_start::State;
 use self::working_set::WorkingSet;
 use crate::factor::BasisSolver;
 use crate::work_vector::WorkVector;
-use crate::{CertifiedBound, Certifier, RoundedRows};
+use crate::{CertifiedBound, Certifier};
 
 /// In scaled units. Variables with a large scale get less, to hold it in unscaled units too.
 const PRIMAL_TOLERANCE: f64 = 1e-7;
@@ -199,7 +199,6 @@ pub struct Simplex {
     repair_failure_count: u32,
     /// The number of exact proofs still to skip after a failed one.
     skipped_proof_count: usize,
-    rounded_rows: RoundedRows,
     /// `(variable, previous tolerance)` for the tolerances that hold only until the next solve.
     widened_tolerances: Vec<(usize, f64)>,
 }
@@ -207,8 +206,7 @@ pub struct Simplex {
 impl Simplex {
     /// Creates the relaxation of `problem`, with the basis of the logicals.
     pub fn new(problem: &Problem) -> Self {
-        let scaled = ScaledProblem::new(problem, &compute_column_scales(problem));
-        Self { rounded_rows: RoundedRows::new(problem), ..Self::from_scaled(scaled) }
+        Self::from_scaled(ScaledProblem::new(problem, &compute_column_scales(problem)))
     }
 
     fn from_scaled(scaled: ScaledProblem) -> Self {
@@ -281,7 +279,6 @@ impl Simplex {
             cached_bound: None,
             repair_failure_count: 0,
             skipped_proof_count: 0,
-            rounded_rows: RoundedRows::default(),
             widened_tolerances: Vec::new(),
             scaled: Arc::new(scaled),
         };
@@ -378,11 +375,6 @@ impl Simplex {
     /// Returns the row multipliers behind [`LpStatus::Infeasible`], signed like the duals.
     pub fn get_farkas_ray(&self) -> &[f64] {
         &self.farkas_ray
-    }
-
-    /// Returns the part of the certified Farkas ray's value that covers the feasibility tolerance.
-    pub fn get_farkas_tolerance(&self) -> f64 {
-        self.certifier.get_ray_tolerance()
     }
 
     /// Returns the direction, by column, behind [`LpStatus::Unbounded`].

@@ -193,7 +193,6 @@ impl Simplex {
         (new.objective, new.random_state) = (self.objective, self.random_state);
         (new.race, new.approximation_cycles) = (self.race, self.approximation_cycles);
         new.column_values = std::mem::take(&mut self.column_values);
-        new.rounded_rows = std::mem::take(&mut self.rounded_rows);
         *self = new;
     }
 }

@@ -135,21 +135,15 @@ fn implied_bound_is_rounded_outward() {
 }
 
 #[test]
-fn ray_covers_the_tolerance_of_rows_and_continuous_bounds() {
-    let mut certifier = Certifier::new(&build_single_row_problem(1.0, 2.999997, INFINITY));
-    let upper = 0.999999;
-    assert_eq!(certifier.certify_ray(&[0.0], &[upper - 1.3e-6], &[7.0]), CertifiedBound::TRIVIAL);
-    assert_eq!(
-        certifier.certify_ray(&[0.0], &[upper - 1.35e-6], &[7.0]),
-        CertifiedBound::INFEASIBLE
-    );
-}
-
-#[test]
-fn ray_without_rounded_numbers_covers_half_the_tolerance() {
-    let mut certifier = Certifier::new(&build_single_row_problem(1.0, 3.0, INFINITY));
-    assert_eq!(certifier.certify_ray(&[0.0], &[1.0 - 6.5e-7], &[7.0]), CertifiedBound::TRIVIAL);
-    assert_eq!(certifier.certify_ray(&[0.0], &[1.0 - 7e-7], &[7.0]), CertifiedBound::INFEASIBLE);
+fn ray_proves_every_infeasibility_beyond_rounding_error() {
+    for (side, upper) in [(2.999997, 0.999999), (3.0, 1.0)] {
+        let mut certifier = Certifier::new(&build_single_row_problem(1.0, side, INFINITY));
+        assert_eq!(certifier.certify_ray(&[0.0], &[upper], &[7.0]), CertifiedBound::TRIVIAL);
+        for margin in [1.35e-6, 1.3e-6, 7e-7, 6.5e-7, 2e-9, 1e-13] {
+            let bound = certifier.certify_ray(&[0.0], &[upper - margin], &[7.0]);
+            assert_eq!(bound, CertifiedBound::INFEASIBLE, "side={side}, margin={margin}");
+        }
+    }
 }
 
 /// In binary, 0.1 + 0.2 is above 0.3.
@@ -168,7 +162,7 @@ fn bound_covers_a_point_that_is_feasible_only_in_decimal() {
 }
 
 #[test]
-fn bound_covers_a_badly_scaled_row_unless_it_prunes() {
+fn bound_of_a_badly_scaled_row_is_independent_of_the_threshold() {
     let certify_bound = |side: f64, threshold: f64| {
         let mut builder = ProblemBuilder::default();
         let amount = builder.add_column(1.0, 0.0, 9.0, false);
@@ -177,9 +171,8 @@ fn bound_covers_a_badly_scaled_row_unless_it_prunes() {
         simplex.solve(&Limits::default());
         simplex.certify(threshold).bound.get_value()
     };
-    assert!(certify_bound(1.01e-4, f64::INFINITY) <= 1.0);
-    assert!(certify_bound(1.01e-4, 2.0) <= 1.0);
-    assert!((1.01 - 1e-12..=1.01).contains(&certify_bound(1.01e-4, 1.009)));
-    // Here the tolerance cannot decide feasibility, so each solution is made exact.
+    for threshold in [f64::INFINITY, 2.0, 1.009] {
+        assert!((1.01 - 1e-12..=1.01).contains(&certify_bound(1.01e-4, threshold)));
+    }
     assert!((1.0 - 1e-12..=1.0).contains(&certify_bound(1e-4, f64::INFINITY)));
 }

@@ -230,9 +230,4 @@ impl LockstepProber {
         let certifier = self.certifier.get_or_insert_with(|| simplex.certifier.clone());
         certifier.certify_duals(&self.lower, &self.upper, &self.duals)
     }
-
-    /// Returns the argument of [`CertifiedBound::cover_tolerance`] for the last certified child.
-    pub fn compute_objective_gain(&self, simplex: &Simplex) -> f64 {
-        simplex.rounded_rows.covered.compute_objective_gain(&self.duals)
-    }
 }
