@@ -8,7 +8,7 @@ use rand::{
     seq::{IndexedRandom, index::sample},
 };
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_model::{Model, ProblemBuilder, Sense};
+use shunter_model::{Decimal, Model, ProblemBuilder, Sense};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DataKind {
@@ -22,15 +22,13 @@ pub enum DataKind {
     LargeInteger,
 }
 
-/// A bounded minimization model, and a point that `Problem::verify_solution` accepts.
+/// A bounded minimization model, and a point that is exactly feasible before its rounding to `f64`.
 #[derive(Clone, Debug)]
 pub struct PlantedModel {
     pub model: Model,
     pub kind: DataKind,
-    /// Whether the point may violate rows and bounds by up to 4e-7. Otherwise it is exactly feasible.
+    /// Whether sides and bounds were moved outward, by up to 4e-7, to contain the point.
     pub uses_tolerance: bool,
-    /// Whether its continuous values were moved, so that it may need the tolerance on any data.
-    pub is_shifted: bool,
     pub values: Vec<f64>,
     pub objective: f64,
 }
@@ -77,7 +75,6 @@ pub fn generate_planted_model(seed: u64) -> PlantedModel {
     PlantedModel {
         model,
         kind,
-        is_shifted,
         uses_tolerance: is_shifted || kind == RoundedFraction,
         values,
         objective,
@@ -94,6 +91,28 @@ fn convert_to_float(value: &RBig) -> f64 {
     format!("{digits}e-30").parse().expect("the text is a number")
 }
 
+/// Returns the number that the finite `value` stands for in a problem.
+pub(crate) fn to_rational(value: f64) -> RBig {
+    if value.fract() == 0.0 {
+        return RBig::try_from(value).expect("value is finite");
+    }
+    let Decimal { mantissa, exponent } = Decimal::from_f64(value);
+    let power = RBig::from(10).pow(exponent.unsigned_abs() as usize);
+    RBig::from(mantissa) / power
+}
+
+/// Returns the narrowest range that contains `lower..=upper` and `value`.
+fn extend_range((lower, upper): (f64, f64), value: &RBig) -> (f64, f64) {
+    let extend_upper = |side: f64, value: &RBig| {
+        let mut side = side.max(convert_to_float(value));
+        while side.is_finite() && to_rational(side) < *value {
+            side = side.next_up();
+        }
+        side
+    };
+    (0.0 - extend_upper(-lower, &-value), extend_upper(upper, value))
+}
+
 struct Draft {
     kind: DataKind,
     random: Xoshiro256PlusPlus,
@@ -101,7 +120,7 @@ struct Draft {
     digit_count: usize,
     builder: ProblemBuilder,
     point: Vec<RBig>,
-    /// The planted point is `point + shifts`. The sides omit the shifts that the tolerance covers.
+    /// The planted point is `point + shifts`.
     shifts: Vec<RBig>,
 }
 
@@ -167,6 +186,9 @@ impl Draft {
                 shift = create_fraction(self.choose(&[-3, -1, 1, 3]), 10i64.pow(exponent));
             }
         }
+        let ProblemBuilder { column_lower: lower, column_upper: upper, .. } = &mut self.builder;
+        (lower[column], upper[column]) =
+            extend_range((lower[column], upper[column]), &(&self.point[column] + &shift));
         self.shifts.push(shift);
     }
 
@@ -220,7 +242,7 @@ impl Draft {
         };
         let (lower, upper) = (draw_side(-1), draw_side(1));
         let side = self.round_to_digits(&activity);
-        let (mut lower, mut upper) = match self.random.random_range(0..9) {
+        let (lower, upper) = match self.random.random_range(0..9) {
             _ if self.random.random_bool(equality_share) => (side, side),
             0 => (lower, upper),
             1..5 => (lower, f64::INFINITY),
@@ -230,22 +252,13 @@ impl Draft {
             entries.iter().map(|(column, value)| (*column, self.round_to_digits(value))).collect();
         let get_term = |&(column, value): &(usize, f64)| value * self.get_value(column);
         let rounded_activity: f64 = rounded.iter().map(get_term).sum();
-        // A side above 1e10 can lose a shift in its rounding, and is then a short number that the point violates.
-        let continuous = rounded.iter().filter(|entry| !self.builder.is_integer[entry.0]);
-        let term_error =
-            0.5 * f64::EPSILON * continuous.map(|entry| get_term(entry).abs()).sum::<f64>();
-        let short_side = RBig::from((side * 1e3).round() as i128) / RBig::from(1000);
-        let lost_shift = convert_to_float(&(&activity - short_side));
-        if format!("{side:.12e}").parse() == Ok(side) && side.abs() > 1e9 {
-            if lost_shift > 9e-7 + term_error && upper == side {
-                upper = upper.next_up();
-            } else if -lost_shift > 9e-7 + term_error && lower == side {
-                lower = lower.next_down();
-            }
-        }
         if self.kind != DataKind::RoundedFraction
             || (lower - rounded_activity).max(rounded_activity - upper) <= 4e-7
         {
+            let exact_activity = rounded.iter().fold(RBig::ZERO, |sum, &(column, value)| {
+                sum + to_rational(value) * (&self.point[column] + &self.shifts[column])
+            });
+            let (lower, upper) = extend_range((lower, upper), &exact_activity);
             self.builder.add_row(lower, upper, rounded);
         }
     }

@@ -66,7 +66,7 @@ impl RowStructure {
             match is_one_sign {
                 true if iter_entries().all(is_choice) => CHOICE_ROWS,
                 true => CAPACITY_ROWS,
-                false if problem.row_lower[row] == problem.row_upper[row] => FLOW_ROWS,
+                false if problem.is_narrow_row(row) => FLOW_ROWS,
                 false => LINK_ROWS,
             }
         };

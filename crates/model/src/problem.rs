@@ -49,6 +49,14 @@ impl Problem {
     pub fn get_row(&self, row: usize) -> SparseVector<'_> {
         self.rows.get_vector(row)
     }
+
+    /// Returns whether `row` is an equation, or a range as narrow as one with an allowance. This is for
+    /// the detection of structure: no deduction may take such a range for an equation.
+    #[inline]
+    pub fn is_narrow_row(&self, row: usize) -> bool {
+        const MAX_WIDTH: f64 = 3e-6;
+        self.row_upper[row] - self.row_lower[row] <= MAX_WIDTH
+    }
 }
 
 /// Builds a [`Problem`] from columns and then rows.

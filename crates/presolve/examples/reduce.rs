@@ -1,16 +1,20 @@
-//! Prints the reduced size and the presolve time of a model as JSON.
+//! Prints the reduced size and the presolve time of a canonical model as JSON.
 //!
 //! Usage: `reduce MODEL [REDUCED_MPS [REDUCED_VALUES]]`. `REDUCED_VALUES` holds one number for each
 //! reduced column; the point is postsolved and verified.
 
 use std::{error::Error, path::Path, sync::atomic::AtomicBool, time::Instant};
 
-use shunter_model::{Model, Sense, read_model, write_mps_file};
+use shunter_acceptance::accept_solution;
+use shunter_model::{Model, Sense, apply_allowances, read_model, write_mps_file};
 use shunter_presolve::{Mode, Options, presolve};
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let model = read_model(Path::new(arguments.first().ok_or("missing MODEL")?), None)?;
+    let mut model = read_model(Path::new(arguments.first().ok_or("missing MODEL")?), None)?;
+    let (widened, _) = apply_allowances(&model.problem, &Default::default(), &Default::default());
+    let has_allowances = widened != model.problem;
+    model.problem = widened.round_integer_rows();
     let start = Instant::now();
     let result = presolve(&model.problem, &Options::new(Mode::Full), &AtomicBool::new(false));
     let seconds = start.elapsed().as_secs_f64();
@@ -31,7 +35,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             .map(str::parse)
             .collect::<Result<_, _>>()?;
         let verified =
-            model.problem.verify_solution(&mut presolved.postsolve.restore_solution(&values));
+            accept_solution(&model.problem, &mut presolved.postsolve.restore_solution(&values));
         let value = verified.map_err(|violations| model.describe_violation(&violations[0]))?;
         objective = model.sense.convert_objective(value).to_string();
     } else if let Some(path) = arguments.get(1) {
@@ -45,7 +49,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         write_mps_file(&reduced, Path::new(path))?;
     }
     println!(
-        r#"{{"seconds": {seconds}, "size": {size:?}, "step": {step}, "objective": {objective}}}"#
+        r#"{{"seconds": {seconds}, "size": {size:?}, "step": {step}, "objective": {objective}, "has_allowances": {has_allowances}}}"#
     );
     Ok(())
 }

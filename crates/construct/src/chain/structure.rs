@@ -65,7 +65,7 @@ impl ChainStructure {
                 short_positions.insert(row, positions[..SHORT_COLUMN_COUNT].to_vec());
                 return RowRank::Long;
             }
-            let is_flow = problem.row_lower[row] == problem.row_upper[row]
+            let is_flow = problem.is_narrow_row(row)
                 && entries.values.iter().any(|value| value * entries.values[0] < 0.0);
             if is_flow { RowRank::Flow } else { RowRank::Local }
         };
@@ -134,10 +134,9 @@ impl ChainStructure {
 /// at a station are, or not at all, as a distance with integer data.
 fn find_integral_columns(problem: &Problem) -> Vec<bool> {
     let (mut sets, mut row_votes) = (DisjointSets::new(problem.column_count()), Vec::new());
-    for row in
-        (0..problem.row_count()).filter(|&row| problem.row_lower[row] == problem.row_upper[row])
-    {
-        let (entries, side) = (problem.get_row(row), problem.row_lower[row]);
+    for row in (0..problem.row_count()).filter(|&row| problem.is_narrow_row(row)) {
+        let (entries, side) =
+            (problem.get_row(row), problem.row_lower[row].midpoint(problem.row_upper[row]));
         let mut continuous = entries.iter().filter(|entry| !problem.is_integer[entry.0]);
         let Some((first, unit)) = continuous.next() else { continue };
         continuous.clone().for_each(|(column, _)| sets.merge_sets(first, column));

@@ -167,7 +167,7 @@ fn assign_columns(problem: &Problem, is_candidate: &[bool]) -> Vec<[Option<(usiz
         |row: usize| problem.get_row(row).iter().filter(|entry| !is_binary(problem, entry.0));
     let mut rows: Vec<usize> = (0..is_candidate.len()).filter(|&row| is_candidate[row]).collect();
     rows.sort_by_cached_key(|&row| {
-        let is_inequality = problem.row_lower[row] != problem.row_upper[row];
+        let is_inequality = !problem.is_narrow_row(row);
         let has_weights = list_flows(row).any(|entry| entry.1.abs() != 1.0);
         (is_inequality, has_weights, list_flows(row).count() < problem.get_row(row).len())
     });

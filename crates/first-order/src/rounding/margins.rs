@@ -37,7 +37,7 @@ fn describe_budget(problem: &Problem, values: &[f64], row: usize) -> Option<Budg
     let entries = problem.get_row(row).iter();
     let mut singletons = entries.clone().filter(|entry| problem.get_column(entry.0).len() == 1);
     let (sign, total_column) = match (problem.row_lower[row], problem.row_upper[row]) {
-        (lower, upper) if lower == upper => {
+        _ if problem.is_narrow_row(row) => {
             let total = singletons.clone().find(|entry| values[entry.0] >= MIN_USAGE)?;
             (-total.1.signum(), Some(total))
         }

@@ -7,6 +7,7 @@ use dashu_ratio::RBig;
 use shunter_model::{Problem, SparseVector};
 
 use super::exact_lp::{Inequality, LpAnswer, solve_exact_lp};
+use crate::planted::to_rational;
 
 /// Far above the rounding error of a sum of a few hundred terms, relative to their magnitudes.
 const ROUNDING_MARGIN: f64 = 1e-11;
@@ -87,10 +88,6 @@ pub fn enumerate_feasible_points(problem: &Problem) -> Vec<Vec<f64>> {
         }
     });
     points
-}
-
-fn to_rational(value: f64) -> RBig {
-    RBig::try_from(value).expect("value is finite")
 }
 
 /// Returns an interval that contains the sum of `terms` for all points within the bounds.

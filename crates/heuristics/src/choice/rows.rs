@@ -195,7 +195,7 @@ fn find_movable_columns(problem: &Problem, values: &[f64]) -> Vec<bool> {
         let get_index = |column: usize| is_candidate[column].then_some(column as u32);
         let residual = ResidualRow::new(problem, row, values, get_index);
         let is_positive = residual.is_positive();
-        let is_balance = !is_positive && problem.row_lower[row] == problem.row_upper[row];
+        let is_balance = !is_positive && problem.is_narrow_row(row);
         for (column, value) in residual.entries {
             is_movable[column as usize] &= !(is_balance || is_positive && value > residual.upper);
         }

@@ -6,11 +6,12 @@ use crate::common::{
     generate_assignment_problem, generate_structured_problem,
     near_structure::generate_near_structure,
 };
+use shunter_acceptance::accept_solution;
 use shunter_generate::random::{
     Answer, RandomOptions, enumerate_feasible_points, generate_random_model, solve_by_enumeration,
 };
-use shunter_model::{Problem, ProblemBuilder};
-use shunter_presolve::{Infeasible, Mode, Options, Presolved, is_integer, presolve};
+use shunter_model::{Problem, ProblemBuilder, apply_allowances};
+use shunter_presolve::{Infeasible, Mode, Options, Presolved, presolve};
 
 fn get_seed_count() -> u64 {
     std::env::var("SHUNTER_SEED_COUNT").map_or(1500, |text| text.parse().unwrap())
@@ -46,31 +47,6 @@ fn run_presolve(problem: &Problem, mode: Mode) -> Result<Presolved, Infeasible> 
         &Options { mode, add_cardinality_column: mode != Mode::ColumnPreserving },
         &AtomicBool::new(false),
     )
-}
-
-/// Copies `rows`, widening the inexact ones by the rounding error that a substitution may cause.
-fn copy_rows(problem: &Problem, rows: impl IntoIterator<Item = usize>, margin: f64) -> Problem {
-    let mut builder = ProblemBuilder::default();
-    builder.objective_offset = problem.objective_offset;
-    for column in 0..problem.column_count() {
-        let margin = if problem.is_integer[column] { 0.0 } else { margin };
-        let (lower, upper) =
-            (problem.column_lower[column] - margin, problem.column_upper[column] + margin);
-        builder.add_column(problem.objective[column], lower, upper, problem.is_integer[column]);
-    }
-    for row in rows {
-        let is_exact = problem
-            .get_row(row)
-            .iter()
-            .all(|(column, value)| problem.is_integer[column] && is_integer(value));
-        let margin = if is_exact { 0.0 } else { margin };
-        builder.add_row(
-            problem.row_lower[row] - margin,
-            problem.row_upper[row] + margin,
-            problem.get_row(row).iter(),
-        );
-    }
-    builder.build()
 }
 
 fn assert_close(actual: f64, expected: f64, label: &str) {
@@ -110,7 +86,11 @@ fn check_optimum(problem: &Problem, expected: &Answer, mode: Mode, label: &str) 
             assert_eq!(*expected, Answer::Infeasible, "{label}");
             if mode == Mode::Full && problem.column_upper.iter().all(|bound| bound.is_finite()) {
                 assert_eq!(
-                    solve_by_enumeration(&copy_rows(problem, rows, 0.0)),
+                    solve_by_enumeration(&problem.extract_subsystem(
+                        &rows,
+                        &problem.column_lower,
+                        &problem.column_upper
+                    )),
                     Answer::Infeasible,
                     "{label}"
                 );
@@ -120,19 +100,16 @@ fn check_optimum(problem: &Problem, expected: &Answer, mode: Mode, label: &str) 
     };
     let reduced = &presolved.problem;
     reduced.validate().unwrap();
-    let (mut optimum, expected) = match (
-        solve_by_enumeration(&copy_rows(reduced, 0..reduced.row_count(), 1e-11)),
-        expected,
-    ) {
+    let (mut optimum, expected) = match (solve_by_enumeration(reduced), expected) {
         (Answer::Optimal(optimum), Answer::Optimal(expected)) => (optimum, expected),
         (actual, expected) => {
             return assert_eq!(actual, *expected, "{label}\n{problem:?}\n{reduced:?}");
         }
     };
     assert_close(optimum.objective, expected.objective, label);
-    reduced.verify_solution(&mut optimum.values).unwrap();
+    accept_solution(reduced, &mut optimum.values).unwrap();
     let restored =
-        problem.verify_solution(&mut presolved.postsolve.restore_solution(&optimum.values));
+        accept_solution(problem, &mut presolved.postsolve.restore_solution(&optimum.values));
     assert_close(
         restored.unwrap_or_else(|violations| panic!("{label}: {violations:?}")),
         expected.objective,
@@ -157,7 +134,7 @@ fn optimum_and_status_are_preserved() {
     }
 }
 
-/// The scaled data are inexact, so a tight row is violated or slack by rounding error.
+/// The scaled data are inexact, so rows get allowances and equations become narrow ranges.
 #[test]
 fn inexact_scaling_does_not_change_the_optimum() {
     const SCALES: [f64; 7] = [0.1, 1.0 / 3.0, 1.0, 7.3, 0.007, 12345.678, 0.7];
@@ -198,12 +175,10 @@ fn inexact_scaling_does_not_change_the_optimum() {
             .chain(problem.column_upper.iter())
             .all(|bound| bound.is_finite());
         if is_bounded {
-            check_optimum(
-                &builder.build(),
-                &solve_by_enumeration(&problem),
-                Mode::Full,
-                &format!("seed {seed}"),
-            );
+            let (canonical, _) =
+                apply_allowances(&builder.build(), &Default::default(), &Default::default());
+            let (expected, label) = (solve_by_enumeration(&canonical), format!("seed {seed}"));
+            check_optimum(&canonical, &expected, Mode::Full, &label);
         }
     }
 }
@@ -241,7 +216,7 @@ fn every_reduced_point_postsolves_to_a_feasible_point() {
         let Ok(presolved) = run_presolve(&problem, Mode::Full) else { continue };
         for values in enumerate_feasible_points(&presolved.problem) {
             let objective =
-                problem.verify_solution(&mut presolved.postsolve.restore_solution(&values));
+                accept_solution(&problem, &mut presolved.postsolve.restore_solution(&values));
             assert_close(
                 objective.expect(&label),
                 presolved.problem.compute_objective(&values),

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicBool;
 
+use shunter_acceptance::accept_solution;
 use shunter_generate::random::solve_by_enumeration;
 use shunter_model::{Format, Problem, ProblemBuilder, parse_model};
 use shunter_presolve::{Infeasible, Mode, Options, Presolved, presolve, presolve_with_bounds};
@@ -20,9 +21,11 @@ fn run_presolve(text: &str, mode: Mode) -> Result<Presolved, Infeasible> {
 fn solve_through_presolve(text: &str) -> f64 {
     let presolved = run_presolve(text, Mode::Full).unwrap();
     let optimum = solve_by_enumeration(&presolved.problem).into_optimum().unwrap();
-    parse_problem(text)
-        .verify_solution(&mut presolved.postsolve.restore_solution(&optimum.values))
-        .unwrap()
+    accept_solution(
+        &parse_problem(text),
+        &mut presolved.postsolve.restore_solution(&optimum.values),
+    )
+    .unwrap()
 }
 
 #[test]
@@ -38,6 +41,29 @@ fn integer_rows_are_exact_with_large_coefficients_and_fractional_sides() {
     assert_eq!(solve_through_presolve(large), -1.0);
     let fractional = "min; -x - y; st; x + y <= 2.9999999; bounds; x <= 5; y <= 5; general; x y";
     assert_eq!(solve_through_presolve(fractional), -2.0);
+}
+
+#[test]
+fn narrow_ranges_and_domains_keep_their_amplified_optimum() {
+    for (text, expected) in [
+        ("min; -1e9 x; st; x + y <= 5; x - y >= -2; bounds; x <= 1e-7", -100.0),
+        ("min; -z; st; z - 1e9 x <= 0; x + y <= 1e-7; general; z", -100.0),
+        ("min; 1e9 x - 1e9 y; st; x - y >= -1e-8; x - y <= 1e-8; bounds; x <= 1e-3", -10.0),
+    ] {
+        assert!((solve_through_presolve(text) - expected).abs() < 1e-6, "{text}");
+    }
+}
+
+#[test]
+fn nearly_redundant_rows_and_bounds_still_bind() {
+    for (text, expected) in [
+        ("min; -1e6 x - 2e6 y; st; x + y <= 1.9999999995; bounds; x <= 1; y <= 1", -2999999.9995),
+        ("min; x; st; x - 2 y - 3 z = 0; bounds; x >= 1e-8; binary; y z", 2.0),
+        ("min; 100 z; st; x >= 0.062500002; x - w - z <= 0; w <= 0.0625; binary; z", 100.0),
+        ("min; -x - y; st; 0.5 x + 0.5 y <= 0.9999999995; binary; x y", -1.0),
+    ] {
+        assert!((solve_through_presolve(text) - expected).abs() < 1e-6, "{text}");
+    }
 }
 
 #[test]
@@ -131,7 +157,7 @@ fn items_are_fixed_to_interchangeable_bins() {
     assert!(reduced.column_count() <= 6, "{} of 12 columns remain", reduced.column_count());
     let is_optimal = |mask: &u32| {
         let values = (0..reduced.column_count()).map(|column| f64::from(mask >> column & 1));
-        reduced.verify_solution(&mut Vec::from_iter(values)) == Ok(18.0)
+        accept_solution(&reduced, &mut Vec::from_iter(values)) == Ok(18.0)
     };
     // Up to the order of the bins, `a` shares one with `b` or with `c`.
     assert!((1..=2).contains(&(0..1 << reduced.column_count()).filter(is_optimal).count()));
@@ -188,7 +214,7 @@ fn zero_cost_ray_is_cut_to_one_period() {
         assert!(problem.column_upper.iter().all(|bound| bound.is_finite()), "{rest}");
         assert_eq!(solve_through_presolve(&text), 1.0, "{rest}");
         let mut start = postsolve.reduce_solution(&[302.0, 201.0, 0.0]);
-        assert_eq!(problem.verify_solution(&mut start), Ok(1.0), "{rest}");
+        assert_eq!(accept_solution(&problem, &mut start), Ok(1.0), "{rest}");
     }
 }
 
@@ -224,7 +250,10 @@ fn large_shuffled_problem_is_renumbered_and_postsolved() {
     (0..COUNT).step_by(4).for_each(|position| values[get_column(position)] = 0.0);
     let mut reduced_values = postsolve.reduce_solution(&values);
     assert_eq!(postsolve.restore_solution(&reduced_values), values);
-    assert_eq!(reduced.verify_solution(&mut reduced_values), problem.verify_solution(&mut values));
+    assert_eq!(
+        accept_solution(&reduced, &mut reduced_values),
+        accept_solution(&problem, &mut values)
+    );
 }
 
 /// Returns the largest coefficient of `column` after the reductions that keep all columns.
