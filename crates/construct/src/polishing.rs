@@ -81,7 +81,7 @@ impl Attempt<'_> {
                 objective: self.problem.compute_objective(values),
                 values: values.into(),
             }),
-            Submission::Rejected | Submission::BelowBound => None,
+            Submission::Rejected => None,
         }
     }
 }

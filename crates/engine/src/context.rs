@@ -19,10 +19,7 @@ pub enum Request {
 pub enum Submission {
     /// Feasible in the original model. The threshold now accounts for it.
     Feasible { objective: f64 },
-    /// Verified but refused: it needs the feasibility tolerance to lie below a proven bound or to
-    /// satisfy a strict inequality, or it is just beyond the objective limit. That closes no node.
-    BelowBound,
-    /// The verifier refused it, so its node has to be branched on.
+    /// No completion was found, or it is just beyond the objective limit. That closes no node.
     Rejected,
 }
 
@@ -35,11 +32,11 @@ pub trait SearchContext {
     /// Cheap enough for each node. Inside a long node, engines poll for [`Request::Stop`].
     fn poll_request(&mut self) -> Request;
 
-    /// Verifies a candidate with one value per column, and makes it the incumbent if it is better.
+    /// Completes a candidate with one value per column, and makes it the incumbent if it is better.
     fn submit_solution(&mut self, values: &[f64]) -> Submission;
 
-    /// Submits the best point with the integer columns of `values`, found in exact arithmetic.
-    /// Returns whether no better one is left. It is slow: the last resort for a leaf.
+    /// Submits the best point with the integer columns of `values`, with exact continuous values.
+    /// Returns whether a certificate excludes a better one. It is slow: the last resort for a leaf.
     fn solve_leaf_exactly(&mut self, _values: &[f64]) -> bool {
         false
     }

@@ -79,7 +79,7 @@ impl SearchContext for TestContext<'_> {
     }
 
     fn submit_solution(&mut self, values: &[f64]) -> Submission {
-        let Ok(objective) = self.problem.verify_solution(&mut values.to_vec()) else {
+        let Some(objective) = crate::accept_candidate(self.problem, &mut values.to_vec()) else {
             return Submission::Rejected;
         };
         let is_better = self.outcome.objective.is_none_or(|best| objective < best);

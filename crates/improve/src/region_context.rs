@@ -27,7 +27,7 @@ impl TaskContext for RegionContext<'_> {
     }
 
     fn submit_solution(&mut self, values: &[f64]) -> Submission {
-        let verdict = self.problem.verify_solution(&mut values.to_vec());
+        let verdict = shunter_engine::accept_candidate(self.problem, &mut values.to_vec());
         verdict.map_or(Submission::Rejected, |objective| Submission::Feasible { objective })
     }
 

@@ -113,8 +113,7 @@ impl Formulation {
     }
 
     /// Translates the result of an engine for the frontier.
-    pub fn export_exploration(&self, exploration: &mut Exploration, shared: &Shared) {
-        exploration.subtree.map_open_bounds(|bound| shared.cover_margins(bound));
+    pub fn export_exploration(&self, exploration: &mut Exploration) {
         self.columns.expand_branches(exploration);
         for leaf in &mut exploration.open_leaves {
             leaf.hint = (leaf.hint.take()).map(|hint| {

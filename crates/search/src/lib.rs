@@ -1,61 +1,45 @@
 //! The search of one process: presolve, the thread pool, engine selection and the general engine.
 //!
 //! Invariants:
+//! - The problem is exact data. No code here reads a tolerance from its digits or its size.
 //! - A reduction after [`prepare`] excludes only points that are infeasible or not below the cutoff,
 //!   so each leaf stays valid by itself. Only a sub-MIP may do more: it closes all leaves or none.
 //! - Only a certified bound closes a node. A numerical failure leads to a branch or an open leaf.
-//! - A solution prunes only after it passed the verifier in the original columns and was reported.
+//! - A solution prunes only after it passed the acceptance test in the original columns and was reported.
 
-mod amplification;
+mod accurate_lp;
 mod atomic_float;
 mod completion;
 mod conflict_message;
 mod count;
-mod dependent_rows;
-mod exact_leaf;
 mod formulation;
 mod general;
 mod heuristics;
 mod learning;
-mod least_violation;
-mod nearest_point;
-mod nested_search;
-mod noise_charges;
-mod objective_rounding;
-mod objective_shift;
-mod polish;
+mod objective_row;
 mod pool;
 mod prepare;
 mod proof_roots;
 mod pseudocosts;
-mod refined_bound;
 mod relaxation;
 mod reproducibility;
-mod residual;
 mod restriction;
 mod root;
-mod rule_check;
 mod search_pool;
 mod settings;
 mod solve;
 mod sources;
-mod spare_tolerance;
 mod start_solution;
-mod strict;
 mod sub_mip;
 mod sub_mip_proof;
 mod sum_columns;
 mod task_context;
-mod undercut;
 mod witness;
 
+pub use completion::is_objective_accurate;
 pub use conflict_message::explain_conflict;
-pub use objective_rounding::move_start_to_limit;
 pub use pool::{PoolConfig, SearchEvent, StartOutcome};
 pub use prepare::{PrepareOptions, Prepared, prepare, prepare_with_blocks};
-pub use rule_check::{
-    amplifies_tolerance, find_amplified_violations, find_strict_violations, has_only_fixed_margins,
-};
 pub use search_pool::SearchPool;
 pub use settings::Settings;
 use shunter_propagate as domain;
@@ -64,5 +48,4 @@ pub use solve::{
 };
 pub use sub_mip::presolve_proof;
 pub use task_context::run_with_task_context;
-pub use undercut::{StartAccuracy, check_start_accuracy};
 pub use witness::Witness;

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock, atomic::AtomicBool};
 
-use shunter_model::{Array, DecodeError, Problem, UnfixedBounds, decode_unfixed_bounds};
+use shunter_model::{Array, DecodeError, Problem};
 use shunter_presolve::{
     CostRelaxation, Infeasible, Mode, Options, PresolveOutcome as Outcome, Presolved,
     presolve_with_blocks,
@@ -10,10 +10,7 @@ use shunter_presolve::{
 use shunter_reformulate::Penalties;
 use shunter_tree::ObjectiveLattice;
 
-use crate::{
-    sources::relax_cost_totals,
-    strict::{StrictRule, magnify_exact_rows},
-};
+use crate::sources::relax_cost_totals;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PrepareOptions {
@@ -27,8 +24,6 @@ pub struct Prepared {
     outcome: Outcome,
     /// Empty for a problem that is not the model of a job.
     pub(crate) penalties: Penalties,
-    /// Empty unless the job has fixings, and its model amplifies the tolerance.
-    pub(crate) unfixed_bounds: UnfixedBounds,
     cost_relaxation: OnceLock<Option<CostRelaxation>>,
 }
 
@@ -46,13 +41,10 @@ pub fn prepare_with_blocks(
     stop: &AtomicBool,
 ) -> Prepared {
     let mode = if options.is_counting { Mode::CountPreserving } else { Mode::Full };
-    // A dual reduction could otherwise keep only points that undo a strict inequality.
-    let rule = StrictRule::from_problem(original).filter(|rule| rule.has_strict_inequality);
-    let magnified = rule.map(|_| magnify_exact_rows(original));
     let options = Options { add_cardinality_column: !options.is_counting, ..Options::new(mode) };
     Prepared::from_outcome(
         match presolve_with_blocks(
-            magnified.as_ref().unwrap_or(original),
+            original,
             row_blocks,
             &options,
             stop,
@@ -93,15 +85,13 @@ impl Prepared {
         Self {
             outcome,
             penalties: Penalties::default(),
-            unfixed_bounds: Vec::new(),
             cost_relaxation: OnceLock::new(),
         }
     }
 
-    /// Adds the penalty columns and the unfixed bounds of `model_blob`, the blob of the original problem.
+    /// Adds the penalty columns of `model_blob`, the blob of the original problem.
     pub fn with_penalties(self, model_blob: Array<u8>) -> Result<Self, DecodeError> {
-        let unfixed_bounds = decode_unfixed_bounds(model_blob.clone())?;
-        Ok(Self { penalties: Penalties::decode_blob(model_blob)?, unfixed_bounds, ..self })
+        Ok(Self { penalties: Penalties::decode_blob(model_blob)?, ..self })
     }
 
     /// Returns the presolved problem, or the original one if presolve proved it infeasible.

@@ -1,20 +1,18 @@
 //! The LP relaxation of a node, kept in step with its propagated domain.
 
-use std::{cell::RefCell, sync::atomic::AtomicBool};
+use std::cell::RefCell;
 
 use shunter_engine::{Request, SearchContext, Submission};
 use shunter_first_order::create_crossover_source;
-use shunter_model::{FEASIBILITY_TOLERANCE, Problem};
-use shunter_presolve::{Mode, Options, presolve_with_bounds};
+use shunter_model::Problem;
 use shunter_relax::{
-    CertifiedBound, Limits, LpStatus, ReducedCosts, Simplex, State, widen_problem,
+    CertifiedBound, Limits, LpStatus, ReducedCosts, Simplex, State,
 };
 use shunter_tree::Side;
 
 use crate::{
     domain::{BoundChange, Domain, Infeasible},
     learning::ProofPool,
-    refined_bound::prove_refined_bound,
 };
 
 /// The estimated microseconds per matrix entry that propagation reads.
@@ -22,14 +20,11 @@ const PROPAGATION_ENTRY_WORK: f64 = 0.004;
 
 const CYCLES_PER_MICROSECOND: f64 = 3000.0;
 
-/// A value closer to an integer is left to rounding. The verifier decides whether that worked.
+/// A value closer to an integer is left to rounding. The acceptance test decides whether that worked.
 pub(crate) const INTEGRALITY_TOLERANCE: f64 = 1e-6;
 
-/// The LP of a leaf is solved up to this often, each time with this share of its primal tolerance.
-const ACCURATE_SOLVE_COUNT: usize = 3;
+/// Brings the primal tolerance below the smallest allowance of a row, which is 1e-8.
 const PRIMAL_TOLERANCE_FACTOR: f64 = 3e-3;
-/// Leaves the primal tolerance of the simplex method to the verifier's.
-const WIDENED_LP_VIOLATION: f64 = 0.6 * FEASIBILITY_TOLERANCE;
 
 /// An integer column with a fractional LP value.
 #[derive(Clone, Copy, Debug)]
@@ -135,7 +130,7 @@ impl Relaxation {
         work
     }
 
-    /// Lowers the primal tolerance, and lets rays use the propagated bounds of continuous columns.
+    /// Lowers the primal tolerance, once.
     pub fn raise_accuracy(&mut self) {
         if !std::mem::replace(&mut self.is_accurate, true) {
             self.lp.scale_primal_tolerances(PRIMAL_TOLERANCE_FACTOR);
@@ -184,13 +179,7 @@ impl Relaxation {
         self.solve_count += 1;
         let context = RefCell::new(context);
         let should_stop = || context.borrow_mut().poll_request() == Request::Stop;
-        if self.is_accurate {
-            let bounds = self.domain.get_lower().iter().zip(self.domain.get_upper());
-            self.lp.set_column_magnitudes(bounds.map(|(lower, upper)| upper.max(-lower)).collect());
-        }
-        let status = self.lp.solve(&Limits { should_stop: Some(&should_stop), ..limits });
-        self.lp.set_column_magnitudes(Vec::new());
-        status
+        self.lp.solve(&Limits { should_stop: Some(&should_stop), ..limits })
     }
 
     /// Returns the bound that the duals of the last solve prove.
@@ -241,79 +230,6 @@ impl Relaxation {
         }
         let values = self.lp.get_column_values().to_vec();
         self.complete_solution(context, &values)
-    }
-
-    /// The last resort for a node whose integer columns are all fixed. Submits the solution and
-    /// returns the bound.
-    pub fn solve_continuous_part(&self, context: &mut dyn SearchContext) -> CertifiedBound {
-        let (lower, upper) = self.domain.get_integer_bounds();
-        let bound = self.solve_reduced_lp(context, (&lower, &upper));
-        // Presolve covers less of the tolerance than the verifier, so infeasibility is checked too.
-        if bound.get_value() > context.get_threshold() && bound != CertifiedBound::INFEASIBLE {
-            return bound;
-        }
-        let bounds = self.domain.get_lower().iter().zip(self.domain.get_upper());
-        let values: Vec<f64> = (self.lp.get_column_values().iter().zip(bounds))
-            .map(|(value, (&lower, &upper))| value.max(lower).min(upper))
-            .collect();
-        let threshold = context.get_threshold();
-        if bound != CertifiedBound::INFEASIBLE && threshold < f64::MAX {
-            let context = RefCell::new(&mut *context);
-            let should_stop = || context.borrow_mut().poll_request() == Request::Stop;
-            if let Some(bound) =
-                prove_refined_bound(&self.problem, &values, threshold, &should_stop)
-            {
-                return bound;
-            }
-        }
-        if context.solve_leaf_exactly(&values) || bound == CertifiedBound::INFEASIBLE {
-            return CertifiedBound::INFEASIBLE;
-        }
-        // The rational solve has a work limit, and the leaf may have only points that need the tolerance.
-        // A bound may stand for a row with a large coefficient, so only the rows are widened.
-        let (column_lower, column_upper) = (lower.into(), upper.into());
-        let widened = widen_problem(&self.problem, WIDENED_LP_VIOLATION);
-        let widened = Problem { column_lower, column_upper, ..widened };
-        bound.max(Self::solve_accurately(context, &widened, <[f64]>::to_vec))
-    }
-
-    /// Solves the LP from scratch, without cuts and fixed columns, whose coefficients distort the
-    /// scaling and so the tolerances.
-    fn solve_reduced_lp(
-        &self,
-        context: &mut dyn SearchContext,
-        (lower, upper): (&[f64], &[f64]),
-    ) -> CertifiedBound {
-        let options = Options::new(Mode::ColumnPreserving);
-        let Ok(presolved) =
-            presolve_with_bounds(&self.problem, lower, upper, &options, &AtomicBool::new(false))
-        else {
-            return CertifiedBound::INFEASIBLE;
-        };
-        let restore_values = |values: &[f64]| presolved.postsolve.restore_solution(values);
-        Self::solve_accurately(context, &presolved.problem, restore_values)
-    }
-
-    /// Submits the LP solution of `problem` and returns its bound. While that does not prune, it goes on
-    /// with a smaller primal tolerance, which a large cost turns into a loss of the bound.
-    fn solve_accurately(
-        context: &mut dyn SearchContext,
-        problem: &Problem,
-        restore_values: impl Fn(&[f64]) -> Vec<f64>,
-    ) -> CertifiedBound {
-        let (mut relaxation, mut bound) = (Self::new(problem), CertifiedBound::TRIVIAL);
-        for _ in 0..ACCURATE_SOLVE_COUNT {
-            let status = relaxation.solve_with_limits(context, Limits::default());
-            if status == LpStatus::Optimal {
-                context.submit_solution(&restore_values(relaxation.lp.get_column_values()));
-            }
-            bound = bound.max(relaxation.certify_bound(context));
-            if status != LpStatus::Optimal || bound.get_value() > context.get_threshold() {
-                break;
-            }
-            relaxation.lp.scale_primal_tolerances(PRIMAL_TOLERANCE_FACTOR);
-        }
-        bound
     }
 
     /// Fixes the integer columns at the rounded `values`, and submits the best continuous

@@ -44,13 +44,10 @@ pub struct Settings {
     pub searches_neighbourhoods: bool,
     /// The number of sub-MIPs that enclose this search.
     pub sub_mip_depth: u32,
-    /// Whether only exactly feasible points are of interest. A pool derives this from its model, and
-    /// sub-MIPs inherit it.
+    /// Whether this is a sub-MIP whose data have rounding errors. Its solutions are candidates, which its
+    /// parent completes.
     #[serde(skip)]
-    pub refuses_inexact_points: bool,
-    /// Whether presolve made no dual reduction, so that a refused point stands for no other one.
-    #[serde(skip)]
-    pub keeps_every_point: bool,
+    pub is_approximate: bool,
     /// Turns on the debug mode, which names the step that loses this point. It is off because it
     /// needs a known solution and scans all columns at each node; use it to trace a wrong answer
     /// (`journal/general-search.md`). Not for counting.
@@ -79,8 +76,7 @@ impl Default for Settings {
             uses_conflict_search: true,
             searches_neighbourhoods: true,
             sub_mip_depth: 0,
-            refuses_inexact_points: false,
-            keeps_every_point: false,
+            is_approximate: false,
             witness: None,
         }
     }

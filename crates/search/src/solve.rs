@@ -15,7 +15,6 @@ use shunter_tree::{CutoffRule, Frontier, Leaf, LeafId, Statistics, SubtreeNode};
 
 use crate::{
     PoolConfig, PrepareOptions, SearchEvent, SearchPool, Settings,
-    polish::get_thread_completion_work,
     pool::{Shared, THREAD_STACK_BYTES, run_thread},
     prepare,
     root::process_root,
@@ -83,7 +82,7 @@ pub struct SolveResult {
     pub statistics: Statistics,
 }
 
-/// Presolves and searches `problem` on a [`SearchPool`].
+/// Presolves and searches `problem`, which is exact data, on a [`SearchPool`].
 pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
     solve_until_stopped(problem, options, &|| false)
 }
@@ -94,7 +93,7 @@ pub fn solve_until_stopped(
     options: &SolveOptions,
     should_stop: &dyn Fn() -> bool,
 ) -> SolveResult {
-    let (start, problem) = (Instant::now(), &problem.normalize_integer_parts());
+    let start = Instant::now();
     let SolveOptions { thread_count, is_counting, gap, objective_limit, .. } = *options;
     let prepare_options = PrepareOptions { is_counting };
     let prepared = Arc::new(prepare(problem, &prepare_options, &AtomicBool::new(false)));
@@ -169,14 +168,14 @@ pub fn solve_until_stopped(
 }
 
 /// Returns an optimum that one thread proves within `remaining_work`, in estimated microseconds, and
-/// deducts the work that it spends. It ends soon after `should_stop` is true. The optimum meets the strict rule.
+/// deducts the work that it spends. It ends soon after `should_stop` is true.
 pub fn solve_small_problem(
     problem: &Problem,
     remaining_work: &mut f64,
     should_stop: &dyn Fn() -> bool,
 ) -> Option<Vec<f64>> {
     let work_limit = Some(*remaining_work).filter(|&work| work > 0.0)?;
-    let original = problem.normalize_integer_parts();
+    let original = problem.clone();
     let options = PrepareOptions { is_counting: false };
     let prepared = Arc::new(prepare(&original, &options, &AtomicBool::new(false)));
     let rule = CutoffRule { lattice: prepared.get_lattice(), ..CutoffRule::default() };
@@ -218,17 +217,13 @@ pub fn solve_small_problem(
     if result.status == SolveStatus::TimeLimit {
         result.conclude_search(&mut shared.lock_state().frontier, rule);
     }
-    // Such an optimum depends on amplified violations, which a job with fixings may refuse.
-    let breaks_rule =
-        shared.strict_rule.as_ref().is_some_and(|rule| rule.get_decision() == Some(false));
-    let is_optimal = result.status == SolveStatus::Optimal && !breaks_rule;
+    let is_optimal = result.status == SolveStatus::Optimal;
     result.values.filter(|_| is_optimal).map(|values| values.to_vec())
 }
 
 /// Returns the work spent. The calling thread must be a new one.
 fn run_limited_search(shared: &Arc<Shared>, work_limit: f64) -> f64 {
     let get_proof_work = || PROOF_UNIT_WORK * Simplex::get_thread_proof_work() as f64;
-    let get_extra_work = || get_proof_work() + get_thread_completion_work();
     let cpu_limit_seconds = (MAX_SLOWDOWN * 1e-6 * work_limit).max(MIN_CPU_LIMIT_SECONDS);
     let (poll_count, is_stalled) = (Cell::new(0_u64), Cell::new(false));
     let should_stop = || {
@@ -236,13 +231,12 @@ fn run_limited_search(shared: &Arc<Shared>, work_limit: f64) -> f64 {
             is_stalled
                 .set(clock_gettime(ClockId::ThreadCPUTime).tv_sec as f64 >= cpu_limit_seconds);
         }
-        get_extra_work() > work_limit || is_stalled.get()
+        get_proof_work() > work_limit || is_stalled.get()
     };
-    let work = run_thread(shared, work_limit, &should_stop) + get_extra_work();
+    let work = run_thread(shared, work_limit, &should_stop) + get_proof_work();
     tracing::debug!(
         work,
         proof_work = get_proof_work(),
-        completion_work = get_thread_completion_work(),
         is_stalled = is_stalled.get(),
         "trial ended"
     );

@@ -7,7 +7,7 @@ use std::{
 
 use shunter_model::Problem;
 use shunter_presolve::{CostRelaxation, Presolved};
-use shunter_relax::{CertifiedBound, Certifier, RoundedRows};
+use shunter_relax::{CertifiedBound, Certifier};
 use shunter_root::{RelaxSource, SeparateSource};
 use shunter_task::{ByKind, Job, TaskKind, TaskSource};
 
@@ -79,10 +79,8 @@ fn create_source(
 /// Returns the bound on the objective of `problem` that follows from its column bounds alone.
 fn certify_column_bounds(problem: &Problem) -> CertifiedBound {
     let duals = vec![0.0; problem.row_count()];
-    let gain = RoundedRows::new(problem).covered.compute_objective_gain(&duals);
     Certifier::new(problem)
         .certify_duals(&problem.column_lower, &problem.column_upper, &duals)
-        .cover_tolerance(gain, f64::INFINITY)
 }
 
 pub(crate) fn is_large(problem: &Problem) -> bool {

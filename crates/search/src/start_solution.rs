@@ -6,15 +6,15 @@ use std::sync::{
 };
 
 use rand::Rng;
+use shunter_acceptance::accept_solution;
 use shunter_engine::Submission;
 use shunter_task::StartPlan;
 use shunter_task::SubMip;
 
 use crate::{
-    SearchEvent, StartAccuracy, StartOutcome, check_start_accuracy,
-    completion::minimize_violations,
+    SearchEvent, StartOutcome,
+    completion::get_negligible_gap,
     domain::Domain,
-    polish::is_accurate,
     pool::{Heuristic, Shared, ThreadContext},
     sources,
     sub_mip::SubMipSearch,
@@ -75,25 +75,14 @@ fn decide_outcome(shared: &Arc<Shared>, values: &[Option<f64>]) -> Option<StartO
     if values.len() != shared.original.column_count() {
         return Some(StartOutcome::Ignored);
     }
-    if let Some(mut complete) = values.iter().copied().collect::<Option<Vec<_>>>()
-        && let Ok(given_objective) = shared.original.verify_solution(&mut complete)
-    {
-        let stop = &shared.signals.is_finished;
-        let solution = match check_start_accuracy(&shared.original, &complete, stop) {
-            StartAccuracy::Accurate => complete,
-            StartAccuracy::GainsFromTolerance { values, .. } => values,
-            StartAccuracy::Unconfirmed => return None,
-        };
-        if let Submission::Feasible { objective } = shared.submit_original_solution(solution) {
-            let is_unchanged = objective == given_objective;
-            return Some(if is_unchanged {
-                StartOutcome::Accepted
-            } else {
-                StartOutcome::Repaired
-            });
-        }
-    }
-    None
+    let mut values = values.iter().copied().collect::<Option<Vec<_>>>()?;
+    let given_objective = accept_solution(&shared.original, &mut values);
+    let Submission::Feasible { objective } = shared.submit_original_solution(values) else {
+        return None;
+    };
+    let is_confirmed =
+        given_objective.is_ok_and(|given| objective <= given + get_negligible_gap(given));
+    Some(if is_confirmed { StartOutcome::Accepted } else { StartOutcome::Repaired })
 }
 
 /// Gives the start of a large problem to the construction, because a job of the tree could wait for the
@@ -199,20 +188,11 @@ impl StartRepair {
         let (shared, is_finished) = (context.shared.clone(), self.is_finished.clone());
         let (lower, upper) = domain.get_integer_bounds();
         let sub_mip = SubMip::new(&context.shared.original, work_limit);
-        SubMipSearch::from(SubMip { lower: &lower, upper: &upper, ..sub_mip }).solve(
-            context,
-            move |values| {
-                // A sub-MIP can use more tolerance than it needs, and no bound may exist yet to refuse that.
-                let (rule, stop) = (shared.get_applied_rule(), &shared.signals.is_finished);
-                let values = (!is_accurate(&shared.original, values))
-                    .then(|| minimize_violations(&shared.original, values, rule, stop))
-                    .flatten()
-                    .map_or_else(|| values.to_vec(), |(_, completed)| completed);
-                if shared.submit_original_solution(values) != Submission::BelowBound {
-                    finish_repair(&shared, &is_finished, StartOutcome::Repaired);
-                }
-            },
-        );
+        let sub_mip = SubMip { lower: &lower, upper: &upper, ..sub_mip };
+        SubMipSearch { is_exact: true, ..sub_mip.into() }.solve(context, move |values| {
+            shared.submit_original_solution(values.to_vec());
+            finish_repair(&shared, &is_finished, StartOutcome::Repaired);
+        });
     }
 }
 

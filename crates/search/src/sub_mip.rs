@@ -35,8 +35,8 @@ pub(crate) struct SubMipSearch<'a> {
     pub sub_mip: SubMip<'a>,
     /// Uses the general engine only, with full strong branching.
     pub is_general_proof: bool,
-    /// Whether only exactly feasible points are of interest, as in a widened problem.
-    pub refuses_inexact_points: bool,
+    /// Whether its solutions are completed like those of the job. A general proof implies that.
+    pub is_exact: bool,
     /// Maps the columns of `sub_mip` to those of the pool, whose pseudocosts the search then inherits.
     pub pool_columns: Option<&'a Restriction>,
 }
@@ -65,7 +65,7 @@ pub fn presolve_proof(sub_mip: &SubMip) -> Option<(LeafId, Problem)> {
 
 impl<'a> From<SubMip<'a>> for SubMipSearch<'a> {
     fn from(sub_mip: SubMip<'a>) -> Self {
-        Self { sub_mip, is_general_proof: false, refuses_inexact_points: false, pool_columns: None }
+        Self { sub_mip, is_general_proof: false, is_exact: false, pool_columns: None }
     }
 }
 
@@ -192,7 +192,6 @@ impl<'a> SubMipSearch<'a> {
     fn prepare_problem(&self, stop: &AtomicBool) -> Option<Prepared> {
         let SubMip { problem, lower, upper, effort, sums, .. } = self.sub_mip;
         let is_proof = effort == SubMipEffort::Proof;
-        // The fast mode drops the tolerance of the columns that it eliminates.
         let options =
             Options::new(if is_proof || self.is_general_proof { Mode::Full } else { Mode::Fast });
         let mut presolved = presolve_with_bounds(problem, lower, upper, &options, stop).ok()?;
@@ -204,7 +203,7 @@ impl<'a> SubMipSearch<'a> {
         if self.sub_mip.effort == SubMipEffort::Proof {
             let sub_mip_depth = parent_settings.sub_mip_depth + 1;
             let settings =
-                Settings { sub_mip_depth, window_round_limit: 20, ..Settings::default() };
+                Settings { sub_mip_depth, is_approximate: true, window_round_limit: 20, ..Settings::default() };
             // A continued proof has had its heuristics, and is unlikely to end. So only its bound counts.
             return match self.sub_mip.tree {
                 Some(_) => {
@@ -221,8 +220,7 @@ impl<'a> SubMipSearch<'a> {
             reliability: if self.is_general_proof { parent_settings.reliability } else { 1 },
             uses_special_engines: parent_settings.uses_special_engines && !self.is_general_proof,
             witness: None,
-            refuses_inexact_points: parent_settings.refuses_inexact_points
-                || self.refuses_inexact_points,
+            is_approximate: parent_settings.is_approximate || !(self.is_exact || self.is_general_proof),
             searches_neighbourhoods: self.sub_mip.start.is_some(),
             heuristic_share: if is_quick {
                 0.1

@@ -5,7 +5,8 @@
 
 use std::sync::{Arc, atomic::AtomicBool};
 
-use shunter_model::{FEASIBILITY_TOLERANCE, Problem};
+use shunter_engine::{CANDIDATE_TOLERANCE, accept_candidate};
+use shunter_model::Problem;
 use shunter_presolve::{Mode, Options, presolve};
 use shunter_tree::{Decision, Exploration, SubtreeNode, get_optimality_tolerance};
 
@@ -24,7 +25,7 @@ pub struct Witness {
 impl Witness {
     /// Returns `None` unless `values` is feasible in `presolved`, the problem of a `Prepared`.
     pub fn new(presolved: &Problem, mut values: Vec<f64>) -> Option<Self> {
-        let objective = presolved.verify_solution(&mut values).ok()?;
+        let objective = accept_candidate(presolved, &mut values)?;
         Some(Self { values: values.into(), objective })
     }
 
@@ -38,7 +39,8 @@ impl Witness {
                 });
             if matches!(mode, Mode::ColumnPreserving | Mode::CountPreserving) {
                 let mut reduced = presolved.postsolve.reduce_solution(values);
-                if let Err(violations) = presolved.problem.verify_solution(&mut reduced) {
+                if accept_candidate(&presolved.problem, &mut reduced).is_none() {
+let violations = shunter_acceptance::find_violations(&presolved.problem, &reduced);
                     panic!("{mode:?} presolve excludes the witness: {}", violations[0]);
                 }
                 let restored = presolved.postsolve.restore_solution(&reduced);
@@ -71,13 +73,13 @@ impl Witness {
         expanded
             .iter()
             .zip(&*self.values)
-            .all(|(fixed, value)| (fixed - value).abs() <= FEASIBILITY_TOLERANCE)
+            .all(|(fixed, value)| (fixed - value).abs() <= CANDIDATE_TOLERANCE)
     }
 
     pub(crate) fn is_inside(&self, domain: &Domain) -> bool {
         let (lower, upper) = domain.get_integer_bounds();
         (self.values.iter().enumerate()).all(|(column, &value)| {
-            (lower[column] - value).max(value - upper[column]) <= FEASIBILITY_TOLERANCE
+            (lower[column] - value).max(value - upper[column]) <= CANDIDATE_TOLERANCE
         })
     }
 
@@ -111,7 +113,7 @@ impl Witness {
             let violation =
                 (problem.row_lower[row] - activity).max(activity - problem.row_upper[row]);
             assert!(
-                violation <= 10.0 * FEASIBILITY_TOLERANCE + 1e-12 * magnitude,
+                violation <= 10.0 * CANDIDATE_TOLERANCE + 1e-12 * magnitude,
                 "row {row} of {step} cuts off the witness by {violation}: {:?} in [{}, {}]",
                 problem.get_row(row),
                 problem.row_lower[row],

@@ -103,7 +103,7 @@ impl Exchange {
             Submission::Feasible { objective } => {
                 self.known_objective = objective.min(point.get_objective());
             }
-            Submission::Rejected | Submission::BelowBound => self.is_rejected = true,
+            Submission::Rejected => self.is_rejected = true,
         }
         self.next_submission_at =
             now + (SUBMISSION_INTERVAL_FACTOR * started_at.elapsed()).min(RESEND_DELAY);
@@ -171,7 +171,7 @@ impl Exchange {
     }
 }
 
-/// The verifier solves an LP for each point that uses the feasibility tolerance. Continuing from its
+/// The completion corrects each point that violates a row. Continuing from its
 /// result, with the moves since `submitted`, keeps that from recurring.
 fn adopt_refinement(job: &Job, lineage: &Lineage, submitted: &WorkingPoint) {
     let violation = submitted.compute_largest_violation();

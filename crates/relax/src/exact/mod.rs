@@ -36,11 +36,27 @@ pub fn solve_exactly(problem: &Problem, should_stop: &dyn Fn() -> bool) -> Exact
     solve_within_work(problem, &mut { WORK_LIMIT }, should_stop)
 }
 
+/// As [`solve_exactly`]. Also returns the exact optimum minus the objective of its rounded values.
+pub fn solve_exactly_with_correction(
+    problem: &Problem,
+    should_stop: &dyn Fn() -> bool,
+) -> (ExactResult, f64) {
+    solve_from_approximate_basis(problem, &mut { WORK_LIMIT }, should_stop)
+}
+
 pub(crate) fn solve_within_work(
     problem: &Problem,
     remaining_work: &mut usize,
     should_stop: &dyn Fn() -> bool,
 ) -> ExactResult {
+    solve_from_approximate_basis(problem, remaining_work, should_stop).0
+}
+
+fn solve_from_approximate_basis(
+    problem: &Problem,
+    remaining_work: &mut usize,
+    should_stop: &dyn Fn() -> bool,
+) -> (ExactResult, f64) {
     let mut simplex = Simplex::new(problem);
     simplex.solve(&Limits { should_stop: Some(should_stop), ..Limits::default() });
     let basis = simplex.get_basis();
@@ -51,7 +67,7 @@ pub(crate) fn solve_within_work(
     loop {
         let result =
             Tableau::solve_problem(problem, &basis, &is_omitted, remaining_work, should_stop);
-        let is_needed = |row: usize| match &result {
+        let is_needed = |row: usize| match &result.0 {
             ExactResult::Optimal(values) => !has_clear_slack(problem, row, values),
             ExactResult::Unbounded(_) => {
                 problem.row_lower[row].is_finite() || problem.row_upper[row].is_finite()

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use dashu_base::Abs;
 use dashu_ratio::RBig;
-use shunter_model::{FEASIBILITY_TOLERANCE, Problem, compute_decimal_residual};
+use shunter_model::Problem;
 
 use super::{ExactResult, charge_work, convert_to_rational, count_words};
 use crate::Basis;
@@ -56,24 +56,24 @@ pub(super) struct Tableau<'a> {
 }
 
 impl<'a> Tableau<'a> {
-    /// Ignores the rows that `is_omitted` marks, which are basic.
+    /// Ignores the rows that `is_omitted` marks, which are basic. Also returns the objective correction.
     pub fn solve_problem(
         problem: &Problem,
         basis: &Basis,
         is_omitted: &[bool],
         remaining_work: &'a mut usize,
         should_stop: &'a dyn Fn() -> bool,
-    ) -> ExactResult {
+    ) -> (ExactResult, f64) {
         let columns = problem.column_lower.iter().zip(problem.column_upper.iter());
         let rows = problem.row_lower.iter().zip(problem.row_upper.iter());
         if columns.chain(rows).any(|(lower, upper)| lower > upper) {
-            return ExactResult::Infeasible;
+            return (ExactResult::Infeasible, 0.0);
         }
         let mut tableau = Self::new(problem, basis, is_omitted, remaining_work, should_stop);
         let result = (tableau.install_basis(basis))
             .and_then(|()| tableau.restore_feasibility())
             .and_then(|()| tableau.minimize_objective());
-        result.err().unwrap_or_else(|| ExactResult::Optimal(tableau.round_optimum(problem)))
+        result.map_or_else(|result| (result, 0.0), |()| tableau.round_optimum(problem))
     }
 
     fn new(
@@ -124,55 +124,16 @@ impl<'a> Tableau<'a> {
         columns.map(|column| column.value.to_f64().value()).collect()
     }
 
-    /// Rounds toward a lower objective if terms cancel so far that the nearest values are not optimal.
-    fn round_optimum(&self, problem: &Problem) -> Vec<f64> {
-        let mut values = self.round_column_values();
-        let compute_loss = |column: usize, value: f64| {
-            let exact = &self.variables[column].value;
-            // The objective of a solution takes a value with over 15 digits at its binary value.
-            let rounded = match compute_decimal_residual(value) {
-                Some(_) => convert_to_rational(value)?,
-                None => RBig::try_from(value).ok()?,
-            };
-            Some(problem.objective[column] * (rounded - exact).to_f64().value())
+    /// Returns the rounded optimum, and the exact objective minus that of the rounded values.
+    fn round_optimum(&self, problem: &Problem) -> (ExactResult, f64) {
+        let values = self.round_column_values();
+        let compute_correction = |column: usize| {
+            let error = &self.variables[column].value - convert_to_rational(values[column])?;
+            Some(problem.objective[column] * error.to_f64().value())
         };
-        let is_movable = |&column: &usize| {
-            problem.objective[column] != 0.0
-                && problem.column_lower[column] < values[column]
-                && values[column] < problem.column_upper[column]
-        };
-        let (mut total_loss, mut moves) = (0.0, Vec::new());
-        for column in (0..values.len()).filter(is_movable) {
-            let value = values[column];
-            let moved =
-                if problem.objective[column] > 0.0 { value.next_down() } else { value.next_up() };
-            if let Some((loss, moved_loss)) =
-                compute_loss(column, value).zip(compute_loss(column, moved))
-            {
-                total_loss += loss;
-                moves.extend((loss > 0.0).then_some((loss - moved_loss, column, moved)));
-            }
-        }
-        // An objective far below the exact one would be below the certified bound, so small gains come first.
-        moves.sort_by(|first, second| first.0.total_cmp(&second.0));
-        let negligible_loss = (1e-10 * problem.compute_objective(&values).abs()).max(1e-7);
-        for (gain, column, moved) in moves {
-            if total_loss <= negligible_loss {
-                break;
-            }
-            let nearest = std::mem::replace(&mut values[column], moved);
-            // A value with 15 digits counts as that decimal number, which can be half an ulp further.
-            let is_violated = |(row, _): (usize, f64)| {
-                let (lower, upper) = problem.compute_activity_range(row, &values, 1.0);
-                lower.max(-upper) > FEASIBILITY_TOLERANCE
-            };
-            if problem.get_column(column).iter().any(is_violated) {
-                values[column] = nearest;
-            } else {
-                total_loss -= gain;
-            }
-        }
-        values
+        let columns = (0..values.len()).filter(|&column| problem.objective[column] != 0.0);
+        let correction = columns.filter_map(compute_correction).sum();
+        (ExactResult::Optimal(values), correction)
     }
 
     /// Exchanges rows for the basic columns of `basis`, as far as those are independent.

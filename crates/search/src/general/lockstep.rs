@@ -244,9 +244,7 @@ impl GroupProber {
         {
             self.best_product = get_product(children);
             for (side, child) in children.iter_mut().enumerate() {
-                let bound = self.certify_child(relaxation, 2 * index + side);
-                let gain = self.prober.compute_objective_gain(&relaxation.lp);
-                child.bound = bound.cover_tolerance(gain, f64::INFINITY);
+                child.bound = self.certify_child(relaxation, 2 * index + side);
             }
         }
     }

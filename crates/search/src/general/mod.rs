@@ -1,9 +1,9 @@
 //! The engine for general problems: propagation and the sparse dual simplex at each node.
 
+mod accurate_node;
 mod basis_cache;
 mod branching;
 mod dispatch;
-mod exact_node;
 mod hint;
 mod history;
 mod kernel;

@@ -2,20 +2,14 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use shunter_engine::{Branching, NodeResult, SearchContext, Submission};
-use shunter_model::Problem;
-use shunter_relax::{CertifiedBound, Limits, LpStatus, State, widen_problem};
+use shunter_engine::{Branching, NodeResult, SearchContext};
+use shunter_relax::{CertifiedBound, Limits, LpStatus, State};
 use shunter_tree::{Branch, Side};
 
-use super::{
-    GeneralEngine, branching::Choice, exact_node::solve_node_exactly, hint::BranchingPoint,
-    kernel::schedule_kernel,
-};
+use super::{GeneralEngine, branching::Choice, hint::BranchingPoint, kernel::schedule_kernel};
 use crate::{
-    count::bisect_range,
     domain::Infeasible,
-    least_violation::MAX_VIOLATION,
-    relaxation::{Fractional, INTEGRALITY_TOLERANCE, Relaxation},
+    relaxation::{Fractional, INTEGRALITY_TOLERANCE},
 };
 
 /// With slower iterations, the first node of a task reports its bound before it branches.
@@ -24,9 +18,8 @@ const SLOW_ITERATION_WORK: f64 = 20.0;
 /// A shallower dive is not suspected of following a ray.
 const MIN_RAY_DEPTH: usize = 10;
 
-/// The simplex method can cycle on rows that are dependent up to their rounding. After this many iterations
-/// for each row and column, a node of such a model solves its widened LP instead.
-const MAX_ITERATIONS_PER_VARIABLE: u64 = 4;
+/// If rounding an integer column changes no row by more, its fraction is noise and a branch gains nothing.
+const MIN_ROUNDING_CHANGE: f64 = 1e-9;
 
 impl GeneralEngine {
     /// An error means that the node holds no point of interest.
@@ -35,12 +28,7 @@ impl GeneralEngine {
         context: &mut dyn SearchContext,
     ) -> Result<NodeResult, Infeasible> {
         self.propagate_entry()?;
-        if self.shared.signals.are_short_rows_exact.load(Relaxed) {
-            self.relaxation
-                .lp
-                .reduce_short_row_tolerances(self.shared.signals.short_row_share.load());
-        }
-        if self.shared.signals.has_inexact_point.load(Relaxed) {
+        if self.shared.signals.needs_accurate_lp.load(Relaxed) {
             self.relaxation.raise_accuracy();
         }
         if let Some(proofs) = &mut self.relaxation.proofs {
@@ -52,12 +40,7 @@ impl GeneralEngine {
             match status {
                 LpStatus::Optimal => {}
                 LpStatus::Interrupted => return Ok(self.postpone_node()),
-                _ => return self.branch_without_lp(context, status),
-            }
-            if self.relaxation.lp.is_basic_solution_distant()
-                && let Some(result) = self.branch_on_widened_solution(context)?
-            {
-                return Ok(result);
+                _ => return self.decide_accurately(context),
             }
             let trail_length = self.relaxation.domain.get_trail_length();
             self.relaxation.fix_by_reduced_costs(context.get_threshold())?;
@@ -94,14 +77,7 @@ impl GeneralEngine {
         origin: Option<(BranchingPoint, Side)>,
     ) -> Result<LpStatus, Infeasible> {
         let iteration_count = self.relaxation.lp.get_iteration_count();
-        let mut limits =
-            Limits { objective_limit: context.get_threshold().next_up(), ..Limits::default() };
-        if self.shared.leaf_budget.may_have_dependent_rows {
-            let problem = self.relaxation.lp.get_problem();
-            let variable_count = (problem.row_count() + problem.column_count()) as u64;
-            limits.iteration_limit = MAX_ITERATIONS_PER_VARIABLE * variable_count;
-        }
-        let status = self.relaxation.solve_with_limits(context, limits);
+        let status = self.relaxation.solve_lp(context);
         let iteration_count = self.relaxation.lp.get_iteration_count() - iteration_count;
         self.brancher.record_node_lp(iteration_count);
         self.plunge.record_iterations(iteration_count);
@@ -131,6 +107,10 @@ impl GeneralEngine {
 
     fn certify_node(&mut self, context: &mut dyn SearchContext) -> Result<(), Infeasible> {
         self.entry.bound = self.entry.bound.max(self.relaxation.certify_bound(context));
+        self.prune_by_bound(context)
+    }
+
+    pub(super) fn prune_by_bound(&self, context: &dyn SearchContext) -> Result<(), Infeasible> {
         if self.entry.bound.get_value() > context.get_threshold() {
             Err(Infeasible)
         } else {
@@ -191,165 +171,22 @@ impl GeneralEngine {
         context: &mut dyn SearchContext,
     ) -> Result<NodeResult, Infeasible> {
         self.relaxation.submit_lp_solution(context);
-        if self.entry.bound.get_value() > context.get_threshold() {
-            return Err(Infeasible);
-        }
+        self.prune_by_bound(context)?;
         self.certify_node(context)?;
-        // Rounding broke a row or raised the objective, as under a big-M coefficient.
-        self.relaxation.collect_fractionals(0.0, &mut self.fractionals);
-        let problem = &self.relaxation.problem;
-        let Some(&fractional) = self.fractionals.iter().max_by(|first, second| {
-            let [first, second] = [first, second].map(|fractional| {
-                let values = problem.get_column(fractional.column).values.iter();
-                let cost = problem.objective[fractional.column].abs();
-                let largest = values.fold(cost, |largest, value| largest.max(value.abs()));
-                largest * fractional.get_distance(fractional.get_nearest_side())
-            });
-            first.total_cmp(&second)
-        }) else {
-            return self.branch_without_lp(context, LpStatus::Optimal);
-        };
-        let branch = Branch { column: fractional.column as u32, value: fractional.floor as i64 };
-        Ok(self.push_plain_branch(branch, fractional.get_nearest_side()))
-    }
-
-    /// Splits an integer column although the LP names none. This never closes a node on the word
-    /// of an uncertified LP: only a single point is decided, by the verifier.
-    fn branch_without_lp(
-        &mut self,
-        context: &mut dyn SearchContext,
-        status: LpStatus,
-    ) -> Result<NodeResult, Infeasible> {
-        if let Some(result) = self.branch_on_exact_solution(context, status)? {
-            return Ok(result);
-        }
-        if self.shared.leaf_budget.may_have_dependent_rows
-            && let Some(result) = self.branch_on_widened_solution(context)?
-        {
-            return Ok(result);
-        }
-        let (problem, domain) = (&self.relaxation.problem, &self.relaxation.domain);
-        let (lower, upper) = (domain.get_lower(), domain.get_upper());
+        // Rounding may have broken a row or raised the objective, as under a big-M coefficient.
         let values = self.relaxation.lp.get_column_values();
-        // A value outside its bounds is the likeliest cause of a rejected solution.
-        let get_excess =
-            |column: usize| (lower[column] - values[column]).max(values[column] - upper[column]);
-        let column = (0..problem.column_count())
-            .filter(|&column| problem.is_integer[column] && !domain.is_fixed(column))
-            .max_by(|&first, &second| get_excess(first).total_cmp(&get_excess(second)));
-        if let Some(column) = column {
-            return Ok(match bisect_range(column, lower[column], upper[column]) {
-                Some(branch) if values[column] > branch.value as f64 + 0.5 => {
-                    self.push_plain_branch(branch, Side::Up)
-                }
-                Some(branch) => self.push_plain_branch(branch, Side::Down),
-                None => NodeResult::abandon_node(self.entry.bound),
-            });
-        }
-        let is_decided = if self.relaxation.has_continuous_column {
-            self.entry.bound = self.entry.bound.max(self.relaxation.solve_continuous_part(context));
-            self.entry.bound.get_value() > context.get_threshold()
-        } else {
-            match context.submit_solution(lower) {
-                Submission::Feasible { .. } => true,
-                Submission::BelowBound => context.solve_leaf_exactly(lower),
-                Submission::Rejected => {
-                    problem.verify_solution(&mut lower.to_vec()).is_err()
-                        // Postsolve may have computed the continuous columns too inaccurately.
-                        || context.solve_leaf_exactly(lower)
-                }
-            }
-        };
-        if is_decided { Err(Infeasible) } else { Ok(NodeResult::abandon_node(self.entry.bound)) }
-    }
-
-    /// Bounds a node that only the tolerance makes feasible, by the LP whose limits include that tolerance.
-    /// Returns `None` if that LP names no column to branch on.
-    fn branch_on_widened_solution(
-        &mut self,
-        context: &mut dyn SearchContext,
-    ) -> Result<Option<NodeResult>, Infeasible> {
-        let (lower, upper) = self.relaxation.domain.get_integer_bounds();
-        let (column_lower, column_upper) = (lower.into(), upper.into());
-        let problem = Problem { column_lower, column_upper, ..self.relaxation.problem.clone() };
-        let mut widened = Relaxation::new(&widen_problem(&problem, MAX_VIOLATION));
-        widened.lp.refuse_inexact_points();
-        let status = widened.solve_with_limits(context, Limits::default());
-        self.entry.bound = self.entry.bound.max(widened.certify_bound(context));
-        self.relaxation.add_work(widened.take_work());
-        if self.entry.bound.get_value() > context.get_threshold() {
-            return Err(Infeasible);
-        }
-        let mut fractionals = Vec::new();
-        if status == LpStatus::Optimal {
-            widened.collect_fractionals(INTEGRALITY_TOLERANCE, &mut fractionals);
-            if fractionals.is_empty() {
-                context.submit_solution(widened.lp.get_column_values());
-                if self.entry.bound.get_value() > context.get_threshold() {
-                    return Err(Infeasible);
-                }
-            }
-        }
-        let get_distance =
-            |fractional: &Fractional| fractional.get_distance(fractional.get_nearest_side());
-        let best = fractionals
-            .into_iter()
-            .max_by(|first, second| get_distance(first).total_cmp(&get_distance(second)));
-        Ok(best.map(|fractional| {
-            let branch =
-                Branch { column: fractional.column as u32, value: fractional.floor as i64 };
-            self.push_plain_branch(branch, fractional.get_nearest_side())
-        }))
-    }
-
-    /// Returns `None` if the node needs no rational solve, or if that names no column to branch on.
-    fn branch_on_exact_solution(
-        &mut self,
-        context: &mut dyn SearchContext,
-        status: LpStatus,
-    ) -> Result<Option<NodeResult>, Infeasible> {
-        let (signals, Relaxation { problem, domain, .. }) =
-            (&self.shared.signals, &self.relaxation);
-        let columns = (0..problem.column_count())
-            .filter(|&column| problem.is_integer[column] && !domain.is_fixed(column));
-        // Below a node whose ray is not certified, the same ray would fail in every descendant.
-        let is_needed = signals.has_inexact_point.load(Relaxed) || status == LpStatus::Infeasible;
-        if !(is_needed && signals.are_short_rows_exact.load(Relaxed))
-            || signals.has_exact_node_failed.load(Relaxed)
-            || columns.clone().next().is_none()
-        {
-            return Ok(None);
-        }
-        let Some((bound, values)) = solve_node_exactly(
-            &self.relaxation,
-            signals.short_row_share.load(),
-            &signals.is_finished,
-        ) else {
-            signals.has_exact_node_failed.store(true, Relaxed);
-            return Ok(None);
-        };
-        if bound.get_value() > context.get_threshold() {
-            return Err(Infeasible);
-        }
-        let get_distance = |column: usize| (values[column] - values[column].round()).abs();
-        let fractionals = columns.filter(|&column| get_distance(column) > 0.0);
-        match fractionals
-            .max_by(|&first, &second| get_distance(first).total_cmp(&get_distance(second)))
-        {
-            Some(column) => {
-                let fractional =
-                    Fractional { column, value: values[column], floor: values[column].floor() };
-                let branch = Branch { column: column as u32, value: fractional.floor as i64 };
-                Ok(Some(self.push_plain_branch(branch, fractional.get_nearest_side())))
-            }
-            None => {
-                context.submit_solution(&values);
-                if bound.get_value() > context.get_threshold() { Err(Infeasible) } else { Ok(None) }
-            }
+        match self.find_costliest_rounding(values, MIN_ROUNDING_CHANGE) {
+            Some(fractional) => Ok(self.push_rounding_branch(fractional)),
+            None => self.decide_accurately(context),
         }
     }
 
-    fn push_plain_branch(&mut self, branch: Branch, first_side: Side) -> NodeResult {
+    pub(super) fn push_rounding_branch(&mut self, fractional: Fractional) -> NodeResult {
+        let branch = Branch { column: fractional.column as u32, value: fractional.floor as i64 };
+        self.push_plain_branch(branch, fractional.get_nearest_side())
+    }
+
+    pub(super) fn push_plain_branch(&mut self, branch: Branch, first_side: Side) -> NodeResult {
         self.stack.save_lp_state(&mut self.relaxation);
         let child_bounds = [CertifiedBound::TRIVIAL; 2];
         self.push_branch(Branching { branch, first_side, child_bounds }, None, [None, None])

@@ -3,7 +3,7 @@
 //! The duals `y` of a pruned node give `(c - A'y) x <= threshold - y'b`, and a Farkas ray gives the
 //! same without `c` and the threshold. That row holds at every point of interest, whatever `y` is.
 
-use shunter_model::{FEASIBILITY_TOLERANCE, SparseVector};
+use shunter_model::SparseVector;
 use shunter_relax::{LpStatus, get_rounding_error_factor};
 
 use crate::{
@@ -151,10 +151,7 @@ impl ProofPool {
                 });
             }
         }
-        let ray_tolerance = if uses_threshold { 0.0 } else { relaxation.lp.get_farkas_tolerance() };
-        // The proof also applies at nodes whose points all need the tolerance.
-        let tolerance = ray_tolerance + relaxation.lp.compute_row_tolerance(multipliers);
-        let limit = 4.0 * factor * magnitude - constant + FEASIBILITY_TOLERANCE + tolerance;
+        let limit = 4.0 * factor * magnitude - constant + SLACK_ERROR;
         limit.is_finite().then_some(Proof { terms, limit, uses_threshold, age: 0 })
     }
 

@@ -1,6 +1,6 @@
-//! Keeps the re-solve of an inexact solution from taking a search thread.
+//! Keeps the completion of an inaccurate candidate from taking a search thread.
 //!
-//! That LP has the size of the whole model, can take minutes, and polls only the end of the pool. So it
+//! Its LP can have the size of the whole model, can take minutes, and polls only the end of the pool. So it
 //! runs on a thread of its own, which the operating system preempts.
 
 use std::{
@@ -19,7 +19,7 @@ use super::{
     thread::{THREAD_STACK_BYTES, report_panic, stop_factorizations_with_pool},
 };
 use crate::{
-    polish::{get_negligible_gain, is_accurate},
+    completion::{get_negligible_gap, is_objective_accurate},
     sources::is_large,
 };
 
@@ -77,7 +77,7 @@ impl Shared {
         replies.recv_timeout(SUBMISSION_TIMEOUT).unwrap_or(Submission::Rejected)
     }
 
-    /// A point that gains from the tolerance stays below the cutoff of its own re-solve, so every heuristic
+    /// A point that gains from its violations stays below the cutoff of its own completion, so every heuristic
     /// finds it again. It then gets the first result.
     fn submit_unless_repeated(&self, values: Vec<f64>) -> Submission {
         let (problem, mut hasher) = (self.prepared.get_problem(), FxHasher::default());
@@ -86,7 +86,7 @@ impl Shared {
         let (key, given_objective) = (hasher.finish(), problem.compute_objective(&values));
         let result = self.submissions.lock().results.get(&key).copied();
         if let Some((earlier_objective, objective)) = result
-            && (given_objective - earlier_objective).abs() <= get_negligible_gain(objective)
+            && (given_objective - earlier_objective).abs() <= get_negligible_gap(objective)
         {
             return Submission::Feasible { objective };
         }
@@ -104,7 +104,7 @@ impl Shared {
         submission
     }
 
-    /// Returns the objective of `presolved_values` if it is an inexact improvement on a large model.
+    /// Returns the objective of `presolved_values` if it is an inaccurate improvement on a large model.
     fn find_slow_objective(&self, presolved_values: &[f64]) -> Option<f64> {
         let problem = &self.original;
         if self.settings.sub_mip_depth > 0
@@ -115,7 +115,7 @@ impl Shared {
         }
         let values = self.prepared.restore_solution(presolved_values.to_vec());
         let objective = problem.compute_objective(&values);
-        (objective <= self.signals.improvement_threshold.load() && !is_accurate(problem, &values))
+        (objective <= self.signals.improvement_threshold.load() && !is_objective_accurate(problem, &values))
             .then_some(objective)
     }
 

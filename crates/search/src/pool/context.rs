@@ -266,11 +266,10 @@ impl<'a> ThreadContext<'a> {
 impl SearchContext for ThreadContext<'_> {
     #[inline]
     fn get_threshold(&self) -> f64 {
-        let threshold = self.shared.signals.threshold.load();
         if self.is_in_heuristic {
-            // Some heuristics close the root, so they also search the margin above an objective limit.
-            return self.shared.signals.improvement_threshold.load().max(threshold);
+            return self.shared.signals.improvement_threshold.load();
         }
+        let threshold = self.shared.signals.threshold.load();
         self.pass_threshold.map_or(threshold, |pass_threshold| pass_threshold.min(threshold))
     }
 
@@ -298,8 +297,7 @@ impl SearchContext for ThreadContext<'_> {
 
     fn solve_leaf_exactly(&mut self, values: &[f64]) -> bool {
         let expanded = self.columns.as_ref().map(|columns| columns.expand_values(values));
-        let values = expanded.unwrap_or_else(|| values.to_vec());
-        self.shared.close_inexact_leaf(&values) || crate::exact_leaf::solve_leaf(self, values)
+        self.shared.solve_leaf(expanded.unwrap_or_else(|| values.to_vec()))
     }
 
     fn record_statistics(&mut self, statistics: Statistics) {
@@ -312,7 +310,7 @@ impl SearchContext for ThreadContext<'_> {
         if shunter_defects::is_enabled(Defect::DropStolenNode) {
             (exploration, retained_index) = (close_other_leaves(&exploration, retained_index), 0);
         }
-        task.formulation.export_exploration(&mut exploration, self.shared);
+        task.formulation.export_exploration(&mut exploration);
         if let Some(witness) = self.shared.get_witness().filter(|_| task.holds_witness) {
             task.holds_witness = witness.check_exploration(&exploration) == retained_index;
         }
@@ -332,7 +330,6 @@ impl SearchContext for ThreadContext<'_> {
         let (Some(task), None) = (&self.task, self.pass_threshold) else { return };
         self.shared.update_state(|state| {
             let cutoff = state.frontier.get_cutoff();
-            let bound = self.shared.cover_margins(bound);
             state.frontier.raise_task_bound(task.id, bound, cutoff);
         });
     }

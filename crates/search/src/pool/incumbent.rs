@@ -1,17 +1,16 @@
-//! The incumbent of a pool: verifies the solutions of its threads, and adopts committed ones.
+//! The incumbent of a pool: completes the candidates of its threads, and adopts committed ones.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use shunter_engine::Submission;
+use shunter_engine::{Submission, accept_candidate};
+use shunter_relax::CertifiedBound;
 use shunter_task::Solution;
 use shunter_tree::CutoffRule;
 
 use super::{SearchEvent, Shared, State};
 use crate::{
-    completion::minimize_violations,
-    objective_rounding::remove_noise_gain,
-    objective_shift::{raise_to_bound, remove_postsolve_loss},
-    undercut::remove_tolerance_gain,
+    accurate_lp::AccurateResult,
+    completion::{accept_vertex, complete_solution, optimize_completion},
 };
 
 impl State {
@@ -31,43 +30,59 @@ impl Shared {
         Some(self.prepared.reduce_solution(&solution.values))
     }
 
-    /// Verifies a point in the original columns, and makes it the incumbent if it is better.
+    /// Completes a point in the original columns, and makes it the incumbent if it is better.
     pub fn submit_original_solution(&self, mut values: Vec<f64>) -> Submission {
-        match self.original.verify_solution(&mut values) {
-            Ok(objective) => self.accept_solution(objective, (objective, values)),
-            Err(_) => Submission::Rejected,
+        let solution = match self.settings.is_approximate {
+            true => accept_candidate(&self.original, &mut values).map(|objective| (objective, values)),
+            false => complete_solution(&self.original, values, &|| self.is_finished()),
+        };
+        solution.map_or(Submission::Rejected, |solution| self.offer_incumbent(solution))
+    }
+
+    /// As [`Self::submit_original_solution`], for a point in the presolved columns.
+    pub fn submit_presolved_solution(&self, values: Vec<f64>) -> Submission {
+        self.submit_original_solution(self.prepared.restore_solution(values))
+    }
+
+    /// Submits the best original point with the integer columns of `presolved_values`. Returns whether a
+    /// certificate shows that they have no other point of interest.
+    pub fn solve_leaf(&self, presolved_values: Vec<f64>) -> bool {
+        let values = self.prepared.restore_solution(presolved_values);
+        if self.settings.is_approximate {
+            let is_single_point = !self.prepared.get_problem().is_integer.contains(&false);
+            return self.submit_original_solution(values) != Submission::Rejected && is_single_point;
+        }
+        match optimize_completion(&self.original, values, &|| self.is_finished()) {
+            AccurateResult::Optimal(vertex) => {
+                let bound = vertex.certify_bound(&self.original);
+                let is_optimal = vertex.duality_gap == 0.0;
+                let submission = accept_vertex(&self.original, vertex)
+                    .map(|solution| self.offer_incumbent(solution));
+                submission.is_some() && is_optimal
+                    || bound.get_value() > self.signals.threshold.load()
+                    || self.is_beyond_limit(bound)
+            }
+            AccurateResult::Infeasible => true,
+            AccurateResult::Unbounded(values) => {
+                let is_feasible = self.submit_original_solution(values) != Submission::Rejected;
+                self.emit_event(SearchEvent::Unbounded { is_feasible });
+                false
+            }
+            AccurateResult::Undecided => false,
         }
     }
 
-    /// Submits the integer columns of a point that uses the whole feasibility tolerance.
-    pub fn submit_widened_solution(&self, values: &[f64]) {
-        let (rule, stop) = (self.get_applied_rule(), &self.signals.is_finished);
-        if let Some(solution) = minimize_violations(&self.original, values, rule, stop) {
-            self.accept_solution(self.original.compute_objective(values), solution);
-        }
+    fn is_finished(&self) -> bool {
+        self.signals.is_finished.load(Relaxed)
     }
 
-    /// `given_objective` is that of the point from which the verified solution was completed.
-    fn accept_solution(
-        &self,
-        given_objective: f64,
-        (objective, values): (f64, Vec<f64>),
-    ) -> Submission {
+    fn offer_incumbent(&self, (objective, values): (f64, Vec<f64>)) -> Submission {
         let (objective, values) =
             self.prepared.penalties.remove_excess_charges(&self.original, objective, values);
-        let Some((objective, values)) =
-            remove_tolerance_gain(self, given_objective, objective, values)
-        else {
-            return Submission::BelowBound;
-        };
-        let (objective, values) = self.remove_noise_gain(objective, values);
-        let (objective, values) =
-            raise_to_bound(self, objective, &values).unwrap_or((objective, values));
-        let (objective, values) = self.move_toward_limit(given_objective, objective, values);
         // The cutoff of the objective limit includes the tolerances of pruning.
         let is_admitted = self.lock_state().cutoff_rule.admits_objective(objective);
         if is_admitted && !self.is_within_limit(&values) {
-            return Submission::BelowBound;
+            return Submission::Rejected;
         }
         self.wait_for_final_checkpoint(objective);
         let values: Arc<[f64]> = values.into();
@@ -86,24 +101,17 @@ impl Shared {
         Submission::Feasible { objective }
     }
 
-    /// Corrects only a solution that the job may report.
-    fn remove_noise_gain(&self, objective: f64, values: Vec<f64>) -> (f64, Vec<f64>) {
-        let is_reported = self.settings.sub_mip_depth == 0
-            && objective <= self.signals.improvement_threshold.load();
-        is_reported
-            .then(|| {
-                remove_noise_gain(&self.original, objective, &values, &self.signals.is_finished)
-            })
-            .flatten()
-            .unwrap_or((objective, values))
+    /// Returns the job's objective limit. That of a sub-MIP is only a threshold.
+    fn get_objective_limit(&self) -> Option<f64> {
+        self.lock_state().cutoff_rule.objective_limit.filter(|_| self.settings.sub_mip_depth == 0)
     }
 
-    /// Returns whether the objective of `values` is within the job's objective limit. That of a
-    /// sub-MIP is only a threshold.
-    pub fn is_within_limit(&self, values: &[f64]) -> bool {
-        let limit = self.lock_state().cutoff_rule.objective_limit;
-        self.settings.sub_mip_depth > 0
-            || limit.is_none_or(|limit| self.original.is_objective_within(values, limit))
+    fn is_within_limit(&self, values: &[f64]) -> bool {
+        (self.get_objective_limit()).is_none_or(|limit| self.original.is_objective_within(values, limit))
+    }
+
+    pub fn is_beyond_limit(&self, bound: CertifiedBound) -> bool {
+        self.get_objective_limit().is_some_and(|limit| bound.get_value() > limit)
     }
 
     fn share_incumbent(&self, objective: f64, original_values: &[f64]) {
@@ -113,25 +121,6 @@ impl Shared {
             let values = self.prepared.reduce_solution(original_values).into();
             job.set_incumbent(Solution { objective, values });
         }
-    }
-
-    /// As [`Self::submit_original_solution`], for a point in the presolved columns.
-    pub fn submit_presolved_solution(&self, values: Vec<f64>) -> Submission {
-        let presolved_objective = self.prepared.get_problem().compute_objective(&values);
-        let mut values = self.prepared.restore_solution(values);
-        let stop = &self.signals.is_finished;
-        let solution = match self.original.verify_solution(&mut values) {
-            Ok(objective) => Some((objective, values)),
-            Err(_) if self.settings.sub_mip_depth > 0 => None,
-            Err(violations) => {
-                self.polisher.repair_solution(&self.original, &values, &violations, stop)
-            }
-        };
-        solution.map_or(Submission::Rejected, |solution| {
-            let solution =
-                remove_postsolve_loss(self, presolved_objective, &solution).unwrap_or(solution);
-            self.accept_solution(solution.0, solution)
-        })
     }
 
     /// Adopts a committed incumbent.
@@ -144,7 +133,7 @@ impl Shared {
             if let Some(job) = &self.job {
                 let rule = CutoffRule { gap: 0.0, ..state.cutoff_rule };
                 job.lower_committed_threshold(
-                    rule.get_engine_threshold(rule.get_cutoff(Some(objective))),
+                    rule.get_cutoff(Some(objective)).threshold,
                 );
             }
             if let Some(values) = values

@@ -3,8 +3,6 @@
 mod background;
 mod context;
 mod incumbent;
-mod inexact_leaf;
-mod objective_limit;
 mod pass;
 mod schedule;
 mod shared;

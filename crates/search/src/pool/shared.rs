@@ -20,16 +20,14 @@ use shunter_tree::{Cutoff, CutoffRule, Frontier, Statistics, TaskId};
 use super::{
     PoolConfig, SearchEvent, SourceTable, ThreadContext,
     background::SubmissionQueue,
-    objective_limit::LimitMargin,
     pass::PassSchedule,
     schedule::{Attempt, Funding, HeuristicSchedule, Incumbent},
 };
 use crate::{
     Prepared, Settings, Witness, atomic_float::AtomicFloat, formulation::Formulation,
     general::KernelSchedule, heuristics::NeighbourhoodSizes, learning::ConflictLog,
-    polish::Polisher, proof_roots::ProofRoots, pseudocosts::Pseudocosts,
-    reproducibility::Synchronization, root::SimplexRootState, spare_tolerance::LeafBudget,
-    strict::StrictRule, undercut::iterate_rounded_numbers,
+    proof_roots::ProofRoots, pseudocosts::Pseudocosts,
+    reproducibility::Synchronization, root::SimplexRootState,
 };
 
 /// Work that runs once on some thread, ahead of all tasks.
@@ -197,14 +195,10 @@ pub(crate) struct Signals {
     pub idle_count: AtomicUsize,
     /// The pool is stopped, the root bound leaves nothing to search, or the parent of this sub-MIP is finished.
     pub is_finished: AtomicBool,
-    /// Whether rays may omit the tolerance of rows and bounds that have only short numbers.
-    pub are_short_rows_exact: AtomicBool,
-    /// The share of that tolerance which they still have to cover.
-    pub short_row_share: AtomicFloat,
-    /// Whether a solution was refused, or lost objective, because it used the tolerance.
-    pub has_inexact_point: AtomicBool,
+    /// Whether the primal tolerance of the simplex method has weakened the bound of a node.
+    pub needs_accurate_lp: AtomicBool,
     /// Whether the rational solve of a node gave no result, so that no other node tries it.
-    pub has_exact_node_failed: AtomicBool,
+    pub has_rational_node_failed: AtomicBool,
     sub_mips: Mutex<Vec<Weak<Signals>>>,
     pub is_suspended: AtomicBool,
     requests: Box<[AtomicU8]>,
@@ -216,8 +210,6 @@ impl Signals {
         let mut sub_mips = self.sub_mips.lock();
         sub_mips.retain(|other| other.strong_count() > 0);
         sub_mips.push(Arc::downgrade(sub_mip));
-        sub_mip.are_short_rows_exact.store(self.are_short_rows_exact.load(Relaxed), Relaxed);
-        sub_mip.short_row_share.store(self.short_row_share.load());
         if self.is_finished.load(Relaxed) {
             sub_mip.set_finished();
         }
@@ -256,17 +248,6 @@ pub(crate) struct Shared {
     pub wakeup: Condvar,
     pub reservation_changed: Condvar,
     pub job: Option<Arc<shunter_task::Job>>,
-    /// Has the objective lattice only if the intended points of the problem may need the tolerance.
-    pub margin_rule: CutoffRule,
-    pub(super) limit_margin: Option<LimitMargin>,
-    /// How far the rounding of large values can put a solution below the bound of its node.
-    pub(super) rounding_margin: f64,
-    /// A sub-MIP has none: its parent decides on its solutions.
-    pub strict_rule: Option<StrictRule>,
-    /// The result of [`crate::nested_search::exhaust_unreduced_model`].
-    pub is_model_exhausted: std::sync::OnceLock<bool>,
-    pub leaf_budget: LeafBudget,
-    pub(super) polisher: Polisher,
     pub(super) submissions: Mutex<SubmissionQueue>,
     state: Mutex<State>,
     on_event: Box<dyn Fn(SearchEvent) + Send + Sync>,
@@ -274,14 +255,9 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub fn new(
-        mut config: PoolConfig,
+        config: PoolConfig,
         on_event: Box<dyn Fn(SearchEvent) + Send + Sync>,
     ) -> Arc<Self> {
-        let is_job = config.settings.sub_mip_depth == 0;
-        let strict_rule = is_job.then(|| StrictRule::from_problem(&config.original)).flatten();
-        config.settings.refuses_inexact_points |= strict_rule
-            .as_ref()
-            .is_some_and(|rule| rule.has_strict_inequality && !rule.has_rounded_numbers);
         let create_thread = |_| ThreadState {
             task: None,
             must_yield: false,
@@ -332,28 +308,13 @@ impl Shared {
             has_shared_step: AtomicBool::new(false),
             idle_count: AtomicUsize::new(0),
             is_finished: AtomicBool::new(false),
-            are_short_rows_exact: strict_rule
-                .as_ref()
-                .is_some_and(|rule| rule.has_strict_inequality)
-                .into(),
-            short_row_share: AtomicFloat::new(
-                strict_rule.as_ref().map_or(0.0, StrictRule::get_short_row_share),
-            ),
-            has_inexact_point: AtomicBool::new(false),
-            has_exact_node_failed: AtomicBool::new(false),
+            needs_accurate_lp: AtomicBool::new(false),
+            has_rational_node_failed: AtomicBool::new(false),
             sub_mips: Mutex::default(),
             is_suspended: AtomicBool::new(false),
             requests: (0..config.thread_count).map(|_| AtomicU8::new(0)).collect(),
         };
-        let lattice = config
-            .cutoff_rule
-            .lattice
-            .filter(|_| iterate_rounded_numbers(config.prepared.get_problem()).next().is_some());
         let shared = Arc::new(Self {
-            limit_margin: LimitMargin::from_config(&config),
-            rounding_margin: crate::objective_shift::estimate_rounding_margin(&config),
-            margin_rule: CutoffRule { lattice, ..CutoffRule::default() },
-            leaf_budget: LeafBudget::from_problem(&config.original),
             original: config.original,
             pseudocosts: Arc::new(Pseudocosts::new(config.prepared.get_problem().column_count())),
             conflicts: ConflictLog::default(),
@@ -368,9 +329,6 @@ impl Shared {
             wakeup: Condvar::new(),
             reservation_changed: Condvar::new(),
             job: config.job,
-            strict_rule,
-            is_model_exhausted: Default::default(),
-            polisher: Polisher::default(),
             submissions: Mutex::default(),
             state: Mutex::new(state),
             on_event,
@@ -397,28 +355,6 @@ impl Shared {
         self.settings.witness.as_ref()?.filter_by_threshold(self.signals.threshold.load())
     }
 
-    /// Returns the strict rule, unless it is known not to apply.
-    pub fn get_strict_rule(&self) -> Option<&StrictRule> {
-        self.strict_rule.as_ref().filter(|rule| rule.get_decision() != Some(false))
-    }
-
-    /// Returns the strict rule if it is known to apply.
-    pub fn get_applied_rule(&self) -> Option<&StrictRule> {
-        self.strict_rule.as_ref().filter(|rule| rule.get_decision() == Some(true))
-    }
-
-    /// Makes the search more accurate, so that it does not meet further such points leaf by leaf.
-    pub fn record_inexact_point(&self) {
-        self.signals.has_inexact_point.store(true, Relaxed);
-    }
-
-    /// Records whether the strict rule applies, unless that is known.
-    pub fn record_rule_decision(&self, is_applied: bool) {
-        if self.strict_rule.as_ref().is_some_and(|rule| rule.record_decision(is_applied)) {
-            self.signals.are_short_rows_exact.store(true, Relaxed);
-        }
-    }
-
     pub fn emit_event(&self, event: SearchEvent) {
         (self.on_event)(event);
     }
@@ -436,10 +372,8 @@ impl Shared {
         }
         self.emit_frontier_events(state);
         let (signals, queued_count) = (&self.signals, state.frontier.queued_count());
-        signals.threshold.store(self.compute_engine_threshold(state));
-        signals
-            .improvement_threshold
-            .store(self.margin_rule.get_engine_threshold(state.get_exact_cutoff()));
+        signals.threshold.store(state.frontier.get_cutoff().threshold);
+        signals.improvement_threshold.store(state.get_exact_cutoff().threshold);
         signals.has_sources.store(state.sources.is_some(), Relaxed);
         let is_full = queued_count >= state.max_open_node_count;
         signals.queued_bound.store(if is_full {
@@ -524,7 +458,7 @@ impl Shared {
 
     /// Records that no feasible point lies below both `bound` and the current cutoff.
     pub fn raise_root_bound(&self, bound: CertifiedBound) {
-        let bound = self.cover_margins(bound.get_value());
+        let bound = bound.get_value();
         if let Some(witness) = self.get_witness() {
             witness.check_bound(bound, "the root");
         }

@@ -357,7 +357,7 @@ pub(super) fn explore_slice(
         Ok((path, hint)) => engine.explore_task(context, &path, hint),
         Err(_) => Subtree::closed(0).into(),
     };
-    formulation.export_exploration(&mut exploration, context.shared);
+    formulation.export_exploration(&mut exploration);
     let ActiveTask { id, holds_witness, .. } = context.task.take().expect("the task is active");
     if let Some(witness) = context.shared.get_witness().filter(|_| holds_witness) {
         witness.check_exploration(&exploration);

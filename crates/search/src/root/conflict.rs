@@ -12,8 +12,8 @@ use std::{
 use shunter_first_order::{FirstOrderSolver, Progress, RunOptions, RunStatus};
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::{
-    CertifiedBound, Certifier, ExactResult, FARKAS_TOLERANCE, ImpliedBounds, Precision,
-    solve_exactly, widen_problem,
+    CertifiedBound, Certifier, ExactResult, ImpliedBounds, Precision,
+    solve_exactly,
 };
 
 use crate::{Prepared, SearchEvent, conflict_message::solve_for_ray, pool::ThreadContext};
@@ -50,7 +50,7 @@ pub(crate) fn report_conflict(context: &ThreadContext) {
     if problem.nonzero_count() <= SMALL_NONZERO_COUNT
         && solve_for_ray(problem, &is_finished).is_none()
     {
-        let result = solve_exactly(&widen_problem(problem, FARKAS_TOLERANCE), &is_finished);
+        let result = solve_exactly(problem, &is_finished);
         if matches!(result, ExactResult::Optimal(_) | ExactResult::Unbounded(_)) {
             return;
         }
@@ -104,8 +104,8 @@ impl Prepared {
     }
 }
 
-/// Returns whether `bound` is above the objective of every feasible point, by a margin that neither
-/// rounding error nor the feasibility tolerance explains.
+/// Returns whether `bound` is above the objective of every feasible point, by a margin that rounding
+/// error does not explain.
 fn exceeds_largest_objective(problem: &Problem, bound: f64) -> bool {
     let ImpliedBounds { lower, upper, .. } = ImpliedBounds::compute(problem, f64::INFINITY);
     let costs = problem.objective.iter().enumerate().filter(|entry| *entry.1 != 0.0);

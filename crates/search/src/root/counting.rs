@@ -1,13 +1,13 @@
 //! Gives the engine of `--count` finite bounds, which its propagation of single rows cannot find.
 
 use shunter_engine::{NodeEngine, NodeResult, SearchContext};
-use shunter_model::{FEASIBILITY_TOLERANCE, Problem};
-use shunter_relax::{ExactResult, solve_exactly, widen_problem};
+use shunter_model::Problem;
+use shunter_relax::{ExactResult, solve_exactly};
 use shunter_tree::{Decision, Hint};
 
 use crate::{
     domain::{BoundChange, Domain, Infeasible},
-    polish::add_objective_row,
+    objective_row::add_objective_row,
 };
 
 /// Returns `problem` with the bounds that its LP implies up to `threshold`, and whether that LP has a ray.
@@ -20,11 +20,10 @@ pub(super) fn derive_bounds(
         return Ok((problem.clone(), false));
     }
     let limited = match threshold < f64::MAX {
-        true => add_objective_row(problem, f64::NEG_INFINITY, threshold),
+        true => add_objective_row(problem, threshold),
         false => problem.clone(),
     };
-    let (mut domain, lp) =
-        (Domain::new(&limited), widen_problem(&limited, 2.0 * FEASIBILITY_TOLERANCE));
+    let mut domain = Domain::new(&limited);
     domain.propagate()?;
     let mut has_ray = false;
     for (column, sign) in
@@ -37,7 +36,7 @@ pub(super) fn derive_bounds(
         }
         let objective =
             (0..problem.column_count()).map(|other| if other == column { sign } else { 0.0 });
-        match solve_exactly(&Problem { objective: objective.collect(), ..lp.clone() }, should_stop)
+        match solve_exactly(&Problem { objective: objective.collect(), ..limited.clone() }, should_stop)
         {
             ExactResult::Optimal(values) => {
                 // The exact extreme is rounded to the nearest `f64`.

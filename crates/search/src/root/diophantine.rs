@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 
 use shunter_model::{EXACT_INTEGER_LIMIT, Problem, is_integer};
-use shunter_relax::has_row_tolerance;
 
 /// Branching enumerates a smaller range quickly enough.
 const MIN_WIDE_RANGE: f64 = 1e4;
@@ -20,8 +19,7 @@ pub(super) fn are_equalities_infeasible(problem: &Problem) -> bool {
     let is_integer_equality = |&row: &usize| {
         problem.row_lower[row] == problem.row_upper[row]
             && is_exact(problem.row_lower[row])
-            && !has_row_tolerance(problem, row)
-            && problem.get_row(row).values.iter().all(|&value| is_exact(value))
+            && (problem.get_row(row).iter()).all(|(column, value)| problem.is_integer[column] && is_exact(value))
     };
     let is_wide = |(column, _): (usize, f64)| {
         problem.column_upper[column] - problem.column_lower[column] >= MIN_WIDE_RANGE

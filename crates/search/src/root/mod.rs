@@ -15,7 +15,6 @@ mod dense_guard;
 mod diophantine;
 mod early_conflict;
 mod exchange;
-mod inexact_solutions;
 mod integer_rays;
 mod knapsack;
 mod large;
@@ -37,7 +36,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use shunter_engine::SearchContext;
 use shunter_first_order::Certification;
-use shunter_relax::{Basis, CertifiedBound, LpStatus, RoundedRows, Simplex};
+use shunter_relax::{Basis, CertifiedBound, LpStatus, Simplex};
 
 pub(crate) use self::{
     conflict::{report_conflict, report_conflict_of_unsolved_root},
@@ -84,11 +83,6 @@ impl From<Infeasible> for RootEnd {
 /// The first job of a pool.
 pub(crate) fn process_root(context: &mut ThreadContext) {
     let shared = context.shared;
-    if shared.settings.sub_mip_depth == 0 && !shared.lock_state().cutoff_rule.is_counting {
-        inexact_solutions::submit_fixed_solution(shared);
-        inexact_solutions::search_widened_problem(context);
-        inexact_solutions::confirm_rule_under_limit(shared);
-    }
     let Some(presolved) = shared.prepared.get_presolved() else {
         return publish_result(shared, Err(RootEnd::Closed));
     };
@@ -340,7 +334,6 @@ fn solve_root_lp(
 fn certify_weaker_bound(lp: &mut Simplex) -> CertifiedBound {
     let (duals, problem) = (lp.get_row_duals().to_vec(), lp.get_problem());
     let mut certification = Certification::new(problem);
-    certification.covered = RoundedRows::new(problem).covered;
     let bounds = (lp.get_column_lower(), lp.get_column_upper());
     certification.certify_unbounded_columns(problem, bounds, (lp.get_column_values(), &duals));
     certification.bound

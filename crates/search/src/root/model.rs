@@ -96,9 +96,6 @@ impl RootInput {
 
     pub fn create_relaxation(&self, settings: &Settings) -> Relaxation {
         let mut relaxation = Relaxation::new(&self.presolved.problem);
-        if settings.refuses_inexact_points {
-            relaxation.lp.refuse_inexact_points();
-        }
         if let Some(cuts) = &self.cuts {
             let get_cut = |row| (cuts.row_lower[row], cuts.row_upper[row], cuts.get_row(row));
             relaxation.lp.add_rows((0..cuts.row_count()).map(get_cut));

@@ -6,7 +6,6 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use shunter_relax::RoundedRows;
 use shunter_task::{Job, RootRelaxation, TaskKind};
 
 use super::{
@@ -150,7 +149,6 @@ fn replace_window_root(
     let presolved = shared.prepared.get_presolved().expect("a job with sources has a problem");
     let root = Arc::new(WindowRoot::new(
         relaxation,
-        RoundedRows::new(&presolved.problem),
         tree.root.as_deref(),
     ));
     let limit = root.get_objective_limit();

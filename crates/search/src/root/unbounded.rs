@@ -13,8 +13,7 @@ use shunter_task::SubMip;
 
 use crate::{
     SearchEvent,
-    nested_search::search_any_solution,
-    polish::add_objective_row,
+    objective_row::add_objective_row,
     pool::{Shared, ThreadContext},
     sub_mip::{SubMipEnd, SubMipSearch},
 };
@@ -134,7 +133,7 @@ fn find_point_along_ray(
     let (mut lp, should_stop) = (Simplex::new(&cone), || context.should_stop());
     let status = lp.solve(&Limits { should_stop: Some(&should_stop), ..Limits::default() });
     let cone = (status == LpStatus::Unbounded).then(|| restrict_to_ray_support(&cone, &lp))?;
-    let steps = add_objective_row(&cone, f64::NEG_INFINITY, -excess);
+    let steps = add_objective_row(&cone, -excess);
     let step = find_feasible_point(context, &steps, RAY_STEP_WORK_LIMIT).1?;
     Some(point.iter().zip(step).map(|(value, change)| value + change).collect())
 }
@@ -149,19 +148,14 @@ pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem)
     // Only a solution within `limit` is accepted. Along the ray, any feasible point leads to one that
     // is well within it, so the row keeps a feasible problem feasible.
     let target = limit.map(|limit| limit - 1e-3 - 1e-8 * limit.abs());
-    let add_limit = |problem: &Problem| {
-        target.map_or_else(
-            || problem.clone(),
-            |target| add_objective_row(problem, f64::NEG_INFINITY, target),
-        )
-    };
     let shared = context.shared;
     if let Some(values) = target.and_then(|target| find_point_along_ray(context, problem, target)) {
         context.submit_solution(&values);
     }
+    let limited = target.map(|target| add_objective_row(problem, target));
     let (end, candidate) = match has_solution(shared) {
         true => (SubMipEnd::LimitReached, None),
-        false => find_feasible_point(context, &add_limit(problem), WORK_LIMIT),
+        false => find_feasible_point(context, limited.as_ref().unwrap_or(problem), WORK_LIMIT),
     };
     if end == SubMipEnd::Exhausted && candidate.is_none() {
         return RootEnd::Closed;
@@ -170,16 +164,6 @@ pub(super) fn decide_feasibility(context: &mut ThreadContext, problem: &Problem)
         && !matches!(context.submit_solution(&values), Submission::Feasible { .. })
     {
         context.solve_leaf_exactly(&values);
-        // The sub-MIP does not know which points a strict rule refuses.
-        if shared.strict_rule.as_ref().is_some_and(|rule| rule.get_decision() == Some(true))
-            && !has_solution(shared)
-        {
-            let (problem, should_stop) =
-                (add_limit(&shared.original), || context.should_stop() || has_solution(shared));
-            if search_any_solution(shared, &problem, shared.seed, WORK_LIMIT, &should_stop) {
-                return RootEnd::Closed;
-            }
-        }
     }
     let is_feasible = context.shared.lock_state().incumbent_objective.is_some();
     if !context.should_stop() {

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use shunter_engine::{NodeEngine, NodeResult, Request, SearchContext};
 use shunter_first_order::Certification;
 use shunter_presolve::Presolved;
-use shunter_relax::{CertifiedBound, RoundedRows};
+use shunter_relax::CertifiedBound;
 use shunter_task::RootRelaxation;
 use shunter_tree::{Branch, Decision, Exploration, Hint, OpenLeaf, Side, Subtree, SubtreeNode};
 
@@ -69,7 +69,6 @@ pub(super) struct WindowRoot {
     relaxation: Arc<RootRelaxation>,
     /// After the root's certification, so its duals are the repaired ones.
     certification: Certification,
-    rounded_rows: RoundedRows,
     candidates: Mutex<Candidates>,
     row_limit: AtomicUsize,
 }
@@ -78,7 +77,6 @@ impl WindowRoot {
     /// Takes over what `previous` has learned about the same columns.
     pub fn new(
         relaxation: Arc<RootRelaxation>,
-        rounded_rows: RoundedRows,
         previous: Option<&Self>,
     ) -> Self {
         let problem = &relaxation.problem;
@@ -95,7 +93,7 @@ impl WindowRoot {
                 .into();
         let row_limit =
             previous.map_or(INITIAL_ROW_LIMIT, |root| root.row_limit.load(Relaxed)).into();
-        Self { relaxation, certification, rounded_rows, candidates, row_limit }
+        Self { relaxation, certification, candidates, row_limit }
     }
 
     pub fn get_bound(&self) -> f64 {
@@ -164,15 +162,14 @@ impl WindowRoot {
         columns.filter(|&column| !self.is_branchable(node, column)).take(MAX_WINDOW_COUNT).collect()
     }
 
-    fn certify_node(&self, node: &NodeState, threshold: f64) -> CertifiedBound {
+    fn certify_node(&self, node: &NodeState) -> CertifiedBound {
         let mut certification = self.certification.clone();
         certification.certify_duals(
             &self.relaxation.problem,
             (&node.lower, &node.upper),
             (&self.relaxation.values, &node.duals),
         );
-        let gain = self.rounded_rows.covered.compute_objective_gain(&certification.duals);
-        certification.bound.cover_tolerance(gain, threshold.next_up())
+        certification.bound
     }
 
     /// Returns one child of `probe`, and its certified bound.
@@ -188,7 +185,7 @@ impl WindowRoot {
         child.apply_duals(solution.duals.clone());
         let bound = match solution.is_excluded {
             true => CertifiedBound::INFEASIBLE,
-            false => self.certify_node(&child, threshold),
+            false => self.certify_node(&child),
         };
         let bound = bound.get_value().min(self.relaxation.objective_limit);
         if bound <= self.get_bound() {

@@ -11,7 +11,7 @@ use crate::{
 
 fn create_root(problem: &Problem, objective_limit: f64) -> WindowRoot {
     let relaxation = RootRelaxation { objective_limit, ..solve_first_order_root(problem) };
-    WindowRoot::new(relaxation.into(), RoundedRows::new(problem), None)
+    WindowRoot::new(relaxation.into(), None)
 }
 
 fn solve_full_lp(root_lp: &Simplex, node: &NodeState) -> f64 {

@@ -3,12 +3,11 @@
 //! Gradient descent is quick on well-connected rows, whose LP can take minutes. The dual simplex method is quick on
 //! chains of equations, where the descent converges slowly (`journal/inexact_start_stays_pending.md`).
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::{Limits, LpStatus, Simplex};
 
-use crate::least_violation::MAX_VIOLATION;
+use super::accuracy::{ROUNDING_ERROR, compute_row_magnitude, has_only_rounding_error};
+use crate::accurate_lp::{add_change, get_breakpoints};
 
 /// A round reduces the largest violation by at least the tolerance of the simplex method.
 const MAX_ROUND_COUNT: usize = 6;
@@ -20,54 +19,25 @@ const MAX_SCALED_LIMIT: f64 = 1e10;
 /// The cost of moving a column that is at 0 or at a bound, relative to another one.
 const BOUND_DEPARTURE_COST: f64 = 1e3;
 
-/// Returns a point near `values` that has its integer columns. It
-/// violates no bound, and no row by more than `error_factor` times the row's rounding error.
-pub(crate) fn find_nearest_point(
+/// Returns a point near `values` that has its integer columns, and violates rows only by rounding error.
+/// `values` is within the bounds, and each row of `problem` has a continuous column.
+pub(super) fn find_nearest_point(
     problem: &Problem,
     values: &[f64],
-    error_factor: f64,
-    stop: &AtomicBool,
+    should_stop: &dyn Fn() -> bool,
 ) -> Option<Vec<f64>> {
-    find_nearest_verifiable_point(problem, values, error_factor, 0, stop)
-}
-
-/// As [`find_nearest_point`], but the first `verified_row_count` rows also stay within the tolerance of the verifier.
-pub(crate) fn find_nearest_verifiable_point(
-    problem: &Problem,
-    values: &[f64],
-    error_factor: f64,
-    verified_row_count: usize,
-    stop: &AtomicBool,
-) -> Option<Vec<f64>> {
-    let list_capped_residuals = |values: &[f64], error_factor: f64, verifier_factor: f64| {
-        let mut residuals = list_residuals(problem, values, error_factor);
-        for residual in residuals.iter_mut().filter(|residual| residual.row < verified_row_count) {
-            let (lower, upper) =
-                problem.compute_activity_range(residual.row, values, verifier_factor);
-            residual.lower = residual.lower.max(lower - MAX_VIOLATION);
-            residual.upper = residual.upper.min(upper + MAX_VIOLATION);
-        }
-        residuals
-    };
-    // The verifier adds the rounding error of a row once to the feasibility tolerance.
-    let is_satisfied = |values: &[f64]| {
-        list_capped_residuals(values, error_factor, 1.0).iter().all(Residual::is_satisfied)
-    };
-    // The rest of each factor is left for the rounding of the new values.
-    let list_targets = |values: &[f64]| list_capped_residuals(values, error_factor - 1.0, 0.5);
     let mut values = values.to_vec();
-    apply_changes(problem, &mut values, &vec![0.0; problem.column_count()]);
-    for _ in 0..MAX_ROUND_COUNT {
-        if is_satisfied(&values) {
-            return Some(values);
+    for is_descent in [true, false].repeat(MAX_ROUND_COUNT) {
+        let residuals = list_residuals(problem, &values);
+        let changes = match is_descent {
+            true => descend_on_violations(problem, &values, &residuals, should_stop),
+            false => minimize_changes(problem, &values, &residuals, should_stop)?,
+        };
+        for (column, change) in changes.into_iter().enumerate().filter(|entry| entry.1 != 0.0) {
+            values[column] = add_change(problem, column, values[column], change, 1e-6 * change.abs());
         }
-        let residuals = list_targets(&values);
-        let changes = descend_on_violations(problem, &values, &residuals, stop);
-        apply_changes(problem, &mut values, &changes);
-        if !is_satisfied(&values) {
-            let residuals = list_targets(&values);
-            let changes = minimize_changes(problem, &values, &residuals, stop)?;
-            apply_changes(problem, &mut values, &changes);
+        if has_only_rounding_error(problem, &values) {
+            return Some(values);
         }
     }
     None
@@ -80,35 +50,14 @@ struct Residual {
     upper: f64,
 }
 
-impl Residual {
-    fn is_satisfied(&self) -> bool {
-        self.lower <= 0.0 && 0.0 <= self.upper
-    }
-}
-
-/// Omits the rows without a continuous column.
-fn list_residuals(problem: &Problem, values: &[f64], error_factor: f64) -> Vec<Residual> {
-    let has_continuous_column =
-        |&row: &usize| problem.get_row(row).iter().any(|(column, _)| !problem.is_integer[column]);
+fn list_residuals(problem: &Problem, values: &[f64]) -> Vec<Residual> {
     let compute_residual = |row| {
-        let (lower, upper) = problem.compute_activity_range(row, values, error_factor);
-        Residual { row, lower, upper }
+        let (lower, upper) = problem.compute_side_distances(row, values);
+        // The other half is left for the rounding of the new values.
+        let error = 0.5 * ROUNDING_ERROR * compute_row_magnitude(problem, row, values);
+        Residual { row, lower: lower - error, upper: upper + error }
     };
-    (0..problem.row_count()).filter(has_continuous_column).map(compute_residual).collect()
-}
-
-/// Returns the values of `column` that a small change should not leave, and should reach exactly.
-fn get_breakpoints(problem: &Problem, column: usize) -> [f64; 3] {
-    [0.0, problem.column_lower[column], problem.column_upper[column]]
-}
-
-fn apply_changes(problem: &Problem, values: &mut [f64], changes: &[f64]) {
-    for column in (0..values.len()).filter(|&column| !problem.is_integer[column]) {
-        let (value, error) = (values[column] + changes[column], 1e-6 * changes[column].abs());
-        let breakpoints @ [_, lower, upper] = get_breakpoints(problem, column);
-        let breakpoint = breakpoints.into_iter().find(|point| (point - value).abs() <= error);
-        values[column] = breakpoint.unwrap_or(value).max(lower).min(upper);
-    }
+    (0..problem.row_count()).map(compute_residual).collect()
 }
 
 /// Minimizes the squared violations by projected gradient steps with Nesterov's momentum and adaptive
@@ -117,7 +66,7 @@ fn descend_on_violations(
     problem: &Problem,
     values: &[f64],
     residuals: &[Residual],
-    stop: &AtomicBool,
+    should_stop: &dyn Fn() -> bool,
 ) -> Vec<f64> {
     let is_movable = |&(column, value): &(usize, f64)| {
         value != 0.0
@@ -154,7 +103,7 @@ fn descend_on_violations(
         }
         let is_slow = step % PROGRESS_STEP_COUNT == 0
             && violation > 0.5 * std::mem::replace(&mut earlier_violation, violation);
-        if is_converged && momentum_age == 0.0 || is_slow || stop.load(Relaxed) {
+        if is_converged && momentum_age == 0.0 || is_slow || should_stop() {
             break;
         }
         let (momentum, mut alignment) = (momentum_age / (momentum_age + 3.0), 0.0);
@@ -182,7 +131,7 @@ fn minimize_changes(
     problem: &Problem,
     values: &[f64],
     residuals: &[Residual],
-    stop: &AtomicBool,
+    should_stop: &dyn Fn() -> bool,
 ) -> Option<Vec<f64>> {
     let unit = residuals.iter().fold(0.0, |largest, row| row.lower.max(-row.upper).max(largest));
     let scale_limit = |limit: f64| match limit / unit {
@@ -204,8 +153,8 @@ fn minimize_changes(
         let entries = problem.get_row(row).iter().filter_map(split_entry).flatten();
         builder.add_row(scale_limit(lower), scale_limit(upper), entries);
     }
-    let (mut lp, should_stop) = (Simplex::new(&builder.build()), || stop.load(Relaxed));
-    let status = lp.solve(&Limits { should_stop: Some(&should_stop), ..Limits::default() });
+    let mut lp = Simplex::new(&builder.build());
+    let status = lp.solve(&Limits { should_stop: Some(should_stop), ..Limits::default() });
     let amounts = lp.get_column_values();
     let get_change =
         |[increase, decrease]: [usize; 2]| unit * (amounts[increase] - amounts[decrease]);

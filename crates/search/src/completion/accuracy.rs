@@ -1,0 +1,120 @@
+//! Estimates, without an LP, whether the violations of a point can matter.
+//!
+//! The acceptance test allows a violation of 1e-11, which a large cost or a big-M coefficient multiplies.
+
+use shunter_acceptance::compute_rounding_tolerance;
+use shunter_model::Problem;
+use shunter_tree::get_optimality_tolerance;
+
+/// The violation that correctly rounded values can leave, relative to the continuous terms of a row.
+pub(super) const ROUNDING_ERROR: f64 = 2.0 * f64::EPSILON;
+/// A larger violation is no floating-point noise, so a chain of rows may have amplified it.
+const ABSOLUTE_NOISE: f64 = 1e-14;
+const RELATIVE_NOISE: f64 = 1e-12;
+
+pub(super) struct RowViolation {
+    pub row: usize,
+    amount: f64,
+    magnitude: f64,
+}
+
+impl RowViolation {
+    /// Returns the part that the rounding of the values does not explain.
+    fn get_excess(&self) -> f64 {
+        (self.amount - ROUNDING_ERROR * self.magnitude).max(0.0)
+    }
+
+    fn is_noise(&self) -> bool {
+        let noise = ABSOLUTE_NOISE + RELATIVE_NOISE * self.magnitude;
+        self.amount <= noise.min(compute_rounding_tolerance(self.magnitude))
+    }
+}
+
+/// Returns a change of `objective` that is far below the optimality tolerance.
+pub(crate) fn get_negligible_gap(objective: f64) -> f64 {
+    0.1 * get_optimality_tolerance(objective)
+}
+
+fn sum_continuous_magnitudes(
+    problem: &Problem,
+    entries: impl Iterator<Item = (usize, f64)>,
+    values: &[f64],
+) -> f64 {
+    let continuous_entries = entries.filter(|&(column, _)| !problem.is_integer[column]);
+    continuous_entries.map(|(column, factor)| (factor * values[column]).abs()).sum()
+}
+
+/// Returns the sum of the absolute values of the continuous terms of `row`.
+pub(super) fn compute_row_magnitude(problem: &Problem, row: usize, values: &[f64]) -> f64 {
+    sum_continuous_magnitudes(problem, problem.get_row(row).iter(), values)
+}
+
+fn iterate_continuous_columns(problem: &Problem) -> impl Iterator<Item = usize> {
+    (0..problem.column_count()).filter(|&column| !problem.is_integer[column])
+}
+
+/// Yields the rows with a continuous column that `values` violates, also by mere rounding error.
+pub(super) fn iterate_violations(
+    problem: &Problem,
+    values: &[f64],
+) -> impl Iterator<Item = RowViolation> {
+    let mut has_continuous_column = vec![false; problem.row_count()];
+    for column in iterate_continuous_columns(problem) {
+        problem.get_column(column).iter().for_each(|(row, _)| has_continuous_column[row] = true);
+    }
+    (0..problem.row_count()).filter(move |&row| has_continuous_column[row]).filter_map(|row| {
+        let (activity, total) = problem.compute_activity_and_magnitude(row, values);
+        let slack = (activity - problem.row_lower[row]).min(problem.row_upper[row] - activity);
+        if slack >= (problem.get_row(row).len() + 3) as f64 * f64::EPSILON * total {
+            return None;
+        }
+        let (lower_distance, upper_distance) = problem.compute_side_distances(row, values);
+        let amount = lower_distance.max(-upper_distance);
+        let magnitude = compute_row_magnitude(problem, row, values);
+        // Twice the working precision leaves this much error in a sum of decimal numbers.
+        (amount > 1e-28 * total).then_some(RowViolation { row, amount, magnitude })
+    })
+}
+
+/// Returns whether the rounding of `values` explains each violation of a row with a continuous column.
+pub(super) fn has_only_rounding_error(problem: &Problem, values: &[f64]) -> bool {
+    iterate_violations(problem, values).all(|violation| violation.get_excess() == 0.0)
+}
+
+/// What each violated component of one solution may add to the error of its objective.
+pub(super) struct ErrorBudget {
+    violation_gain: f64,
+    rounding_error: f64,
+}
+
+impl ErrorBudget {
+    pub fn new(objective: f64, component_count: usize) -> Self {
+        // An objective limit allows for more than this gain, so a reported objective is attainable as a limit.
+        let violation_gain = (2e-10 * objective.abs().max(1.0)).min(1e-7);
+        Self {
+            violation_gain: violation_gain / component_count as f64,
+            rounding_error: get_negligible_gap(objective) / component_count as f64,
+        }
+    }
+
+    /// Returns false if large terms of the objective cancel, so that the rounding of `values` changes it.
+    pub fn covers_rounding(&self, component: &Problem, values: &[f64]) -> bool {
+        let costs = component.objective.iter().copied().enumerate();
+        ROUNDING_ERROR * sum_continuous_magnitudes(component, costs, values) <= self.rounding_error
+    }
+
+    /// Also values the violations, at the largest cost and the largest coefficient of a continuous column.
+    pub fn covers_errors(&self, component: &Problem, values: &[f64]) -> bool {
+        let (mut largest_cost, mut largest_coefficient) = (0.0, 1.0);
+        for column in iterate_continuous_columns(component) {
+            largest_cost = component.objective[column].abs().max(largest_cost);
+            let magnitudes = component.get_column(column).values.iter().map(|value| value.abs());
+            largest_coefficient = magnitudes.fold(largest_coefficient, f64::max);
+        }
+        let total_excess: Option<f64> = iterate_violations(component, values)
+            .map(|violation| violation.is_noise().then(|| violation.get_excess()))
+            .sum();
+        let is_covered = |excess| excess * largest_coefficient * largest_cost <= self.violation_gain;
+        total_excess.is_some_and(is_covered) && self.covers_rounding(component, values)
+    }
+}
