@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use rustc_hash::FxHashMap;
-use shunter_model::{Problem, ProblemBuilder};
+use shunter_model::{Problem, ProblemBuilder, is_integer};
 
 use crate::{Move, Violation, WorkingPoint, point::TOLERANCE};
 
@@ -12,6 +12,9 @@ const WORK_PER_ENTRY: f64 = 40.0;
 const MIN_PRICED_ROW_LENGTH: usize = 50;
 /// The price of a row rises over twice this many unit changes of a large coefficient.
 const SMOOTHED_CHANGE_COUNT: f64 = 2.0;
+
+/// Widens a row with fractional numbers. A candidate that uses it needs a correction, so it is small.
+const SIDE_ERROR: f64 = 1e-9;
 
 const MAX_PERTURBED_RANGE: f64 = 30.0;
 const GENERAL_INTEGER_NOISE_SHARE: f64 = 0.3;
@@ -133,7 +136,10 @@ impl Subproblem {
                     shortfall.signum(),
                 ));
             }
-            builder.add_row(lower, upper, entries.iter().copied());
+            // The search takes the sides as exact, and `activity` has accumulated rounding error.
+            let numbers = entries.iter().map(|entry| entry.1).chain([activity, free_activity]);
+            let error = if numbers.into_iter().all(is_integer) { 0.0 } else { SIDE_ERROR };
+            builder.add_row(lower - error, upper + error, entries.iter().copied());
         }
         Self { problem: builder.build(), columns, rows: row_indices, start_values }
     }

@@ -14,6 +14,8 @@ use crate::{
 const MAX_PROOF_COUNT: usize = 200;
 /// A proof is dropped after this many nodes at which it deduced nothing.
 const MAX_AGE: u32 = 100;
+/// Covers the rounding error of a proof's slack at a node.
+const SLACK_ERROR: f64 = 1e-6;
 
 /// `sum(value * x[column]) <= limit`, on integer columns, less the threshold if `uses_threshold`.
 #[derive(Clone)]
