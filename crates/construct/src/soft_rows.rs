@@ -78,9 +78,20 @@ mod tests {
             builder.add_row(1.0, f64::INFINITY, [(decision, 1.0), (slack, 1.0)]);
         }
         let soft = SoftRows::detect_slacks(&builder.build()).unwrap();
-        assert_eq!(soft.strict_problem.verify_solution(&mut [1.0, 1.0, 0.0]).unwrap(), 25.0);
-        assert!(soft.strict_problem.verify_solution(&mut [0.0, 1.0, 1.0]).is_err());
-        assert_eq!(soft.capped_problem.verify_solution(&mut [0.0, 1.0, 1.0]).unwrap(), 70.0);
+        assert_eq!(
+            shunter_acceptance::accept_solution(&soft.strict_problem, &mut [1.0, 1.0, 0.0])
+                .unwrap(),
+            25.0
+        );
+        assert!(
+            shunter_acceptance::accept_solution(&soft.strict_problem, &mut [0.0, 1.0, 1.0])
+                .is_err()
+        );
+        assert_eq!(
+            shunter_acceptance::accept_solution(&soft.capped_problem, &mut [0.0, 1.0, 1.0])
+                .unwrap(),
+            70.0
+        );
         assert!(soft.is_slack_used(&[0.0, 1.0, 1.0]) && !soft.is_slack_used(&[1.0, 1.0, 0.0]));
     }
 }

@@ -74,7 +74,7 @@ mod tests {
         let problem = build_circulation_problem(4);
         let mut plan = repair_values(&problem, &vec![0.0; problem.column_count()]);
         plan[..24].fill(0.0);
-        assert!(problem.verify_solution(&mut plan.clone()).is_err());
+        assert!(shunter_acceptance::accept_solution(&problem, &mut plan.clone()).is_err());
         let repaired = repair_values(&problem, &plan);
         let changed_count = plan.iter().zip(&repaired).filter(|(old, new)| old != new).count();
         assert!(

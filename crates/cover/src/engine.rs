@@ -116,9 +116,7 @@ impl CoverEngine {
             let values = self.cover.expand_solution(&node.fixings.chosen_ids);
             return Some(match context.submit_solution(&values) {
                 Submission::Feasible { .. } => NodeResult::PRUNED,
-                Submission::Rejected | Submission::BelowBound => {
-                    NodeResult::abandon_node(self.root.bound)
-                }
+                Submission::Rejected => NodeResult::abandon_node(self.root.bound),
             });
         }
         let threshold = context.get_threshold();

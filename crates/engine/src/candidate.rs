@@ -15,6 +15,8 @@ pub fn accept_candidate(problem: &Problem, values: &mut [f64]) -> Option<f64> {
     };
     match accept_solution(problem, values) {
         Ok(objective) => Some(objective),
-        Err(violations) => violations.iter().all(is_small).then(|| problem.compute_objective(values)),
+        Err(violations) => {
+            violations.iter().all(is_small).then(|| problem.compute_objective(values))
+        }
     }
 }

@@ -36,7 +36,7 @@ impl<'a> Target<'a> {
     pub fn submit_flips(&mut self, flipped_items: &[u32], profit: f64) -> Result<(), Interruption> {
         match self.context.submit_solution(&self.instance.restore_point(flipped_items)) {
             Submission::Feasible { .. } => self.profit = self.profit.max(profit + 1.0),
-            Submission::Rejected | Submission::BelowBound => return Err(Interruption::Rejected),
+            Submission::Rejected => return Err(Interruption::Rejected),
         }
         Ok(())
     }

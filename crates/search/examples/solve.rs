@@ -60,7 +60,10 @@ fn main() -> anyhow::Result<()> {
         .with_writer(std::io::stderr)
         .init();
     let start = Instant::now();
-    let model = read_model(&arguments.model, arguments.format)?;
+    let mut model = read_model(&arguments.model, arguments.format)?;
+    let (canonical, _) =
+        shunter_model::apply_allowances(&model.problem, &Default::default(), &Default::default());
+    model.problem = canonical.round_integer_rows();
     let mut options = SolveOptions {
         thread_count: arguments.threads,
         seed: arguments.seed,

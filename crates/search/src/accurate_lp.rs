@@ -1,9 +1,7 @@
 //! Solves an LP beyond the tolerances of the simplex method (`journal/one-completion.md`).
 
 use shunter_model::{Problem, ProblemBuilder, compute_shortest_residual};
-use shunter_relax::{
-    Basis, CertifiedBound, ExactResult, Limits, LpStatus, Simplex, solve_exactly_with_correction,
-};
+use shunter_relax::{Basis, CertifiedBound, ExactResult, Limits, LpStatus, Simplex};
 
 /// The factor on the changes in each round of refinement, which divides the primal tolerance of 1e-7.
 /// A power of two rounds nothing.
@@ -51,8 +49,11 @@ impl Vertex {
 }
 
 /// Solves the relaxation of `problem` in rational arithmetic, within a work limit.
-pub(crate) fn solve_rationally(problem: &Problem, should_stop: &dyn Fn() -> bool) -> AccurateResult {
-    match solve_exactly_with_correction(problem, should_stop) {
+pub(crate) fn solve_rationally(
+    problem: &Problem,
+    should_stop: &dyn Fn() -> bool,
+) -> AccurateResult {
+    match ExactResult::solve_with_correction(problem, should_stop) {
         (ExactResult::Optimal(values), objective_correction) => {
             AccurateResult::Optimal(Vertex { values, objective_correction, duality_gap: 0.0 })
         }
@@ -71,9 +72,8 @@ pub(crate) fn refine_solution(
     should_stop: &dyn Fn() -> bool,
 ) -> AccurateResult {
     let Problem { column_lower, column_upper, .. } = problem;
-    let clamp_value = |(column, value): (usize, &f64)| {
-        value.max(column_lower[column]).min(column_upper[column])
-    };
+    let clamp_value =
+        |(column, value): (usize, &f64)| value.max(column_lower[column]).min(column_upper[column]);
     let mut values = Vec::from_iter(start.iter().enumerate().map(clamp_value));
     // The coefficients of fixed columns would distort the scaling, and with it the tolerances.
     let is_unfixed = |&column: &usize| column_lower[column] != column_upper[column];
@@ -134,7 +134,8 @@ pub(crate) fn add_change(
 }
 
 fn subtract_decimals(minuend: f64, subtrahend: f64) -> f64 {
-    minuend - subtrahend + (compute_shortest_residual(minuend) - compute_shortest_residual(subtrahend))
+    minuend - subtrahend
+        + (compute_shortest_residual(minuend) - compute_shortest_residual(subtrahend))
 }
 
 /// Returns the LP in the magnified changes to the ascending `columns`. Its sides and bounds are rounded

@@ -13,11 +13,7 @@ use std::sync::{
 use shunter_engine::{NodeEngine, explore_task};
 use shunter_tree::{Decision, Exploration, Hint, Task};
 
-use crate::{
-    domain::Infeasible,
-    pool::{Shared, ThreadContext},
-    restriction::Restriction,
-};
+use crate::{domain::Infeasible, pool::ThreadContext, restriction::Restriction};
 
 /// The work after which a task returns its open nodes, so that the best bound gets its turn.
 const SLICE_WORK: f64 = 20_000.0;

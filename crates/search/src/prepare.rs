@@ -42,24 +42,15 @@ pub fn prepare_with_blocks(
 ) -> Prepared {
     let mode = if options.is_counting { Mode::CountPreserving } else { Mode::Full };
     let options = Options { add_cardinality_column: !options.is_counting, ..Options::new(mode) };
-    Prepared::from_outcome(
-        match presolve_with_blocks(
-            original,
-            row_blocks,
-            &options,
-            stop,
-        ) {
-            Ok(mut presolved) => {
-                if mode != Mode::CountPreserving {
-                    crate::sum_columns::append_unbounded_sums(&mut presolved);
-                }
-                Outcome::Reduced(Arc::new(declare_slacks_integer(presolved)))
+    Prepared::from_outcome(match presolve_with_blocks(original, row_blocks, &options, stop) {
+        Ok(mut presolved) => {
+            if mode != Mode::CountPreserving {
+                crate::sum_columns::append_unbounded_sums(&mut presolved);
             }
-            Err(Infeasible { rows }) => {
-                Outcome::Infeasible { original: original.clone().into(), rows }
-            }
-        },
-    )
+            Outcome::Reduced(Arc::new(declare_slacks_integer(presolved)))
+        }
+        Err(Infeasible { rows }) => Outcome::Infeasible { original: original.clone().into(), rows },
+    })
 }
 
 /// Lets the search branch on implied integers that measure the excess of one row, such as leased
@@ -82,11 +73,7 @@ impl From<Presolved> for Prepared {
 
 impl Prepared {
     fn from_outcome(outcome: Outcome) -> Self {
-        Self {
-            outcome,
-            penalties: Penalties::default(),
-            cost_relaxation: OnceLock::new(),
-        }
+        Self { outcome, penalties: Penalties::default(), cost_relaxation: OnceLock::new() }
     }
 
     /// Adds the penalty columns of `model_blob`, the blob of the original problem.

@@ -5,9 +5,7 @@ use std::cell::RefCell;
 use shunter_engine::{Request, SearchContext, Submission};
 use shunter_first_order::create_crossover_source;
 use shunter_model::Problem;
-use shunter_relax::{
-    CertifiedBound, Limits, LpStatus, ReducedCosts, Simplex, State,
-};
+use shunter_relax::{CertifiedBound, Limits, LpStatus, ReducedCosts, Simplex, State};
 use shunter_tree::Side;
 
 use crate::{

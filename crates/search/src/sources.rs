@@ -79,8 +79,7 @@ fn create_source(
 /// Returns the bound on the objective of `problem` that follows from its column bounds alone.
 fn certify_column_bounds(problem: &Problem) -> CertifiedBound {
     let duals = vec![0.0; problem.row_count()];
-    Certifier::new(problem)
-        .certify_duals(&problem.column_lower, &problem.column_upper, &duals)
+    Certifier::new(problem).certify_duals(&problem.column_lower, &problem.column_upper, &duals)
 }
 
 pub(crate) fn is_large(problem: &Problem) -> bool {

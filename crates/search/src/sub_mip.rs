@@ -46,8 +46,6 @@ pub(crate) struct SubMipOutcome {
     /// Holds for every feasible point of the neighbourhood.
     pub bound: CertifiedBound,
     pub tree: Option<SubMipTree>,
-    /// In estimated microseconds, without presolve.
-    pub work: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,7 +98,7 @@ impl<'a> SubMipSearch<'a> {
         let is_proof = self.sub_mip.effort == SubMipEffort::Proof;
         let Some(prepared) = self.prepare_problem(&context.shared.signals.is_finished) else {
             let (end, bound) = (SubMipEnd::Exhausted, CertifiedBound::INFEASIBLE);
-            return SubMipOutcome { end, bound, tree: None, work: 0.0 };
+            return SubMipOutcome { end, bound, tree: None };
         };
         let lattice = prepared.get_lattice();
         let root_id = is_proof.then(|| LeafId::derive_root(&prepared.encode()));
@@ -185,7 +183,7 @@ impl<'a> SubMipSearch<'a> {
             pseudocosts: shared.pseudocosts.encode().unwrap_or_default().into(),
         });
         let end = if is_exhausted { SubMipEnd::Exhausted } else { SubMipEnd::LimitReached };
-        SubMipOutcome { end, bound: CertifiedBound::from_leaf_bound(bound), tree, work }
+        SubMipOutcome { end, bound: CertifiedBound::from_leaf_bound(bound), tree }
     }
 
     /// Returns `None` if presolve proves infeasibility.
@@ -202,8 +200,12 @@ impl<'a> SubMipSearch<'a> {
     fn derive_settings(&self, parent_settings: &Settings) -> Settings {
         if self.sub_mip.effort == SubMipEffort::Proof {
             let sub_mip_depth = parent_settings.sub_mip_depth + 1;
-            let settings =
-                Settings { sub_mip_depth, is_approximate: true, window_round_limit: 20, ..Settings::default() };
+            let settings = Settings {
+                sub_mip_depth,
+                is_approximate: true,
+                window_round_limit: 20,
+                ..Settings::default()
+            };
             // A continued proof has had its heuristics, and is unlikely to end. So only its bound counts.
             return match self.sub_mip.tree {
                 Some(_) => {
@@ -220,7 +222,8 @@ impl<'a> SubMipSearch<'a> {
             reliability: if self.is_general_proof { parent_settings.reliability } else { 1 },
             uses_special_engines: parent_settings.uses_special_engines && !self.is_general_proof,
             witness: None,
-            is_approximate: parent_settings.is_approximate || !(self.is_exact || self.is_general_proof),
+            is_approximate: parent_settings.is_approximate
+                || !(self.is_exact || self.is_general_proof),
             searches_neighbourhoods: self.sub_mip.start.is_some(),
             heuristic_share: if is_quick {
                 0.1

@@ -40,7 +40,8 @@ impl Witness {
             if matches!(mode, Mode::ColumnPreserving | Mode::CountPreserving) {
                 let mut reduced = presolved.postsolve.reduce_solution(values);
                 if accept_candidate(&presolved.problem, &mut reduced).is_none() {
-let violations = shunter_acceptance::find_violations(&presolved.problem, &reduced);
+                    let violations =
+                        shunter_acceptance::find_violations(&presolved.problem, &reduced);
                     panic!("{mode:?} presolve excludes the witness: {}", violations[0]);
                 }
                 let restored = presolved.postsolve.restore_solution(&reduced);

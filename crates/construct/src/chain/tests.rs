@@ -36,14 +36,16 @@ fn a_changing_number_of_threads_repairs_and_improves_a_circulation() {
     let (structure, root) = (ChainStructure::new(&problem), solve_relaxation(&problem));
     for repair_thread_count in [3, 1] {
         let mut values = repair_origin(&problem, 2000, repair_thread_count);
-        let first_objective = problem.verify_solution(&mut values).unwrap();
+        let first_objective = shunter_acceptance::accept_solution(&problem, &mut values).unwrap();
 
         let prices = Prices::new(&problem, &problem, &root.duals, &values);
         let point = WeightedPoint::new(&problem, &structure, values.clone());
         let team = &mut SearchTeam::new(&problem, &structure, point, 1);
         let first_moves = list_first_moves(team, &root.values);
         improve_point(team, &first_moves, &prices, 1000, 3);
-        let objective = problem.verify_solution(&mut team.get_point().values.clone()).unwrap();
+        let objective =
+            shunter_acceptance::accept_solution(&problem, &mut team.get_point().values.clone())
+                .unwrap();
         // A repair on several threads depends on their timing, and can end at a local optimum.
         if repair_thread_count == 1 || team.get_point().values != values {
             assert!(objective < first_objective, "{objective} against {first_objective}");

@@ -36,7 +36,7 @@ fn find_best_objective((problem, start): (Problem, Vec<f64>)) -> f64 {
     let verify_point = |point: Vec<(u32, f64)>| {
         let mut values = start.clone();
         point.into_iter().for_each(|(column, value)| values[column as usize] = value);
-        problem.verify_solution(&mut values).ok()
+        shunter_acceptance::accept_solution(&problem, &mut values).ok()
     };
     let run_method = |method| {
         let points = search.find_points(method, &start, 0.0, 500, &|| false);

@@ -206,7 +206,7 @@ mod tests {
                 point.apply_move(&search.cancel_cycles_with_timeout(&failures, min_timeout));
             }
         });
-        problem.verify_solution(&mut point.get_values().to_vec()).unwrap()
+        shunter_acceptance::accept_solution(&problem, &mut point.get_values().to_vec()).unwrap()
     }
 
     #[test]

@@ -75,7 +75,7 @@ pub(crate) fn find_dive_point(
     // If the deadline came before their exact solve, the continuous columns have single precision.
     let is_exact = |solution: &Solution| {
         (Instant::now() < deadline && !context.should_stop())
-            || problem.compute_largest_violation(&solution.values) < 1e-10
+            || shunter_acceptance::find_violations(problem, &solution.values).is_empty()
     };
     job.take_candidates().pop().filter(is_exact).map(|solution| solution.values.to_vec())
 }

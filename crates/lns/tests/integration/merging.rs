@@ -70,7 +70,10 @@ fn arbitrary_moves_keep_the_point_feasible_and_its_objective_exact() {
             let before = merger.get_point().get_objective();
             let gain = merger.merge_move(&step);
             merged_count += usize::from(gain.is_some());
-            let objective = problem.verify_solution(&mut merger.get_point().get_values().to_vec());
+            let objective = shunter_acceptance::accept_solution(
+                &problem,
+                &mut merger.get_point().get_values().to_vec(),
+            );
             assert_eq!(objective, Ok(before - gain.unwrap_or(0.0)));
             assert!(gain.is_none_or(|gain| gain > 0.0));
         }

@@ -47,9 +47,15 @@ fn a_violated_row_is_selected_and_its_repair_lowers_the_subproblem_objective() {
     let columns = select_columns(&point, &guide, &RowStructure::new(&problem), region, &mut random);
     assert_eq!(columns, [2, 3]);
     let subproblem = Subproblem::new(&point, columns, 100.0);
-    assert_eq!(subproblem.problem.verify_solution(&mut [0.0, 0.0, 1.0]).unwrap(), 0.0);
+    assert_eq!(
+        shunter_acceptance::accept_solution(&subproblem.problem, &mut [0.0, 0.0, 1.0]).unwrap(),
+        0.0
+    );
     let mut repaired = [0.0, 1.0, 0.0];
-    assert_eq!(subproblem.problem.verify_solution(&mut repaired).unwrap(), -97.0);
+    assert_eq!(
+        shunter_acceptance::accept_solution(&subproblem.problem, &mut repaired).unwrap(),
+        -97.0
+    );
     assert_eq!(point.apply_move(&subproblem.convert_to_move(&repaired)), Some(-3.0));
     assert_eq!(point.violated_row_count(), 0);
 }
@@ -94,8 +100,13 @@ fn virtual_switch_replaces_a_real_one_at_its_cost() {
     builder.add_row(1.0, 5.0, [(flow, 1.0)]);
     let problem = builder.build();
     let elastic = VirtualSwitches::new(&problem).unwrap().extend_problem(&problem, 7.0);
-    let verify_point =
-        |switch| elastic.verify_solution(&mut [1.0, 0.0, 1.0, 0.0, 1.0, 0.0, 5.0, switch]).ok();
+    let verify_point = |switch| {
+        shunter_acceptance::accept_solution(
+            &elastic,
+            &mut [1.0, 0.0, 1.0, 0.0, 1.0, 0.0, 5.0, switch],
+        )
+        .ok()
+    };
     assert_eq!([0.0, 1.0].map(verify_point), [None, Some(37.0)]);
 }
 

@@ -36,12 +36,11 @@ pub fn solve_exactly(problem: &Problem, should_stop: &dyn Fn() -> bool) -> Exact
     solve_within_work(problem, &mut { WORK_LIMIT }, should_stop)
 }
 
-/// As [`solve_exactly`]. Also returns the exact optimum minus the objective of its rounded values.
-pub fn solve_exactly_with_correction(
-    problem: &Problem,
-    should_stop: &dyn Fn() -> bool,
-) -> (ExactResult, f64) {
-    solve_from_approximate_basis(problem, &mut { WORK_LIMIT }, should_stop)
+impl ExactResult {
+    /// As [`solve_exactly`]. Also returns the exact optimum minus the objective of its rounded values.
+    pub fn solve_with_correction(problem: &Problem, should_stop: &dyn Fn() -> bool) -> (Self, f64) {
+        solve_from_approximate_basis(problem, &mut { WORK_LIMIT }, should_stop)
+    }
 }
 
 pub(crate) fn solve_within_work(

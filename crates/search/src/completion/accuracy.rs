@@ -114,7 +114,8 @@ impl ErrorBudget {
         let total_excess: Option<f64> = iterate_violations(component, values)
             .map(|violation| violation.is_noise().then(|| violation.get_excess()))
             .sum();
-        let is_covered = |excess| excess * largest_coefficient * largest_cost <= self.violation_gain;
+        let is_covered =
+            |excess| excess * largest_coefficient * largest_cost <= self.violation_gain;
         total_excess.is_some_and(is_covered) && self.covers_rounding(component, values)
     }
 }

@@ -34,7 +34,8 @@ pub(super) fn find_nearest_point(
             false => minimize_changes(problem, &values, &residuals, should_stop)?,
         };
         for (column, change) in changes.into_iter().enumerate().filter(|entry| entry.1 != 0.0) {
-            values[column] = add_change(problem, column, values[column], change, 1e-6 * change.abs());
+            values[column] =
+                add_change(problem, column, values[column], change, 1e-6 * change.abs());
         }
         if has_only_rounding_error(problem, &values) {
             return Some(values);

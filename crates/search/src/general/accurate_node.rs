@@ -76,7 +76,8 @@ impl GeneralEngine {
         let (signals, Relaxation { problem, lp, domain, .. }) =
             (&self.shared.signals, &self.relaxation);
         if method == Method::Rational
-            && (self.shared.settings.is_approximate || signals.has_rational_node_failed.load(Relaxed))
+            && (self.shared.settings.is_approximate
+                || signals.has_rational_node_failed.load(Relaxed))
         {
             return Ok(None);
         }
@@ -95,7 +96,9 @@ impl GeneralEngine {
             Method::Rational => solve_rationally(&problem, &should_stop),
         };
         let (bound, values) = match result {
-            AccurateResult::Optimal(vertex) => (vertex.certify_bound(&problem), Some(vertex.values)),
+            AccurateResult::Optimal(vertex) => {
+                (vertex.certify_bound(&problem), Some(vertex.values))
+            }
             AccurateResult::Infeasible => (CertifiedBound::INFEASIBLE, None),
             AccurateResult::Unbounded(_) | AccurateResult::Undecided => {
                 let has_failed = method == Method::Rational && !should_stop();
@@ -134,7 +137,8 @@ impl GeneralEngine {
             let coefficients = problem.get_column(column).values.iter().map(|value| value.abs());
             let largest = coefficients.fold(problem.objective[column].abs(), f64::max);
             let change = largest * (value - value.round()).abs();
-            let is_inside = domain.get_lower()[column] < value && value < domain.get_upper()[column];
+            let is_inside =
+                domain.get_lower()[column] < value && value < domain.get_upper()[column];
             (is_inside && change > min_change)
                 .then(|| (change, Fractional { column, value, floor: value.floor() }))
         };

@@ -115,8 +115,9 @@ impl Shared {
         }
         let values = self.prepared.restore_solution(presolved_values.to_vec());
         let objective = problem.compute_objective(&values);
-        (objective <= self.signals.improvement_threshold.load() && !is_objective_accurate(problem, &values))
-            .then_some(objective)
+        (objective <= self.signals.improvement_threshold.load()
+            && !is_objective_accurate(problem, &values))
+        .then_some(objective)
     }
 
     fn submit_waiting_candidates(&self) {

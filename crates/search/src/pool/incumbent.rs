@@ -33,7 +33,9 @@ impl Shared {
     /// Completes a point in the original columns, and makes it the incumbent if it is better.
     pub fn submit_original_solution(&self, mut values: Vec<f64>) -> Submission {
         let solution = match self.settings.is_approximate {
-            true => accept_candidate(&self.original, &mut values).map(|objective| (objective, values)),
+            true => {
+                accept_candidate(&self.original, &mut values).map(|objective| (objective, values))
+            }
             false => complete_solution(&self.original, values, &|| self.is_finished()),
         };
         solution.map_or(Submission::Rejected, |solution| self.offer_incumbent(solution))
@@ -50,7 +52,8 @@ impl Shared {
         let values = self.prepared.restore_solution(presolved_values);
         if self.settings.is_approximate {
             let is_single_point = !self.prepared.get_problem().is_integer.contains(&false);
-            return self.submit_original_solution(values) != Submission::Rejected && is_single_point;
+            return self.submit_original_solution(values) != Submission::Rejected
+                && is_single_point;
         }
         match optimize_completion(&self.original, values, &|| self.is_finished()) {
             AccurateResult::Optimal(vertex) => {
@@ -107,7 +110,8 @@ impl Shared {
     }
 
     fn is_within_limit(&self, values: &[f64]) -> bool {
-        (self.get_objective_limit()).is_none_or(|limit| self.original.is_objective_within(values, limit))
+        (self.get_objective_limit())
+            .is_none_or(|limit| self.original.is_objective_within(values, limit))
     }
 
     pub fn is_beyond_limit(&self, bound: CertifiedBound) -> bool {
@@ -132,9 +136,7 @@ impl Shared {
             state.incumbent_objective = Some(lowest);
             if let Some(job) = &self.job {
                 let rule = CutoffRule { gap: 0.0, ..state.cutoff_rule };
-                job.lower_committed_threshold(
-                    rule.get_cutoff(Some(objective)).threshold,
-                );
+                job.lower_committed_threshold(rule.get_cutoff(Some(objective)).threshold);
             }
             if let Some(values) = values
                 && state.best_solution.as_ref().is_none_or(|best| objective < best.objective)

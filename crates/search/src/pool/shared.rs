@@ -26,8 +26,8 @@ use super::{
 use crate::{
     Prepared, Settings, Witness, atomic_float::AtomicFloat, formulation::Formulation,
     general::KernelSchedule, heuristics::NeighbourhoodSizes, learning::ConflictLog,
-    proof_roots::ProofRoots, pseudocosts::Pseudocosts,
-    reproducibility::Synchronization, root::SimplexRootState,
+    proof_roots::ProofRoots, pseudocosts::Pseudocosts, reproducibility::Synchronization,
+    root::SimplexRootState,
 };
 
 /// Work that runs once on some thread, ahead of all tasks.
@@ -254,10 +254,7 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn new(
-        config: PoolConfig,
-        on_event: Box<dyn Fn(SearchEvent) + Send + Sync>,
-    ) -> Arc<Self> {
+    pub fn new(config: PoolConfig, on_event: Box<dyn Fn(SearchEvent) + Send + Sync>) -> Arc<Self> {
         let create_thread = |_| ThreadState {
             task: None,
             must_yield: false,

@@ -12,8 +12,7 @@ use std::{
 use shunter_first_order::{FirstOrderSolver, Progress, RunOptions, RunStatus};
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::{
-    CertifiedBound, Certifier, ExactResult, ImpliedBounds, Precision,
-    solve_exactly,
+    CertifiedBound, Certifier, ExactResult, ImpliedBounds, Precision, solve_exactly,
 };
 
 use crate::{Prepared, SearchEvent, conflict_message::solve_for_ray, pool::ThreadContext};

@@ -36,8 +36,10 @@ pub(super) fn derive_bounds(
         }
         let objective =
             (0..problem.column_count()).map(|other| if other == column { sign } else { 0.0 });
-        match solve_exactly(&Problem { objective: objective.collect(), ..limited.clone() }, should_stop)
-        {
+        match solve_exactly(
+            &Problem { objective: objective.collect(), ..limited.clone() },
+            should_stop,
+        ) {
             ExactResult::Optimal(values) => {
                 // The exact extreme is rounded to the nearest `f64`.
                 domain.tighten_bound(match sign > 0.0 {

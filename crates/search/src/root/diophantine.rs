@@ -19,7 +19,8 @@ pub(super) fn are_equalities_infeasible(problem: &Problem) -> bool {
     let is_integer_equality = |&row: &usize| {
         problem.row_lower[row] == problem.row_upper[row]
             && is_exact(problem.row_lower[row])
-            && (problem.get_row(row).iter()).all(|(column, value)| problem.is_integer[column] && is_exact(value))
+            && (problem.get_row(row).iter())
+                .all(|(column, value)| problem.is_integer[column] && is_exact(value))
     };
     let is_wide = |(column, _): (usize, f64)| {
         problem.column_upper[column] - problem.column_lower[column] >= MIN_WIDE_RANGE

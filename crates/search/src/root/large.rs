@@ -70,7 +70,7 @@ pub(super) fn find_first_basis(
                 None if is_required => has_crossover_failed.set(true),
                 None => return Err(RootEnd::Deferred(Deferral::SlowNodes)),
             }
-            relaxation = input.create_relaxation(&context.shared.settings);
+            relaxation = input.create_relaxation();
             relaxation.domain.propagate()?;
         } else if have_cuts_gained(context, job, &first_bound) {
             return Err(RootEnd::Deferred(Deferral::UntilCuts));
@@ -187,8 +187,7 @@ fn cross_over(
     }
     let cut_rows = input.presolved.problem.row_count()..root.problem.row_count();
     let cuts = Some(input.columns.restrict_rows(&root.problem, cut_rows));
-    let mut relaxation =
-        RootInput { cuts, ..input.clone() }.create_relaxation(&context.shared.settings);
+    let mut relaxation = RootInput { cuts, ..input.clone() }.create_relaxation();
     let has_basis =
         relaxation.lp.cross_over(&root.values, &root.duals, Some(&|| context.should_stop()));
     tracing::debug!(has_basis, root.round_count, root.bound, "crossover");
@@ -242,10 +241,9 @@ mod tests {
     fn solve_from_first_basis(context: &mut ThreadContext) -> (usize, f64, u64) {
         let shared = context.shared;
         let input = RootInput::from_presolved(shared.prepared.get_presolved().unwrap(), false);
-        let (job, relaxation) =
-            (shared.job.as_ref().unwrap(), input.create_relaxation(&shared.settings));
+        let (job, relaxation) = (shared.job.as_ref().unwrap(), input.create_relaxation());
         let input = find_first_basis(context, job, &input, relaxation).ok().unwrap();
-        let mut lp = input.create_relaxation(&shared.settings).lp;
+        let mut lp = input.create_relaxation().lp;
         assert_eq!(lp.solve(&Limits::default()), LpStatus::Optimal);
         (input.cuts.unwrap().row_count(), lp.get_objective_value(), lp.get_iteration_count())
     }

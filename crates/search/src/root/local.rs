@@ -86,7 +86,7 @@ impl LocalRoot {
         let columns = Arc::new(self.columns.compose(&input.columns));
         input.columns = Arc::new(self.model.columns.compose(&input.columns));
         context.columns = Some(input.columns.clone());
-        let mut relaxation = input.create_relaxation(&context.shared.settings);
+        let mut relaxation = input.create_relaxation();
         relaxation.domain.propagate()?;
         solve_and_fix(context, &mut relaxation)?;
         relaxation.lp.remove_slack_cuts(relaxation.problem.row_count());

@@ -172,7 +172,7 @@ enum RootResult {
 fn strengthen_root(context: &mut ThreadContext, input: &RootInput) -> Result<RootResult, RootEnd> {
     let (shared, problem) = (context.shared, &input.presolved.problem);
     let start_work = context.get_work();
-    let mut relaxation = input.create_relaxation(&shared.settings);
+    let mut relaxation = input.create_relaxation();
     relaxation.lp.set_seed(shared.seed);
     relaxation.domain.propagate()?;
     heuristics::register_lp_free_heuristics(shared, problem, &input.columns);

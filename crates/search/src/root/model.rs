@@ -94,7 +94,7 @@ impl RootInput {
         Separator::new(problem, cliques, implications, is_implied_integer)
     }
 
-    pub fn create_relaxation(&self, settings: &Settings) -> Relaxation {
+    pub fn create_relaxation(&self) -> Relaxation {
         let mut relaxation = Relaxation::new(&self.presolved.problem);
         if let Some(cuts) = &self.cuts {
             let get_cut = |row| (cuts.row_lower[row], cuts.row_upper[row], cuts.get_row(row));

@@ -177,7 +177,7 @@ pub(super) fn separate_root(
         let mut input = root.restrict_to_domain(domain, &context.shared.signals.is_finished)?;
         // Cuts on top of cuts are stronger, and those of a new start are sparser and more diverse.
         input.cuts.take_if(|_| context.random.random());
-        let relaxation = input.create_relaxation(&context.shared.settings);
+        let relaxation = input.create_relaxation();
         (input, relaxation)
     } else {
         (root.get_input(), root.relaxation.clone())

@@ -147,10 +147,7 @@ fn replace_window_root(
     let (best_bound, job) =
         (relaxation.bound, shared.job.as_ref().expect("the relaxation has a job"));
     let presolved = shared.prepared.get_presolved().expect("a job with sources has a problem");
-    let root = Arc::new(WindowRoot::new(
-        relaxation,
-        tree.root.as_deref(),
-    ));
+    let root = Arc::new(WindowRoot::new(relaxation, tree.root.as_deref()));
     let limit = root.get_objective_limit();
     if let Some(old) = tree.root.as_ref().filter(|old| old.get_objective_limit() >= limit) {
         // The duals within a round of cuts can be far weaker than those at its end.

@@ -41,10 +41,8 @@ impl Fallback {
     }
 
     fn get_root(&self, context: &ThreadContext) -> Arc<RootModel> {
-        let create_root = || {
-            RootModel::new(&self.input, &mut self.input.create_relaxation(&context.shared.settings))
-                .into()
-        };
+        let create_root =
+            || RootModel::new(&self.input, &mut self.input.create_relaxation()).into();
         self.root.get_or_init(create_root).clone()
     }
 }

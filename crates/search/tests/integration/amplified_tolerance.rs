@@ -4,11 +4,13 @@
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_acceptance::find_violations;
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_search::{SolveOptions, SolveStatus, find_amplified_violations, solve};
+use shunter_search::{SolveOptions, SolveStatus, solve};
+
+use crate::exact_data::{build_canonical_problem, enumerate_optimum};
 
 const INFINITY: f64 = f64::INFINITY;
-/// The tolerance of a row shrinks with each solve, and never reaches 0.
 const REGRESSION_SEEDS: [u64; 4] = [230, 506, 626, 836];
 
 /// Limits the sum of `flows` to 0 unless `switch` is 1, in the way that `kind` selects.
@@ -53,9 +55,9 @@ fn generate_problem(seed: u64) -> (Problem, f64) {
         builder.add_row(demand, demand, depots.iter().map(|depot| (depot.1[customer], 1.0)));
     }
     if seed % 5 < 2 {
-        // Every solution needs the tolerance of this rounded row.
+        // Only this rounded row has an allowance, and every solution needs it.
         let share = builder.add_column(0.0, 0.0, 3.0, false);
-        builder.add_row(1.0, INFINITY, [(share, 0.33333333)]);
+        builder.add_row(0.999_999_501, INFINITY, [(share, 0.33333333)]);
     }
     let compute_cost = |mask: usize| {
         let open =
@@ -93,15 +95,14 @@ fn optimum_owes_nothing_to_an_amplified_violation() {
 }
 
 #[test]
-fn model_without_another_solution_keeps_the_tolerance() {
+fn model_that_needs_an_amplified_violation_is_infeasible() {
     let mut builder = ProblemBuilder::default();
     let flow = builder.add_column(0.0, 1.0, 1.0, false);
     let switch = builder.add_column(0.0, 0.0, 0.0, true);
     add_switch(&mut builder, &[flow], switch, 0, 1e7);
     let problem = builder.build();
     let result = solve(&problem, &SolveOptions::default());
-    assert_eq!(result.status, SolveStatus::Optimal);
-    assert_eq!(find_amplified_violations(&problem, &result.values.unwrap(), 1), []);
+    assert_eq!(result.status, SolveStatus::Infeasible);
 }
 
 /// The open depot lacks `shortage`, which the closed one can ship with a violation below 1e-6.
@@ -124,9 +125,8 @@ fn solve_and_check_refuse_a_closed_depot_that_covers_a_shortage() {
         let link = builder.add_row(-INFINITY, -closed_share, [(share, sign), (switch, -1.0)]);
         builder.add_row(demand, demand, [(flow, 1.0), (other_flow, 1.0)]);
         let problem = builder.build();
-        let mut values = [0.0, closed_share + sign * 6e-7, shortage, demand - shortage];
-        assert_eq!(problem.verify_solution(&mut values), Ok(0.0));
-        let violations = find_amplified_violations(&problem, &values, 2);
+        let values = [0.0, closed_share + sign * 6e-7, shortage, demand - shortage];
+        let violations = find_violations(&problem, &values);
         assert_eq!(Vec::from_iter(violations.iter().map(|one| one.index)), [link], "{demand}");
         assert_eq!(solve(&problem, &SolveOptions::default()).objective, Some(50.0), "{demand}");
     }
@@ -182,23 +182,25 @@ fn generate_rounded_capacities(seed: u64, open_count: usize) -> (Problem, Vec<f6
 }
 
 #[test]
-fn solve_and_check_accept_a_rounded_capacity() {
+fn rounded_capacities_give_the_exact_result() {
     for seed in crate::seeds::list_seeds(120) {
-        let open_count = 1 + seed as usize % 3;
-        let (problem, mut values) = generate_rounded_capacities(seed, open_count);
-        assert_eq!(problem.verify_solution(&mut values), Ok(open_count as f64), "seed {seed}");
-        assert_eq!(find_amplified_violations(&problem, &values, 1), [], "seed {seed}");
-        let result = solve(&problem, &SolveOptions { seed, ..SolveOptions::default() });
-        let expected = (SolveStatus::Optimal, Some(open_count as f64));
-        assert_eq!((result.status, result.objective), expected, "seed {seed}");
-        let violations = find_amplified_violations(&problem, &result.values.unwrap(), 1);
-        assert_eq!(violations, [], "seed {seed}");
+        let (literal, values) = generate_rounded_capacities(seed, 1 + seed as usize % 3);
+        let problem = build_canonical_problem(&literal);
+        let expected = match enumerate_optimum(&problem).unwrap() {
+            INFINITY => (SolveStatus::Infeasible, None),
+            optimum => (SolveStatus::Optimal, Some(optimum)),
+        };
+        for start_solution in [None, Some(values.into_iter().map(Some).collect())] {
+            let result =
+                solve(&problem, &SolveOptions { seed, start_solution, ..SolveOptions::default() });
+            assert_eq!((result.status, result.objective), expected, "seed {seed}");
+        }
     }
 }
 
-/// The demands differ 100-fold, so the relative tolerance is 1e-7. The capacity of two depots lacks 8e-8.
+/// The capacity of two depots lacks 8e-8, and the allowance of a share is 5e-8.
 #[test]
-fn proofs_cover_the_whole_relative_tolerance() {
+fn shortage_just_beyond_the_allowance_opens_a_depot() {
     let (mut builder, demands) = (ProblemBuilder::default(), [1e3, 1e5, 99e3]);
     let depots = [(); 4].map(|()| {
         let switch = builder.add_column(1.0, 0.0, 1.0, true);
@@ -210,8 +212,7 @@ fn proofs_cover_the_whole_relative_tolerance() {
     for customer in 0..demands.len() {
         builder.add_row(1.0, 1.0, depots.map(|shares| (shares[customer], 1.0)));
     }
-    // An exact start decides that the rule applies.
     let start_solution = Some([1.0, 0.25, 0.25, 0.25].map(Some).repeat(depots.len()));
     let options = SolveOptions { start_solution, ..SolveOptions::default() };
-    assert_eq!(solve(&builder.build(), &options).objective, Some(2.0));
+    assert_eq!(solve(&build_canonical_problem(&builder.build()), &options).objective, Some(3.0));
 }

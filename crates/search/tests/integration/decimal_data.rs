@@ -2,8 +2,10 @@
 
 use std::path::Path;
 
-use shunter_model::{ProblemBuilder, read_model};
+use shunter_model::{AllowanceOptions, ProblemBuilder, read_model};
 use shunter_search::{SolveOptions, SolveStatus, solve};
+
+use crate::exact_data::{build_canonical_problem, widen_problem};
 
 #[test]
 fn optimum_is_that_of_the_decimal_data() {
@@ -17,7 +19,7 @@ fn optimum_is_that_of_the_decimal_data() {
     ] {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/data/{name}.lp"));
         let model = read_model(&path, None).unwrap();
-        let result = solve(&model.problem, &SolveOptions::default());
+        let result = solve(&build_canonical_problem(&model.problem), &SolveOptions::default());
         assert_eq!(result.status, SolveStatus::Optimal, "{name}");
         let objective = model.sense.convert_objective(result.objective.unwrap());
         assert!((objective - expected).abs() <= 1e-6, "{name}: {objective}, expected {expected}");
@@ -33,7 +35,7 @@ fn tolerance_does_not_undo_a_strict_inequality() {
     builder.add_row(-1.849999, f64::INFINITY, [(first, 1.0), (second, -1.0), (is_far, -2.0)]);
     let options =
         SolveOptions { start_solution: Some(vec![Some(0.0); 4]), ..SolveOptions::default() };
-    let result = solve(&builder.build(), &options);
+    let result = solve(&build_canonical_problem(&builder.build()), &options);
     assert_eq!((result.status, result.objective), (SolveStatus::Optimal, Some(-3.0)));
 }
 
@@ -50,7 +52,7 @@ fn small_violation_does_not_undo_a_strict_inequality_through_further_rows() {
     builder.add_row(f64::NEG_INFINITY, 1.0, [(chain[3], 1.0), (is_near, 1.0)]);
     let options =
         SolveOptions { start_solution: Some(vec![Some(0.0); 6]), ..SolveOptions::default() };
-    let result = solve(&builder.build(), &options);
+    let result = solve(&build_canonical_problem(&builder.build()), &options);
     assert_eq!((result.status, result.objective), (SolveStatus::Optimal, Some(-3.0)));
 }
 
@@ -80,7 +82,10 @@ fn side_of_17_digits_admits_its_point_although_a_shorter_number_has_the_same_flo
     let side = "-448568260140.06896".parse().unwrap();
     let entries = columns.into_iter().zip([529_197.911_32, -977_764.906_39]);
     builder.add_row(f64::NEG_INFINITY, side, entries);
-    assert_eq!(solve(&builder.build(), &SolveOptions::default()).status, SolveStatus::Optimal);
+    assert_eq!(
+        solve(&build_canonical_problem(&builder.build()), &SolveOptions::default()).status,
+        SolveStatus::Optimal
+    );
 }
 
 #[test]
@@ -89,20 +94,26 @@ fn nothing_leaks_through_a_big_m_row_with_a_large_side() {
     let flow = builder.add_column(-1.0, 0.0, f64::INFINITY, false);
     let is_closed = builder.add_column(0.0, 1.0, 1.0, true);
     builder.add_row(f64::NEG_INFINITY, 1e12, [(flow, 0.5), (is_closed, 1e12)]);
-    assert_eq!(solve(&builder.build(), &SolveOptions::default()).objective, Some(0.0));
+    assert_eq!(
+        solve(&build_canonical_problem(&builder.build()), &SolveOptions::default()).objective,
+        Some(0.0)
+    );
 }
 
 #[test]
-fn ray_from_a_point_that_needs_the_tolerance_is_not_infeasible() {
+fn ray_from_a_point_that_violates_short_decimals_is_infeasible() {
     let mut builder = ProblemBuilder::default();
     let amount = builder.add_column(17.0, 0.0, 1.0, false);
     builder.add_column(42.0, f64::NEG_INFINITY, f64::INFINITY, false);
     builder.add_row(-0.00012, -0.00012, [(amount, 400.0)]);
-    assert_eq!(solve(&builder.build(), &SolveOptions::default()).status, SolveStatus::Unbounded);
+    assert_eq!(
+        solve(&build_canonical_problem(&builder.build()), &SolveOptions::default()).status,
+        SolveStatus::Infeasible
+    );
 }
 
 #[test]
-fn large_model_keeps_the_tolerance_that_an_integer_coefficient_amplifies() {
+fn integer_coefficient_amplifies_no_violation_in_a_large_model() {
     let mut builder = ProblemBuilder::default();
     let [amount, share] = [200.0, 1.0].map(|upper| builder.add_column(-1.0, 0.0, upper, false));
     let [first, second] = [(); 2].map(|()| builder.add_column(0.0, -9.0, 9.0, false));
@@ -115,14 +126,13 @@ fn large_model_keeps_the_tolerance_that_an_integer_coefficient_amplifies() {
     builder.add_row(f64::NEG_INFINITY, 0.9900003, [(share, 1.0), (first, -2.0)]);
     builder.add_row(f64::NEG_INFINITY, 0.9900003, [(share, 1.0), (second, -2.0)]);
     (0..5000).for_each(|_| _ = builder.add_row(-99.0, 99.0, [(first, 1.0)]));
-    let problem = builder.build();
-    assert!(problem.verify_solution(&mut [29.0 - 2e-8, 0.99, 0.0, 0.0]).is_ok());
-    assert_eq!(solve(&problem, &SolveOptions::default()).status, SolveStatus::Optimal);
+    let problem = build_canonical_problem(&builder.build());
+    assert_eq!(solve(&problem, &SolveOptions::default()).status, SolveStatus::Infeasible);
 }
 
-/// A violation of 2.5e-7 at the start of the chain makes up a shortage of 1.
+/// A violation of 2.5e-7 at the start of the chain would make up a shortage of 1.
 #[test]
-fn unrelated_padding_does_not_make_integer_data_infeasible() {
+fn unrelated_padding_does_not_change_the_status_of_integer_data() {
     for padding_row_count in [0, 5200] {
         let mut builder = ProblemBuilder::default();
         let [first, second, unrelated] = [(); 3].map(|()| builder.add_column(1.0, 0.0, 9.0, true));
@@ -134,8 +144,8 @@ fn unrelated_padding_does_not_make_integer_data_infeasible() {
         builder.add_row(9.0, f64::INFINITY, [(first, 3.0), (second, 1.0)]);
         builder.add_row(9.0, f64::INFINITY, [(first, 1.0), (second, 3.0)]);
         (0..padding_row_count).for_each(|_| _ = builder.add_row(-99.0, 99.0, [(unrelated, 1.0)]));
-        let result = solve(&builder.build(), &SolveOptions::default());
-        assert_eq!(result.objective, Some(5.0), "{padding_row_count} padding rows");
+        let result = solve(&build_canonical_problem(&builder.build()), &SolveOptions::default());
+        assert_eq!(result.status, SolveStatus::Infeasible, "{padding_row_count} padding rows");
     }
 }
 
@@ -147,7 +157,7 @@ fn start_gains_nothing_from_a_badly_scaled_row() {
     builder.add_row(1e-4, f64::INFINITY, [(amount, 1e-4)]);
     let options =
         SolveOptions { start_solution: Some(vec![Some(0.991)]), ..SolveOptions::default() };
-    let result = solve(&builder.build(), &options);
+    let result = solve(&build_canonical_problem(&builder.build()), &options);
     assert!(result.objective == Some(1.0) && result.bound <= 1.0, "{result:?}");
 }
 
@@ -158,7 +168,8 @@ fn integer_row_is_exact_with_a_side_above_1e15() {
             let mut builder = ProblemBuilder::default();
             let count = builder.add_column(-sign, f64::NEG_INFINITY, f64::INFINITY, true);
             builder.add_row(f64::NEG_INFINITY, side as f64, [(count, sign * coefficient as f64)]);
-            let result = solve(&builder.build(), &SolveOptions::default());
+            let result =
+                solve(&build_canonical_problem(&builder.build()), &SolveOptions::default());
             let expected = (SolveStatus::Optimal, Some(-(side / coefficient) as f64));
             assert_eq!((result.status, result.objective), expected, "{coefficient} x <= {side}");
         }
@@ -171,11 +182,11 @@ fn unit_row_is_exact_with_a_side_above_4e15() {
     let mut builder = ProblemBuilder::default();
     let count = builder.add_column(-1.0, base, base + 9.0, true);
     builder.add_row(f64::NEG_INFINITY, base + 2.0, [(count, 1.0)]);
-    let result = solve(&builder.build(), &SolveOptions::default());
+    let result = solve(&build_canonical_problem(&builder.build()), &SolveOptions::default());
     assert_eq!((result.status, result.objective), (SolveStatus::Optimal, Some(-base - 2.0)));
 }
 
-/// A violation of 4e-7 at the start of the chain makes up the shortage that `order` causes.
+/// A violation of 4e-7 at the start of the chain would make up the shortage that `order` causes.
 #[test]
 fn padding_of_a_component_does_not_change_its_optimum() {
     for padding_row_count in [0, 5200] {
@@ -187,7 +198,24 @@ fn padding_of_a_component_does_not_change_its_optimum() {
         builder.add_row(0.0, 0.0, [(items, 1.0), (boxes, -60.0)]);
         builder.add_row(0.0, f64::INFINITY, [(items, 1.0), (order, -3000.001)]);
         (0..padding_row_count).for_each(|_| _ = builder.add_row(-99.0, 99.0, [(pallets, 1.0)]));
-        let result = solve(&builder.build(), &SolveOptions::default());
-        assert_eq!(result.objective, Some(-35.0), "{padding_row_count} padding rows");
+        let result = solve(&build_canonical_problem(&builder.build()), &SolveOptions::default());
+        assert_eq!(result.objective, Some(0.0), "{padding_row_count} padding rows");
+    }
+}
+
+#[test]
+fn fixed_values_that_differ_by_a_margin_are_infeasible() {
+    for lower in [0.0, 1.500001] {
+        let mut builder = ProblemBuilder::default();
+        let [least, mean] = [lower, 0.0].map(|lower| builder.add_column(-1.0, lower, 9.0, false));
+        let days = builder.add_column(0.0, 0.0, 3.0, true);
+        builder.add_row(0.0, 0.0, [(mean, 2.0), (days, -1.0)]);
+        builder.add_row(f64::NEG_INFINITY, 0.0, [(least, 1.0), (mean, -1.0)]);
+        let options = AllowanceOptions {
+            fixings: vec![(least, 1.500001), (mean, 1.5)],
+            ..Default::default()
+        };
+        let result = solve(&widen_problem(&builder.build(), &options), &SolveOptions::default());
+        assert_eq!(result.status, SolveStatus::Infeasible, "lower={lower}");
     }
 }

@@ -16,7 +16,10 @@ fn proves_a_gap_and_repairs_the_plan_for_the_next_week() {
     let result = solve(&model.problem, &options);
     assert_eq!(result.status, SolveStatus::GapLimit);
     let mut values = result.values.unwrap().to_vec();
-    assert_eq!(model.problem.verify_solution(&mut values).ok(), result.objective);
+    assert_eq!(
+        shunter_acceptance::accept_solution(&model.problem, &mut values).ok(),
+        result.objective
+    );
 
     let start_solution = Some(next_model.match_solution(&model.name_solution(&values)).values);
     let next_result = solve(&next_model.problem, &SolveOptions { start_solution, ..options });

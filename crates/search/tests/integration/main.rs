@@ -3,8 +3,7 @@
 mod amplified_tolerance;
 mod decimal_data;
 mod default_penalty;
-mod fixed_margins;
-mod inexact_starts;
+mod exact_data;
 mod large_integers;
 mod large_models;
 mod logical_conflicts;
@@ -16,7 +15,6 @@ mod pool;
 mod random_models;
 mod regressions;
 mod seeds;
-mod strict_oracle;
 mod targets;
 mod tree_features;
 mod unbounded_integers;

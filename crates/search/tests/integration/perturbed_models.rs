@@ -4,18 +4,16 @@
 
 use std::time::Duration;
 
-use crate::strict_oracle::{StrictOracle, check_excused_seeds};
+use crate::exact_data::{build_canonical_problem, enumerate_optimum};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_generate::planted::generate_planted_model;
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_relax::{ExactResult, FARKAS_TOLERANCE, solve_exactly, widen_problem};
 use shunter_search::{Settings, SolveOptions, SolveStatus, solve};
 use shunter_tree::get_optimality_tolerance;
 
 const INFINITY: f64 = f64::INFINITY;
 const SEED_COUNT: u64 = 1000;
-const MAX_ASSIGNMENT_COUNT: f64 = 100.0;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Perturbation {
@@ -70,60 +68,22 @@ fn generate_problem(seed: u64, perturbation: Perturbation) -> Problem {
     builder.build()
 }
 
-/// Returns the exact optimum, which may be infinite, or `None` if that takes too long.
-fn enumerate_optimum(problem: &Problem) -> Option<f64> {
-    let columns = (0..problem.column_count()).filter(|&column| problem.is_integer[column]);
-    let count_values =
-        |column: usize| problem.column_upper[column] - problem.column_lower[column] + 1.0;
-    let count = Some(columns.clone().map(count_values).product())
-        .filter(|&count: &f64| count <= MAX_ASSIGNMENT_COUNT)?;
-    (0..count as usize).try_fold(INFINITY, |optimum, mut index| {
-        let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
-        for column in columns.clone() {
-            lower[column] += index as f64 % count_values(column);
-            (upper[column], index) = (lower[column], index / count_values(column) as usize);
-        }
-        let fixed =
-            Problem { column_lower: lower.into(), column_upper: upper.into(), ..problem.clone() };
-        match solve_exactly(&fixed, &|| false) {
-            ExactResult::Optimal(values) => Some(optimum.min(problem.compute_objective(&values))),
-            ExactResult::Unbounded(_) => Some(-INFINITY),
-            ExactResult::Infeasible => Some(optimum),
-            ExactResult::Interrupted => None,
-        }
-    })
-}
-
-/// Adds `seed` to `excused_seeds` if only a strict inequality justifies its status.
-fn find_failure(
-    seed: u64,
-    perturbation: Perturbation,
-    excused_seeds: &mut Vec<u64>,
-) -> Option<String> {
-    let problem = generate_problem(seed, perturbation);
-    let expected = enumerate_optimum(&problem)?;
+fn find_failure(seed: u64, problem: &Problem) -> Option<String> {
+    let expected = enumerate_optimum(problem)?;
     let settings =
         Settings { uses_special_engines: (seed / 4).is_multiple_of(2), ..Settings::default() };
     let time_limit = Some(Duration::from_secs(30));
     let result =
-        solve(&problem, &SolveOptions { seed, time_limit, settings, ..SolveOptions::default() });
+        solve(problem, &SolveOptions { seed, time_limit, settings, ..SolveOptions::default() });
     let (status, bound, objective) =
         (result.status, result.bound, result.objective.unwrap_or(INFINITY));
     let is_correct = match status {
         SolveStatus::Optimal => {
-            bound <= objective && objective - 2.0 * get_optimality_tolerance(objective) <= expected
+            bound <= objective
+                && (objective - expected).abs() <= 2.0 * get_optimality_tolerance(objective)
         }
-        SolveStatus::Infeasible => {
-            let is_infeasible =
-                |problem: &Problem| enumerate_optimum(problem).unwrap_or(expected) == INFINITY;
-            let widened = widen_problem(&problem, 0.98 * FARKAS_TOLERANCE);
-            // In a model with a strict inequality, only rows and bounds with long numbers have a tolerance.
-            is_infeasible(&widened) || {
-                excused_seeds.push(seed);
-                is_infeasible(&StrictOracle::new(&problem).select_limits(&widened))
-            }
-        }
-        SolveStatus::Unbounded => expected.is_infinite(),
+        SolveStatus::Infeasible => expected == INFINITY,
+        SolveStatus::Unbounded => expected == -INFINITY,
         _ => false,
     };
     (!is_correct).then(|| {
@@ -131,32 +91,24 @@ fn find_failure(
     })
 }
 
+/// Checks each model with its allowances, and as literal data.
 fn check_models(perturbation: Perturbation, regression_seeds: &[u64]) {
-    let mut excused_seeds = Vec::new();
-    let failures = Vec::from_iter(
-        crate::seeds::list_seeds(SEED_COUNT)
-            .chain(regression_seeds.iter().copied())
-            .filter_map(|seed| find_failure(seed, perturbation, &mut excused_seeds)),
-    );
+    let mut failures = Vec::new();
+    for seed in crate::seeds::list_seeds(SEED_COUNT).chain(regression_seeds.iter().copied()) {
+        let literal = generate_problem(seed, perturbation);
+        failures.extend(find_failure(seed, &build_canonical_problem(&literal)));
+        failures.extend(find_failure(seed, &literal).map(|message| format!("literal {message}")));
+    }
     assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures.join("\n"));
-    // A side that moves by 1e-6 becomes a margin. Other margins arise only by chance.
-    let max_share = if perturbation == Perturbation::MovedSides { 0.005 } else { 0.001 };
-    check_excused_seeds(&excused_seeds, crate::seeds::list_seeds(SEED_COUNT).count(), max_share);
 }
 
 #[test]
 fn moved_sides_give_the_exact_result() {
-    check_models(Perturbation::MovedSides, &[1705, 19_944, 225_875]);
+    check_models(Perturbation::MovedSides, &[1705, 1988, 19_944, 225_875]);
 }
 
 #[test]
 fn nearly_parallel_rows_give_the_exact_result() {
     let regression_seeds = [1834, 6124, 7944, 12_144, 15_499, 17_949, 20_879, 29_989];
     check_models(Perturbation::NearlyParallelRows, &regression_seeds);
-}
-
-/// Presolve keeps a point that a strict row with terms of 1e9 refuses.
-#[test]
-fn strict_model_with_large_terms_is_infeasible() {
-    assert_eq!(find_failure(1988, Perturbation::MovedSides, &mut Vec::new()), None);
 }

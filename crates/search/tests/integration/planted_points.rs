@@ -5,10 +5,10 @@
 
 use std::{path::Path, time::Duration};
 
-use crate::strict_oracle::{StrictOracle, check_excused_seeds};
+use crate::exact_data::build_canonical_problem;
 use shunter_generate::planted::{PlantedModel, generate_planted_model};
-use shunter_model::{Problem, SparseMatrix, write_mps_file};
-use shunter_relax::{ExactResult, solve_exactly, widen_problem};
+use shunter_model::{Problem, write_mps_file};
+use shunter_relax::{ExactResult, solve_exactly};
 use shunter_search::{Settings, SolveOptions, SolveStatus, solve};
 use shunter_tree::get_optimality_tolerance;
 
@@ -47,75 +47,39 @@ fn complete_planted_point(problem: &Problem, planted: &PlantedModel) -> ExactRes
     solve_exactly(&Problem { column_lower, column_upper, ..problem.clone() }, &|| false)
 }
 
-/// A number that lies 1e-6 from a short one by chance states a strict inequality. If the planted point
-/// undoes one, returns the problem with more decimal places in those numbers.
-fn remove_undone_margins(planted: &PlantedModel) -> Option<Problem> {
-    let problem = &planted.model.problem;
-    let (oracle, widened) = (StrictOracle::new(problem), widen_problem(problem, 1e-6));
-    let strict = oracle.select_limits(&widened);
-    let is_refused = planted.uses_tolerance
-        && strict != widened
-        && complete_planted_point(&strict, planted) == ExactResult::Infeasible;
-    let lengthen_numbers = |numbers: &[f64]| {
-        let lengthen = |&value: &f64| match oracle.is_margin(value) {
-            true => value + 1e-10 + 8.0 * f64::EPSILON * value.abs(),
-            false => value,
-        };
-        numbers.iter().map(lengthen).collect()
+/// Returns the objective that an optimum may not exceed, or `None` if the allowances exclude the planted point.
+fn get_objective_limit(problem: &Problem, planted: &PlantedModel) -> Option<f64> {
+    let objective = match planted.uses_tolerance.then(|| complete_planted_point(problem, planted)) {
+        None => planted.objective,
+        Some(ExactResult::Optimal(values)) => problem.compute_objective(&values),
+        Some(_) => return None,
     };
-    let rows =
-        SparseMatrix { values: lengthen_numbers(&problem.rows.values), ..problem.rows.clone() };
-    is_refused.then(|| Problem {
-        row_lower: lengthen_numbers(&problem.row_lower),
-        row_upper: lengthen_numbers(&problem.row_upper),
-        column_lower: lengthen_numbers(&problem.column_lower),
-        column_upper: lengthen_numbers(&problem.column_upper),
-        columns: rows.transpose(problem.column_count()),
-        rows,
-        ..problem.clone()
-    })
-}
-
-/// Returns the objective value that an optimal result may not exceed.
-fn get_objective_limit(planted: &PlantedModel) -> f64 {
-    // Bounds cover the integer values of a point that needs the tolerance, but not its objective.
-    let problem = &planted.model.problem;
-    if !planted.uses_tolerance || !problem.is_integer.contains(&false) {
-        return planted.objective + 2.0 * get_optimality_tolerance(planted.objective);
-    }
-    let objective = match complete_planted_point(problem, planted) {
-        ExactResult::Optimal(values) => problem.compute_objective(&values),
-        _ if planted.is_shifted => return f64::INFINITY,
-        _ => planted.objective + 1e-2,
-    };
-    objective + 2.0 * get_optimality_tolerance(objective)
+    Some(objective + 2.0 * get_optimality_tolerance(objective))
 }
 
 #[test]
 fn optimum_is_no_worse_than_the_planted_point() {
-    let mut excused_seeds = Vec::new();
     check_models(|seed, planted| {
         let settings = Settings { uses_special_engines: seed / 4 % 2 == 0, ..Settings::default() };
         let time_limit = Some(Duration::from_secs(10));
         let options = SolveOptions { seed, time_limit, settings, ..SolveOptions::default() };
-        let mut result = solve(&planted.model.problem, &options);
-        if result.status == SolveStatus::Infeasible
-            && let Some(problem) = remove_undone_margins(planted)
-        {
-            excused_seeds.push(seed);
-            result = solve(&problem, &options);
-        }
-        let (status, bound, limit) = (result.status, result.bound, get_objective_limit(planted));
+        let problem = build_canonical_problem(&planted.model.problem);
+        let result = solve(&problem, &options);
+        let (status, bound, limit) =
+            (result.status, result.bound, get_objective_limit(&problem, planted));
         match result.objective {
-            Some(objective) if status == SolveStatus::Optimal && objective > limit => {
+            Some(objective)
+                if status == SolveStatus::Optimal
+                    && limit.is_some_and(|limit| objective > limit) =>
+            {
                 Err(format!("wrong optimum {objective}, planted {}", planted.objective))
             }
             Some(objective) if bound > objective => {
                 Err(format!("bound {bound} is above objective {objective}"))
             }
+            None if status == SolveStatus::Infeasible && limit.is_none() => Ok(()),
             _ if status != SolveStatus::Optimal => Err(format!("status {status:?}")),
             _ => Ok(()),
         }
     });
-    check_excused_seeds(&excused_seeds, crate::seeds::list_seeds(SEED_COUNT).count(), 0.001);
 }

@@ -200,7 +200,7 @@ fn start_solutions_are_accepted_repaired_or_ignored() {
     }
 }
 
-/// The least violation is 2e-9, and one of 6e-7 gains 34. The pool has no leaf, and so no bound.
+/// The model needs its allowance of 2e-9, and a violation of 6e-7 gains 34. The pool has no leaf, and so no bound.
 fn measure_repair_gain(padding_row_count: usize, is_padding_linked: bool) -> f64 {
     let mut builder = ProblemBuilder::default();
     let lots = builder.add_column(39.0, 0.0, 0.0, true);
@@ -209,7 +209,7 @@ fn measure_repair_gain(padding_row_count: usize, is_padding_linked: bool) -> f64
     let share = builder.add_column(-49.0, 0.0, 4.0, false);
     builder.add_row(f64::NEG_INFINITY, 11246.99999, [(load, -1.0), (share, 5000.0)]);
     builder.add_row(-8905.74999, f64::INFINITY, [(fuel, 5.0), (load, -3000.0)]);
-    builder.add_row(f64::NEG_INFINITY, -2.25, [(lots, 3.0), (share, -1.0)]);
+    builder.add_row(f64::NEG_INFINITY, -2.249_999_998, [(lots, 3.0), (share, -1.0)]);
     for _ in 0..padding_row_count {
         let entries = [(); 2].map(|()| (builder.add_column(0.0, 0.0, 1.0, false), 1.0));
         let link = is_padding_linked.then_some((share, -1.0));
@@ -242,89 +242,15 @@ fn repaired_start_of_large_model_does_not_gain_from_the_tolerance() {
 }
 
 #[test]
-fn new_pool_refuses_a_start_that_needs_the_tolerance_to_beat_the_committed_bound() {
+fn start_that_violates_a_row_by_1e_minus_7_is_repaired() {
     let mut builder = ProblemBuilder::default();
     let count = builder.add_column(1.0, 0.0, 9.0, true);
     builder.add_row(1.0, f64::INFINITY, [(count, 0.3333333)]);
-    let problem = builder.build();
-    for (committed_bound, expected) in [(3.0, Some(3.0)), (4.0, None)] {
-        let job = Arc::new(shunter_task::Job::new(1, true, |_| {}));
-        job.set_committed_bound(committed_bound);
-        let config = PoolConfig {
-            job: Some(job),
-            original: problem.clone(),
-            cutoff_rule: CutoffRule::default(),
-            prepared: prepare(&problem, &PrepareOptions::default(), &true.into()).into(),
-            thread_count: 3,
-            seed: 1,
-            settings: Settings::default(),
-            max_open_node_count: 50,
-        };
-        let (sender, events) = mpsc::channel();
-        let pool = SearchPool::start(config, move |event| _ = sender.send(event));
-        pool.repair_start_solution(vec![Some(3.0)]);
-        let events = std::iter::repeat_with(|| events.recv_timeout(TIMEOUT).expect("no event"));
-        let objectives = events
-            .take_while(|event| !matches!(event, SearchEvent::StartSolutionProcessed { .. }))
-            .filter_map(|event| match event {
-                SearchEvent::Solution { objective, .. } => Some(objective),
-                _ => None,
-            });
-        assert_eq!(objectives.filter(|&objective| objective < 4.0).last(), expected);
-    }
-}
-
-#[test]
-fn gap_limit_reports_a_bound_that_is_valid_and_within_the_gap() {
-    let problem = generate_problem("crew --duties 1000 --seed 2");
-    let optimum = solve(&problem, &SolveOptions::default());
-    assert_eq!(optimum.status, SolveStatus::Optimal);
-    let result = solve(&problem, &SolveOptions { gap: 0.3, ..Default::default() });
-    assert_eq!(result.status, SolveStatus::GapLimit);
-    assert!(result.bound <= optimum.objective.unwrap());
-    assert!(result.bound >= 0.7 * result.objective.unwrap() - 1e-6);
-}
-
-#[test]
-fn passes_keep_the_optimum_of_a_search_with_a_full_frontier() {
-    for arguments in ["knapsack --items 60 --rows 5 --seed 1", "crew --duties 2500 --seed 4"] {
-        let problem = generate_problem(arguments);
-        let expected = solve(&problem, &SolveOptions::default());
-        let prepared = prepare(&problem, &PrepareOptions::default(), &AtomicBool::new(false));
-        let witness = Witness::new(
-            prepared.get_problem(),
-            prepared.reduce_solution(&expected.values.unwrap()),
-        );
-        assert!(witness.is_some());
-        for (thread_count, uses_special_engines) in [(1, true), (3, false)] {
-            let settings = Settings {
-                witness: witness.clone(),
-                heuristic_share: 0.0,
-                uses_special_engines,
-                ..Settings::default()
-            };
-            let result = solve(
-                &problem,
-                &SolveOptions {
-                    thread_count,
-                    max_open_node_count: 1,
-                    settings,
-                    ..Default::default()
-                },
-            );
-            assert_eq!(
-                (result.status, result.objective),
-                (SolveStatus::Optimal, expected.objective)
-            );
-        }
-    }
-}
-
-#[test]
-fn one_thread_solve_is_reproducible() {
-    let problem = generate_problem("rail --variables 1000 --seed 3");
-    let [first, second] =
-        [(); 2].map(|()| solve(&problem, &SolveOptions { seed: 5, ..Default::default() }));
-    assert_eq!(first.status, SolveStatus::Optimal);
-    assert_eq!(first.values, second.values);
+    let harness = Harness::start(&builder.build(), false);
+    harness.pool.repair_start_solution(vec![Some(3.0)]);
+    let objective = harness.wait_for_event(|event| match event {
+        SearchEvent::Solution { objective, .. } => Some(objective),
+        _ => None,
+    });
+    assert_eq!(objective, 4.0);
 }

@@ -5,11 +5,13 @@ use std::path::Path;
 use shunter_model::{Problem, ProblemBuilder, read_model};
 use shunter_search::{Settings, SolveOptions, SolveStatus, solve};
 
+use crate::exact_data::build_canonical_problem;
+
 const INFINITY: f64 = f64::INFINITY;
 
 fn read_problem(file_name: &str) -> Problem {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data").join(file_name);
-    read_model(&path, None).unwrap().problem
+    build_canonical_problem(&read_model(&path, None).unwrap().problem)
 }
 
 /// Solves with and without the special engines. `expected` is the objective of the minimization.
@@ -40,7 +42,7 @@ fn bound_does_not_pass_the_objective_of_an_ill_conditioned_leaf() {
 
 /// The best blend has 4 ingredients for 5 tight rows, which hold only within 2.6e-7.
 #[test]
-fn tree_keeps_an_optimum_that_needs_the_tolerance() {
+fn tree_keeps_an_optimum_that_needs_the_allowances() {
     let problem = read_problem("rounded_blend.lp");
     for (thread_count, uses_special_engines) in [(1, true), (1, false), (2, true), (2, false)] {
         for heuristic_share in [0.0, 0.06] {
@@ -78,7 +80,7 @@ fn nearly_parallel_rows_are_not_infeasible() {
     assert_optimum(&builder.build(), -2_881_415_668.767, 10.0);
 }
 
-/// No point is exactly feasible, but `(1/3, 1/3, 1/3)` is within the tolerance.
+/// No point is exactly feasible, but `(1/3, 1/3, 1/3)` is within the allowances.
 #[test]
 fn rounded_sides_that_contradict_each_other_are_feasible() {
     let mut builder = ProblemBuilder::default();
@@ -89,7 +91,7 @@ fn rounded_sides_that_contradict_each_other_are_feasible() {
         builder.add_row(1.333_333_6, INFINITY, [(column, 3.0), ((column + 1) % 3, 1.0)]);
     }
     builder.add_row(-INFINITY, 1.0, (0..3).map(|column| (column, 1.0)));
-    assert_optimum(&builder.build(), 2.0, 1e-5);
+    assert_optimum(&build_canonical_problem(&builder.build()), 2.0, 1e-5);
 }
 
 #[test]

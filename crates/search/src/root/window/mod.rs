@@ -75,10 +75,7 @@ pub(super) struct WindowRoot {
 
 impl WindowRoot {
     /// Takes over what `previous` has learned about the same columns.
-    pub fn new(
-        relaxation: Arc<RootRelaxation>,
-        previous: Option<&Self>,
-    ) -> Self {
+    pub fn new(relaxation: Arc<RootRelaxation>, previous: Option<&Self>) -> Self {
         let problem = &relaxation.problem;
         let mut certification = Certification::new(problem);
         let bounds = (&*problem.column_lower, &*problem.column_upper);
@@ -173,13 +170,7 @@ impl WindowRoot {
     }
 
     /// Returns one child of `probe`, and its certified bound.
-    fn build_child(
-        &self,
-        node: &NodeState,
-        probe: &Probe,
-        side: Side,
-        threshold: f64,
-    ) -> (NodeState, f64) {
+    fn build_child(&self, node: &NodeState, probe: &Probe, side: Side) -> (NodeState, f64) {
         let (mut child, solution) = (node.clone(), &probe.children[side as usize]);
         child.apply_decision(Decision { branch: probe.branch, side });
         child.apply_duals(solution.duals.clone());
@@ -199,7 +190,7 @@ impl WindowRoot {
     fn build_subtree(&self, node: &NodeState, probe: &Probe, threshold: f64) -> Exploration {
         let (mut nodes, mut open_leaves) = (vec![SubtreeNode::Branch(probe.branch)], Vec::new());
         for side in [Side::Down, Side::Up] {
-            let (child, bound) = self.build_child(node, probe, side, threshold);
+            let (child, bound) = self.build_child(node, probe, side);
             if bound > threshold {
                 nodes.push(SubtreeNode::Closed { solution_count: 0 });
             } else {
