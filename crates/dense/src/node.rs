@@ -399,7 +399,7 @@ impl NodeSolver {
             Submission::Feasible { objective } => {
                 NodeOutcome::Closed { has_solution: objective <= context.get_threshold() }
             }
-            Submission::Rejected | Submission::BelowBound => NodeOutcome::Failed(bound),
+            Submission::Rejected => NodeOutcome::Failed(bound),
         }
     }
 }

@@ -13,7 +13,6 @@ use shunter_presolve::{Mode, Options, Presolved, presolve_with_bounds};
 use shunter_relax::{Basis, ReducedCosts, State};
 
 use crate::{
-    Settings,
     domain::{BoundChange, Domain, Infeasible},
     relaxation::{Relaxation, compute_reduced_costs},
     restriction::Restriction,

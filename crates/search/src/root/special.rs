@@ -40,7 +40,7 @@ impl Fallback {
         Self { input: input.clone(), root: root.cloned().map(OnceLock::from).unwrap_or_default() }
     }
 
-    fn get_root(&self, context: &ThreadContext) -> Arc<RootModel> {
+    fn get_root(&self) -> Arc<RootModel> {
         let create_root =
             || RootModel::new(&self.input, &mut self.input.create_relaxation()).into();
         self.root.get_or_init(create_root).clone()
@@ -65,7 +65,7 @@ impl<Engine: NodeEngine> TaskEngine for EngineWithFallback<Engine> {
     ) -> Exploration {
         if hint.is_some_and(|hint| hint.is::<NeedsDispatcher>() || hint.is::<NodeHint>()) {
             let create_engine =
-                || Dispatcher::without_restarts(self.fallback.get_root(context), context);
+                || Dispatcher::without_restarts(self.fallback.get_root(), context);
             return self
                 .general
                 .get_or_insert_with(create_engine)

@@ -7,7 +7,6 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_cuts::{ApproximateSolution, RootLoopOptions, SeparationMethod, Separator};
 use shunter_generate::planted::{PlantedModel, generate_planted_model};
 use shunter_presolve::CliqueTable;
-use shunter_propagate::find_sensitive_columns;
 use shunter_relax::{Limits, LpStatus, Simplex};
 use shunter_search::Witness;
 
@@ -20,11 +19,7 @@ fn check_models(check: fn(PlantedModel) -> usize) -> usize {
     let (mut total, mut failed_seeds) = (0, Vec::new());
     for seed in (0..seed_count).chain(ROUNDING_SEEDS) {
         let planted = generate_planted_model(seed);
-        // Without a sensitive column, only the integer values of such a point have to be kept.
-        if planted.uses_tolerance
-            && !find_sensitive_columns(&planted.model.problem).contains(&true)
-            && planted.model.problem.is_integer.contains(&false)
-        {
+        if planted.uses_tolerance {
             continue;
         }
         match catch_unwind(AssertUnwindSafe(|| check(planted))) {

@@ -254,3 +254,58 @@ fn start_that_violates_a_row_by_1e_minus_7_is_repaired() {
     });
     assert_eq!(objective, 4.0);
 }
+
+#[test]
+fn gap_limit_reports_a_bound_that_is_valid_and_within_the_gap() {
+    let problem = generate_problem("crew --duties 1000 --seed 2");
+    let optimum = solve(&problem, &SolveOptions::default());
+    assert_eq!(optimum.status, SolveStatus::Optimal);
+    let result = solve(&problem, &SolveOptions { gap: 0.3, ..Default::default() });
+    assert_eq!(result.status, SolveStatus::GapLimit);
+    assert!(result.bound <= optimum.objective.unwrap());
+    assert!(result.bound >= 0.7 * result.objective.unwrap() - 1e-6);
+}
+
+#[test]
+fn passes_keep_the_optimum_of_a_search_with_a_full_frontier() {
+    for arguments in ["knapsack --items 60 --rows 5 --seed 1", "crew --duties 2500 --seed 4"] {
+        let problem = generate_problem(arguments);
+        let expected = solve(&problem, &SolveOptions::default());
+        let prepared = prepare(&problem, &PrepareOptions::default(), &AtomicBool::new(false));
+        let witness = Witness::new(
+            prepared.get_problem(),
+            prepared.reduce_solution(&expected.values.unwrap()),
+        );
+        assert!(witness.is_some());
+        for (thread_count, uses_special_engines) in [(1, true), (3, false)] {
+            let settings = Settings {
+                witness: witness.clone(),
+                heuristic_share: 0.0,
+                uses_special_engines,
+                ..Settings::default()
+            };
+            let result = solve(
+                &problem,
+                &SolveOptions {
+                    thread_count,
+                    max_open_node_count: 1,
+                    settings,
+                    ..Default::default()
+                },
+            );
+            assert_eq!(
+                (result.status, result.objective),
+                (SolveStatus::Optimal, expected.objective)
+            );
+        }
+    }
+}
+
+#[test]
+fn one_thread_solve_is_reproducible() {
+    let problem = generate_problem("rail --variables 1000 --seed 3");
+    let [first, second] =
+        [(); 2].map(|()| solve(&problem, &SolveOptions { seed: 5, ..Default::default() }));
+    assert_eq!(first.status, SolveStatus::Optimal);
+    assert_eq!(first.values, second.values);
+}

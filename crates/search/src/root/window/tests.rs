@@ -28,7 +28,7 @@ fn solve_full_lp(root_lp: &Simplex, node: &NodeState) -> f64 {
 fn branch_node(root: &WindowRoot, node: &NodeState, row_limit: usize) -> [(NodeState, f64); 2] {
     root.row_limit.store(row_limit, Relaxed);
     let probe = root.select_branch(node).unwrap();
-    [Side::Down, Side::Up].map(|side| root.build_child(node, &probe, side, f64::MAX))
+    [Side::Down, Side::Up].map(|side| root.build_child(node, &probe, side))
 }
 
 #[test]
