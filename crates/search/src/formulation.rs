@@ -13,11 +13,7 @@ use std::sync::{
 use shunter_engine::{NodeEngine, explore_task};
 use shunter_tree::{Decision, Exploration, Hint, Task};
 
-use crate::{
-    domain::Infeasible,
-    pool::{Shared, ThreadContext},
-    restriction::Restriction,
-};
+use crate::{domain::Infeasible, pool::ThreadContext, restriction::Restriction};
 
 /// The work after which a task returns its open nodes, so that the best bound gets its turn.
 const SLICE_WORK: f64 = 20_000.0;
@@ -113,8 +109,7 @@ impl Formulation {
     }
 
     /// Translates the result of an engine for the frontier.
-    pub fn export_exploration(&self, exploration: &mut Exploration, shared: &Shared) {
-        exploration.subtree.map_open_bounds(|bound| shared.cover_margins(bound));
+    pub fn export_exploration(&self, exploration: &mut Exploration) {
         self.columns.expand_branches(exploration);
         for leaf in &mut exploration.open_leaves {
             leaf.hint = (leaf.hint.take()).map(|hint| {

@@ -11,7 +11,7 @@ use crate::{
 
 fn create_root(problem: &Problem, objective_limit: f64) -> WindowRoot {
     let relaxation = RootRelaxation { objective_limit, ..solve_first_order_root(problem) };
-    WindowRoot::new(relaxation.into(), RoundedRows::new(problem), None)
+    WindowRoot::new(relaxation.into(), None)
 }
 
 fn solve_full_lp(root_lp: &Simplex, node: &NodeState) -> f64 {
@@ -28,7 +28,7 @@ fn solve_full_lp(root_lp: &Simplex, node: &NodeState) -> f64 {
 fn branch_node(root: &WindowRoot, node: &NodeState, row_limit: usize) -> [(NodeState, f64); 2] {
     root.row_limit.store(row_limit, Relaxed);
     let probe = root.select_branch(node).unwrap();
-    [Side::Down, Side::Up].map(|side| root.build_child(node, &probe, side, f64::MAX))
+    [Side::Down, Side::Up].map(|side| root.build_child(node, &probe, side))
 }
 
 #[test]

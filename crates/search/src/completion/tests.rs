@@ -1,9 +1,8 @@
-//! The start of a large model loses what it gains from its rounded values, and keeps its other values.
-
 use rand::{Rng, SeedableRng, seq::index::sample};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_model::{Problem, ProblemBuilder};
-use shunter_search::{StartAccuracy, check_start_accuracy};
+use shunter_model::ProblemBuilder;
+
+use super::*;
 
 const COLUMN_COUNT: usize = 12_000;
 
@@ -23,12 +22,13 @@ fn build_rounded_plan(equation_share: f64) -> (ProblemBuilder, Vec<f64>) {
     (builder, values.iter().map(|value| (value * 1e8).floor() / 1e8).collect())
 }
 
-fn repair_start(problem: &Problem, mut start: Vec<f64>) -> (f64, Vec<f64>) {
-    problem.verify_solution(&mut start).unwrap();
-    match check_start_accuracy(problem, &start, &false.into()) {
-        StartAccuracy::GainsFromTolerance { gain, values } => (gain, values),
-        accuracy => panic!("{accuracy:?}"),
-    }
+/// Returns the gain of `start` from its violations, and its completion.
+fn repair_start(problem: &Problem, start: Vec<f64>) -> (f64, Vec<f64>) {
+    assert!(!is_objective_accurate(problem, &start));
+    let given_objective = problem.compute_objective(&start);
+    let (objective, values) = complete_solution(problem, start, &|| false).unwrap();
+    assert!(is_objective_accurate(problem, &values));
+    (objective - given_objective, values)
 }
 
 #[test]
@@ -37,7 +37,7 @@ fn rounded_start_moves_to_a_nearby_feasible_point() {
         let (builder, start) = build_rounded_plan(equation_share);
         let problem = builder.build();
         let (gain, values) = repair_start(&problem, start.clone());
-        assert!(gain < 0.01 && problem.compute_largest_violation(&values) == 0.0);
+        assert!(gain < 0.01 && has_only_rounding_error(&problem, &values));
         assert!(values.iter().zip(start).all(|(value, given)| (value - given).abs() < 1e-6));
     }
 }
@@ -62,9 +62,22 @@ fn gain_above_a_tenth_of_the_optimality_tolerance_is_removed() {
     let switch = builder.add_column(2e6, 0.0, 1.0, true);
     builder.add_row(1.0, f64::INFINITY, [(amount, 1.0), (switch, 1.0)]);
     let problem = builder.build();
-    for violation in [2e-9, 9e-10, 2e-10] {
+    for violation in [2e-9, 9e-10, 2e-10, 1e-12] {
         assert_eq!(repair_start(&problem, vec![1.0 - violation, 0.0]).1, [1.0, 0.0]);
     }
-    let accuracy = check_start_accuracy(&problem, &[1.0 - 1e-12, 0.0], &false.into());
-    assert_eq!(accuracy, StartAccuracy::Accurate);
+    assert!(is_objective_accurate(&problem, &[1.0 - 1e-14, 0.0]));
+}
+
+#[test]
+fn accepted_point_without_an_exact_completion_is_refused() {
+    let mut builder = ProblemBuilder::default();
+    let [flow, share] = [1e-5, 0.0].map(|lower| builder.add_column(0.0, lower, 1.0, false));
+    let switch = builder.add_column(50.0, 0.0, 1.0, true);
+    builder.add_row(f64::NEG_INFINITY, 0.0, [(flow, 1.0), (share, -1e7)]);
+    builder.add_row(f64::NEG_INFINITY, 0.0, [(share, 1.0), (switch, -1.0)]);
+    let (problem, values) = (builder.build(), vec![1e-5, 1e-12, 0.0]);
+    assert!(find_violations(&problem, &values).is_empty());
+    assert!(!is_objective_accurate(&problem, &values));
+    assert_eq!(complete_solution(&problem, values.clone(), &|| false), None);
+    assert!(matches!(optimize_completion(&problem, values, &|| false), AccurateResult::Infeasible));
 }
