@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use serde::Serialize;
 use shunter_model::{
     AllowanceOptions, Logic, MAX_ALLOWANCE, Model, OrderedSet, Problem, Semicontinuous, Violation,
-    ViolationKind, apply_allowances,
+    ViolationKind, add_decimals, apply_allowances,
 };
 
 use crate::{compute_rounding_tolerance, find_violations, rows::sum_continuous_magnitudes};
@@ -126,12 +126,12 @@ fn compare_with_literal(
             literal.row_lower[index],
             literal.row_upper[index],
             literal.compute_side_distances(index, values),
-            sum_continuous_magnitudes(literal, index, values).unwrap_or(0.0),
+            sum_continuous_magnitudes(literal, index, values),
         ),
         ViolationKind::ColumnBound => {
             let (lower, upper) = (literal.column_lower[index], literal.column_upper[index]);
-            let magnitude = if literal.is_integer[index] { 0.0 } else { value.abs() };
-            (lower, upper, (lower - value, upper - value), magnitude)
+            let magnitude = (!literal.is_integer[index]).then_some(value.abs());
+            (lower, upper, (add_decimals(lower, -value), add_decimals(upper, -value)), magnitude)
         }
         _ => return (violation, true),
     };
@@ -140,7 +140,11 @@ fn compare_with_literal(
     } else {
         (upper, -upper_distance)
     };
-    let is_small = magnitude.is_finite() && amount <= compute_check_tolerance(magnitude);
+    let is_small = match magnitude {
+        Some(magnitude) => magnitude.is_finite() && amount <= compute_check_tolerance(magnitude),
+        // On integer columns, a limit of 4.999999 is the usual way to exclude 5.
+        None => amount < MAX_ALLOWANCE * (1.0 - 1e-9),
+    };
     (Violation { limit, ..violation }, !is_small)
 }
 

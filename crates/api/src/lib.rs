@@ -14,4 +14,3 @@ mod service;
 pub use http::{ApiServer, find_memory_limit};
 pub use pages::render_report;
 pub use service::{Service, Submission, describe_job, format_solution};
-pub use shunter_search::{find_amplified_violations, find_strict_violations};

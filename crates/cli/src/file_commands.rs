@@ -1,31 +1,31 @@
 //! The commands that work on files alone, and the file access of the others.
 
-use std::{collections::HashMap, path::Path, process::ExitCode};
+use std::{collections::HashMap, path::Path};
 
 use serde_json::json;
-use shunter_client::{ApiError, MAX_UPLOAD_BYTES, Upload, format_objective};
+use shunter_client::{ApiError, MAX_UPLOAD_BYTES, Upload};
 use shunter_decompose::{Partition, detect_partition};
 use shunter_model::{
-    Logic, Model, ParsedModel, Violation, read_model_with_warnings, read_solution,
+    AllowanceSummary, Logic, Model, ParsedModel, apply_allowances, read_model_with_warnings,
     write_file_atomically, write_mps_with_logic,
 };
-use shunter_reformulate::{JobModel, reformulate_model};
+use shunter_reformulate::reformulate_model;
 
 use crate::{
     CommandResult,
     arguments::{FileCommand, JobArguments, ModelFile, ResultArguments},
+    check::check_solution_file,
     output::{Output, print_warnings},
 };
-
-/// `check` lists this many violations, and counts all.
-const MAX_LISTED_COUNT: usize = 100;
 
 pub fn run_command(command: FileCommand, output: Output) -> CommandResult {
     match command {
         FileCommand::Inspect { model, decomposition } => {
             inspect_model(&model, decomposition.as_deref(), output)
         }
-        FileCommand::Check { model, solution } => check_solution(&model, &solution, output),
+        FileCommand::Check { model, solution } => {
+            check_solution_file(load_model(&model)?, &solution, None, output)
+        }
         FileCommand::Convert { model, output: path } => {
             check_output_path(&path)?;
             let ParsedModel { model, logic, .. } = load_model(&model)?;
@@ -93,93 +93,16 @@ fn inspect_model(file: &ModelFile, decomposition: Option<&Path>, output: Output)
     result["structure"] = json!(structure);
     text += "\nBlocks     ";
     text += &structure.map_or("none detected".to_owned(), |structure| structure.to_string());
-    reformulate_model(model, &logic, &Default::default()).map_err(ApiError::bad_input)?;
+    let (problem, canonical_logic) = apply_allowances(&model.problem, &logic, &Default::default());
+    let allowances = AllowanceSummary::compare_problems(
+        &logic.enforce_indicators(&model.problem, |_| true),
+        &canonical_logic.enforce_indicators(&problem, |_| true),
+    );
+    result["allowances"] = json!(allowances);
+    text += &format!("\nAllowances {allowances}");
+    reformulate_model(Model { problem, ..model }, &canonical_logic, &Default::default())
+        .map_err(ApiError::bad_input)?;
     output.print_result(&result, &text)
-}
-
-fn check_solution(file: &ModelFile, solution_file: &Path, output: Output) -> CommandResult {
-    let ParsedModel { mut model, logic, .. } = load_model(file)?;
-    let solution = read_solution(solution_file, &model).map_err(ApiError::bad_file)?;
-    let mut matched = model.match_solution(&solution);
-    matched.assign_fixed_columns(&model.problem);
-    let values = matched.to_dense();
-    let (objective, mut violations) = match model.check_solution(&values) {
-        Ok(objective) => (objective, Vec::new()),
-        Err(violations) => {
-            (model.sense.convert_objective(model.problem.compute_objective(&values)), violations)
-        }
-    };
-    let mut warnings = Vec::new();
-    if !matched.missing_columns.is_empty() {
-        warnings
-            .push(format!("{} omitted variables were taken as 0", matched.missing_columns.len()));
-    }
-    let differs = |stated: &f64| (stated - objective).abs() > 1e-6 * objective.abs().max(1.0);
-    if let Some(stated) = solution.objective.filter(differs) {
-        warnings.push(format!(
-            "the file states the objective {stated}, but its values give {objective}"
-        ));
-    }
-    print_warnings(&warnings);
-    let unknown_names = &matched.unknown_names;
-    let logic_violations = logic.find_violations(&model, &values);
-    if violations.is_empty() && logic_violations.is_empty() {
-        let mut problem =
-            logic.enforce_indicators(&model.problem, |row| row.condition.is_met(&values));
-        problem = problem.normalize_integer_parts();
-        let round_value = |(&value, &is_integer): (&f64, &bool)| match is_integer {
-            true => value.round(),
-            false => value,
-        };
-        let rounded = Vec::from_iter(values.iter().zip(&*problem.is_integer).map(round_value));
-        violations = shunter_api::find_strict_violations(&problem, &rounded);
-        if violations.is_empty()
-            && problem.compute_largest_violation(&rounded) > 0.0
-            && let Ok(job_model) = reformulate_model(model.clone(), &logic, &Default::default())
-        {
-            violations = find_job_model_violations(&job_model, rounded);
-            model = job_model.linear;
-        }
-    }
-    let violation_count = violations.len() + logic_violations.len();
-    let problem_count = violation_count + unknown_names.len();
-    let describe_violation = |violation: &Violation| {
-        let name = model.get_violation_name(violation);
-        json!({ "kind": violation.kind, "name": name, "value": violation.value, "limit": violation.limit })
-    };
-    let entries = (violations.iter().map(describe_violation))
-        .chain(logic_violations.iter().map(|violation| json!(violation)));
-    let result = json!({
-        "feasible": problem_count == 0,
-        "objective": objective,
-        "violation_count": violation_count,
-        "violations": Vec::from_iter(entries.take(MAX_LISTED_COUNT)),
-        "unknown_name_count": unknown_names.len(),
-        "unknown_names": unknown_names[..unknown_names.len().min(MAX_LISTED_COUNT)],
-        "warnings": warnings,
-    });
-    let lines = (unknown_names.iter().map(|name| format!("column {name} is not in the model")))
-        .chain(violations.iter().map(|violation| model.describe_violation(violation)))
-        .chain(logic_violations.iter().map(|violation| violation.description.clone()));
-    let lines: String = lines.take(MAX_LISTED_COUNT).map(|line| format!("\n  {line}")).collect();
-    let text = match problem_count {
-        0 => format!("Feasible. Objective {}", format_objective(Some(objective))),
-        count => format!("Not feasible. Violations: {count}{lines}"),
-    };
-    output.print_result(&result, &text)?;
-    Ok(ExitCode::from(u8::from(problem_count > 0)))
-}
-
-/// Returns the amplified violations of `values`, which has one value for each of the user's columns.
-/// That rule depends on all solutions of `job_model`.
-pub fn find_job_model_violations(job_model: &JobModel, mut values: Vec<f64>) -> Vec<Violation> {
-    job_model.extend_values(&mut values);
-    let problem = job_model.linear.problem.normalize_integer_parts();
-    if problem.verify_solution(&mut values).is_err() {
-        return Vec::new();
-    }
-    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
-    shunter_api::find_amplified_violations(&problem, &values, thread_count)
 }
 
 pub fn read_upload(path: &Path) -> Result<Upload, ApiError> {

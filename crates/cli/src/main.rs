@@ -6,6 +6,7 @@
 //! - A file that a command writes is replaced atomically.
 
 mod arguments;
+mod check;
 mod client_commands;
 mod embedded;
 mod export;

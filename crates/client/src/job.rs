@@ -41,6 +41,10 @@ pub struct JobOptions {
     /// The charge for each unit by which an integer variable differs from the start.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub change_penalty: Option<f64>,
+    /// The allowance of every row, from 0 to 0.01. 0 solves the literal model. Default: from the
+    /// decimal places of each row.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub feasibility_tolerance: Option<f64>,
 }
 
 /// A change to a job. An omitted field keeps its value.

@@ -1,6 +1,7 @@
 //! Verifies solutions, and stores each one as a difference against an earlier one.
 
 use bytes::Bytes;
+use shunter_acceptance::accept_solution;
 use shunter_ledger::{Action, BlobHash, Incumbent, JobId, Ledger, LedgerError, Reply};
 use shunter_model::{
     Array, DecodeError, Problem, Violation, decode_solution, encode_solution,
@@ -24,10 +25,6 @@ pub enum SolutionOutcome {
     },
     /// It is feasible, but no better than the incumbent or the job's cutoff.
     NotBetter,
-    /// It needs the feasibility tolerance to be `undercut` better than the proven bound.
-    BelowBound {
-        undercut: f64,
-    },
     Infeasible(Vec<Violation>),
 }
 
@@ -48,11 +45,6 @@ impl Coordinator {
             Err(violations) => return Ok(SolutionOutcome::Infeasible(violations)),
         };
         let objective = incumbent.objective;
-        let commit = if incumbent.is_exactly_feasible {
-            Action::CommitSolution
-        } else {
-            Action::CommitInexactSolution
-        };
         // The scheduler commits one solution at a time, so waiting would also block the next job.
         let _shared = tokio::select! {
             biased;
@@ -65,8 +57,7 @@ impl Coordinator {
         {
             return Ok(SolutionOutcome::Infeasible(Vec::new()));
         }
-        Ok(match self.propose(commit(job_id, incumbent)).await? {
-            Reply::BelowBound(undercut) => SolutionOutcome::BelowBound { undercut },
+        Ok(match self.propose(Action::CommitSolution(job_id, incumbent)).await? {
             Reply::Done => {
                 tracing::debug!(job = job_id.0, objective, "committed an incumbent");
                 SolutionOutcome::Improved { objective }
@@ -100,18 +91,23 @@ impl Coordinator {
         let (problem, penalties) = self.load_problem(model).await?;
         let is_small = problem.nonzero_count() + problem.column_count() <= MAX_INLINE_NONZERO_COUNT;
         let verify = move || {
-            let objective = problem.verify_solution(&mut values)?;
-            let (objective, values) = penalties.remove_excess_charges(&problem, objective, values);
-            Ok((objective, problem.is_exactly_feasible(&values), values))
+            let objective = accept_solution(&problem, &mut values)?;
+            Ok(penalties.remove_excess_charges(&problem, objective, values))
         };
         let verdict = if is_small { verify() } else { run_blocking(verify).await };
-        let (objective, is_exactly_feasible, values) = match verdict {
+        let (objective, values) = match verdict {
             Ok(verified) => verified,
             Err(violations) => return Ok(Err(violations)),
         };
         let (base_blob, difference) = self.encode_difference(base_blob, &values).await?;
         let column_count = values.len();
-        Ok(Ok(Incumbent { objective, column_count, base_blob, difference, is_exactly_feasible }))
+        Ok(Ok(Incumbent {
+            objective,
+            column_count,
+            base_blob,
+            difference,
+            is_exactly_feasible: true,
+        }))
     }
 
     pub async fn get_solution_values(

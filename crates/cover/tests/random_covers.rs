@@ -2,6 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_acceptance::accept_solution;
 use shunter_cover::{CoverEngine, CoverHeuristic, CoverProblem};
 use shunter_engine::{Request, SearchContext, Submission, testing::search_to_completion};
 use shunter_model::{Problem, ProblemBuilder};
@@ -76,7 +77,7 @@ impl SearchContext for RecordingContext<'_> {
     }
 
     fn submit_solution(&mut self, values: &[f64]) -> Submission {
-        let objective = self.problem.verify_solution(&mut values.to_vec()).expect("a cover");
+        let objective = accept_solution(self.problem, &mut values.to_vec()).expect("a cover");
         self.objective = self.objective.min(objective);
         Submission::Feasible { objective }
     }

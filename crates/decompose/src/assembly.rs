@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
-use shunter_model::FEASIBILITY_TOLERANCE;
+use shunter_acceptance::accept_solution;
 
 use crate::{bundle::Bundle, pool::Point, structure::Structure};
+
+/// An assembly with a larger violation of a linking row is not submitted. The search completes the others.
+const MAX_LINK_VIOLATION: f64 = 1e-6;
 
 /// It satisfies the rows of the blocks, but not necessarily the links.
 pub(crate) struct Assembly {
@@ -25,7 +28,7 @@ pub(crate) struct Move {
 
 impl Assembly {
     fn new(structure: &Structure, points: Vec<Arc<Point>>, mut master_values: Vec<f64>) -> Self {
-        let are_bounds_met = structure.master.problem.verify_solution(&mut master_values).is_ok();
+        let are_bounds_met = accept_solution(&structure.master.problem, &mut master_values).is_ok();
         let master_point = Point::from_values(&structure.master, &master_values);
         let mut activities = vec![0.0; structure.links.len()];
         let mut objective = structure.problem.objective_offset;
@@ -41,7 +44,7 @@ impl Assembly {
         }
         let is_feasible = are_bounds_met
             && structure.links.iter().zip(&activities).all(|(link, activity)| {
-                (link.lower - activity).max(activity - link.upper) <= FEASIBILITY_TOLERANCE
+                (link.lower - activity).max(activity - link.upper) <= MAX_LINK_VIOLATION
             });
         Self { points, master_values, activities, objective, is_feasible }
     }
@@ -53,7 +56,7 @@ impl Assembly {
         let mut points = Vec::new();
         for (index, block) in structure.blocks.iter().enumerate() {
             let mut values = block.gather_values(values);
-            points.extend(match block.problem.verify_solution(&mut values) {
+            points.extend(match accept_solution(&block.problem, &mut values) {
                 Ok(_) => Some(Point::from_values(block, &values))
                     .inspect(|point| bundle.add_point(index, point.clone())),
                 Err(_) => find_best_point(bundle, index),
@@ -97,9 +100,7 @@ impl Assembly {
                 .iter_mut()
                 .zip(own.iter().zip(old))
                 .for_each(|(value, (own, old))| *value += own - old);
-            block
-                .problem
-                .verify_solution(&mut values)
+            accept_solution(&block.problem, &mut values)
                 .ok()
                 .map(|_| Point::from_values(block, &values))
         };

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use shunter_acceptance::accept_solution;
 use shunter_model::{decode_solution, encode_solution};
 
 use crate::structure::Block;
@@ -32,7 +33,7 @@ impl Point {
     /// Returns `None` for an infeasible point.
     pub fn from_bytes(block: &Block, bytes: &[u8]) -> Option<Arc<Self>> {
         let mut values = decode_solution(bytes, block.columns.len()).ok()?;
-        block.problem.verify_solution(&mut values).ok().map(|_| Self::from_values(block, &values))
+        accept_solution(&block.problem, &mut values).ok().map(|_| Self::from_values(block, &values))
     }
 
     pub fn decode_values(&self, block: &Block) -> Vec<f64> {

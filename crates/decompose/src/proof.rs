@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shunter_acceptance::accept_solution;
 use shunter_first_order::{FirstOrderSolver, RunOptions};
 use shunter_model::{Problem, SparseVector, decode_solution, encode_solution};
 use shunter_relax::CertifiedBound;
@@ -133,7 +134,7 @@ impl ProofRequest {
         let (problem, correction) = build_block_problem(block, &self.multipliers);
         let start = self.start.as_ref().and_then(|bytes| {
             let mut values = decode_solution(bytes, problem.column_count()).ok()?;
-            problem.verify_solution(&mut values).ok().map(|objective| (objective, values))
+            accept_solution(&problem, &mut values).ok().map(|objective| (objective, values))
         });
         let lp = (self.is_lp_only || (start.is_none() && self.region.is_none()))
             .then(|| bound_relaxation(&problem, context, limits));

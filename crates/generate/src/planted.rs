@@ -8,6 +8,7 @@ use rand::{
     seq::{IndexedRandom, index::sample},
 };
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_acceptance::accept_solution;
 use shunter_model::{Model, ProblemBuilder, Sense};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,7 +23,7 @@ pub enum DataKind {
     LargeInteger,
 }
 
-/// A bounded minimization model, and a point that `Problem::verify_solution` accepts.
+/// A bounded minimization model, and a point that `accept_solution` accepts.
 #[derive(Clone, Debug)]
 pub struct PlantedModel {
     pub model: Model,
@@ -65,7 +66,7 @@ pub fn generate_planted_model(seed: u64) -> PlantedModel {
     }
     let mut values: Vec<f64> = (0..column_count).map(|column| draft.get_value(column)).collect();
     let problem = draft.builder.build();
-    let objective = (problem.verify_solution(&mut values))
+    let objective = (accept_solution(&problem, &mut values))
         .unwrap_or_else(|violations| panic!("seed {seed}: the planted point has {violations:?}"));
     let model = Model {
         name: format!("planted_{seed}"),

@@ -2,6 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_acceptance::accept_solution;
 use shunter_engine::{Request, SearchContext, Submission};
 use shunter_generate::random::solve_by_enumeration;
 use shunter_knapsack::{DEFAULT_STATE_LIMIT, KnapsackResult, is_suitable, solve_knapsack};
@@ -27,7 +28,7 @@ impl SearchContext for TestContext<'_> {
 
     fn submit_solution(&mut self, values: &[f64]) -> Submission {
         let objective =
-            self.problem.verify_solution(&mut values.to_vec()).expect("infeasible solution");
+            accept_solution(self.problem, &mut values.to_vec()).expect("infeasible solution");
         self.incumbent = self.incumbent.min(objective);
         self.threshold = self.threshold.min(objective - 1.0);
         Submission::Feasible { objective }

@@ -2,6 +2,7 @@
 
 use std::{error::Error, time::Instant};
 
+use shunter_acceptance::accept_solution;
 use shunter_model::{Array, Problem, encode_solution, read_model, read_solution};
 
 fn measure_time<T>(label: &str, operation: impl FnOnce() -> T) -> T {
@@ -22,7 +23,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let problem = measure_time("decode and validate problem", || Problem::decode_blob(blob))?;
     if let Some(path) = arguments.next() {
         let mut values = model.match_solution(&read_solution(path, &model)?).to_dense();
-        let result = measure_time("verify", || problem.verify_solution(&mut values));
+        let result = measure_time("verify", || accept_solution(&problem, &mut values));
         println!(
             "objective or violation count: {:?}",
             result.map_err(|violations| violations.len())

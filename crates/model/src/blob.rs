@@ -6,7 +6,7 @@
 use bytemuck::{NoUninit, checked::CheckedBitPattern};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Array, Model, Problem, RowBlocks, Sense, SparseMatrix};
+use crate::{Array, LiteralSides, Model, Problem, RowBlocks, Sense, SparseMatrix};
 
 const _: () = assert!(cfg!(target_endian = "little"), "blobs store arrays in little-endian order");
 
@@ -16,6 +16,8 @@ const MODEL_TAG: [u8; 8] = *b"SHMODEL1";
 /// so that its hash identifies a stored job.
 const ATTACHMENT_TAG: [u8; 8] = *b"SHMODEL2";
 const PROBLEM_TAG: [u8; 8] = *b"SHPROBL1";
+/// The sections that [`BlobWriter::write_problem`] appends.
+const PROBLEM_SECTION_COUNT: usize = 13;
 
 /// The bytes are not a valid encoding.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -134,7 +136,6 @@ impl BlobReader {
             row_upper: self.read_array()?,
             columns: self.read_matrix()?,
             rows: self.read_matrix()?,
-            ignores_margins: false,
         };
         problem.validate().map_err(DecodeError)?;
         Ok(problem)
@@ -167,17 +168,6 @@ fn open_model(bytes: Array<u8>) -> Result<BlobReader, DecodeError> {
     Ok(reader)
 }
 
-/// Returns the problem of a model blob, and a reader at its names.
-fn read_job_problem(bytes: Array<u8>) -> Result<(Problem, BlobReader), DecodeError> {
-    let mut reader = open_model(bytes)?;
-    let problem = reader.read_problem()?;
-    let mut list_reader = BlobReader { bytes: reader.bytes.clone(), position: reader.position };
-    list_reader.read_array::<u8>()?;
-    let _: RowBlocks = list_reader.read_optional_list()?;
-    let unfixed_bounds: UnfixedBounds = list_reader.read_optional_list()?;
-    Ok((Problem { ignores_margins: !unfixed_bounds.is_empty(), ..problem }, reader))
-}
-
 /// Converts `model_blob` from version 1 to version 2.
 pub fn add_attachment(mut model_blob: Vec<u8>, attachment: &impl Serialize) -> Vec<u8> {
     assert!(model_blob.starts_with(&MODEL_TAG), "model_blob must have version 1");
@@ -203,34 +193,35 @@ impl Problem {
     pub fn decode_blob(bytes: Array<u8>) -> Result<Self, DecodeError> {
         match bytes.starts_with(&PROBLEM_TAG) {
             true => BlobReader::new(bytes, PROBLEM_TAG)?.read_problem(),
-            false => Ok(read_job_problem(bytes)?.0),
+            false => open_model(bytes)?.read_problem(),
         }
     }
 }
 
-/// `(column, lower, upper)` for each column that a job fixes: its bounds in the user's model. Only the blob
-/// of a job without a strict inequality has them.
-pub type UnfixedBounds = Vec<(usize, f64, f64)>;
-
 /// `(column, key)` for each column that has a key. Equal keys identify a variable across models.
 pub type VariableKeys = Vec<(usize, u64)>;
 
-/// Appends `bounds` and `keys` to a `model_blob` that was encoded with `row_blocks`. Empty lists at
+/// Appends `literal_sides` and `keys` to a `model_blob` that was encoded with `row_blocks`. Empty lists at
 /// the end are omitted.
 pub fn add_optional_lists(
     model_blob: Vec<u8>,
     row_blocks: &[Option<u32>],
-    bounds: &UnfixedBounds,
+    literal_sides: &LiteralSides,
     keys: &VariableKeys,
 ) -> Vec<u8> {
     let mut writer = BlobWriter { bytes: model_blob };
-    if !bounds.is_empty() || !keys.is_empty() {
+    let LiteralSides { rows, columns } = literal_sides;
+    let needs_keys = !keys.is_empty() || !rows.is_empty();
+    if needs_keys || !columns.is_empty() {
         if row_blocks.is_empty() {
             writer.write_value(row_blocks);
         }
-        writer.write_value(bounds);
+        writer.write_value(columns);
     }
-    writer.write_optional_list(keys);
+    if needs_keys {
+        writer.write_value(keys);
+    }
+    writer.write_optional_list(rows);
     writer.into_bytes()
 }
 
@@ -239,8 +230,8 @@ pub fn decode_row_blocks(bytes: Array<u8>) -> Result<RowBlocks, DecodeError> {
     Ok(decode_optional_lists(bytes)?.0)
 }
 
-/// Returns the bounds of [`add_optional_lists`], or an empty list.
-pub fn decode_unfixed_bounds(bytes: Array<u8>) -> Result<UnfixedBounds, DecodeError> {
+/// Returns the sides of [`add_optional_lists`], or empty lists.
+pub fn decode_literal_sides(bytes: Array<u8>) -> Result<LiteralSides, DecodeError> {
     Ok(decode_optional_lists(bytes)?.1)
 }
 
@@ -251,13 +242,18 @@ pub fn decode_variable_keys(bytes: Array<u8>) -> Result<VariableKeys, DecodeErro
 
 fn decode_optional_lists(
     bytes: Array<u8>,
-) -> Result<(RowBlocks, UnfixedBounds, VariableKeys), DecodeError> {
+) -> Result<(RowBlocks, LiteralSides, VariableKeys), DecodeError> {
     if bytes.starts_with(&PROBLEM_TAG) {
         return Ok(Default::default());
     }
     let mut reader = open_model(bytes)?;
-    let (_problem, _names) = (reader.read_problem()?, reader.read_array::<u8>()?);
-    Ok((reader.read_optional_list()?, reader.read_optional_list()?, reader.read_optional_list()?))
+    // Skips the problem and the names.
+    for _ in 0..=PROBLEM_SECTION_COUNT {
+        reader.read_array::<u8>()?;
+    }
+    let (row_blocks, columns) = (reader.read_optional_list()?, reader.read_optional_list()?);
+    let (keys, rows) = (reader.read_optional_list()?, reader.read_optional_list()?);
+    Ok((row_blocks, LiteralSides { rows, columns }, keys))
 }
 
 impl Model {
@@ -275,7 +271,8 @@ impl Model {
     }
 
     pub fn decode_blob(bytes: Array<u8>) -> Result<Self, DecodeError> {
-        let (problem, mut reader) = read_job_problem(bytes)?;
+        let mut reader = open_model(bytes)?;
+        let problem = reader.read_problem()?;
         let (name, sense, column_names, row_names): (String, Sense, Vec<String>, Vec<String>) =
             reader.read_value()?;
         if column_names.len() != problem.column_count() || row_names.len() != problem.row_count() {

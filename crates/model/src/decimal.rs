@@ -6,13 +6,19 @@ use std::io::Write;
 
 use bigdecimal::{BigDecimal, ToPrimitive};
 
-use crate::is_integer;
-
+/// Every integer of smaller magnitude is an `f64`.
+pub const EXACT_INTEGER_LIMIT: f64 = (1u64 << 53) as f64;
 /// The powers of ten that are exact in `f64`.
 const POWERS: [f64; 23] = [
     1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16,
     1e17, 1e18, 1e19, 1e20, 1e21, 1e22,
 ];
+
+/// Returns whether `value` is an integer of magnitude up to 2^63; faster than `trunc` on baseline x86-64.
+#[inline]
+pub fn is_integer(value: f64) -> bool {
+    value as i64 as f64 == value
+}
 
 /// `mantissa * 10^exponent`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,9 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    FEASIBILITY_TOLERANCE, Model, Problem, ViolationKind, integer_parts::round_integer_bounds,
-};
+use crate::Problem;
 
 /// The constraints of a model file that are not linear. The [`Problem`] beside them is their
 /// relaxation: the row of an indicator is free, and the bounds of a semicontinuous column include 0.
@@ -48,34 +46,12 @@ pub struct OrderedSet {
     pub columns: Vec<usize>,
 }
 
-impl OrderedSet {
-    /// Yields the indices in `columns` of the nonzero members.
-    pub fn iter_nonzeros(&self, values: &[f64]) -> impl Iterator<Item = usize> {
-        (0..self.columns.len()).filter(|&index| is_nonzero(values[self.columns[index]]))
-    }
-}
-
 /// `column` is 0 or in `lower..=upper`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Semicontinuous {
     pub column: usize,
     pub lower: f64,
     pub upper: f64,
-}
-
-/// A logical constraint that a solution does not meet.
-#[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct LogicViolation {
-    pub kind: &'static str,
-    pub name: String,
-    pub value: f64,
-    pub limit: f64,
-    #[serde(skip)]
-    pub description: String,
-}
-
-pub fn is_nonzero(value: f64) -> bool {
-    value.abs() > FEASIBILITY_TOLERANCE
 }
 
 impl Logic {
@@ -94,62 +70,5 @@ impl Logic {
             (lower[indicator.row], upper[indicator.row]) = (indicator.lower, indicator.upper);
         }
         Problem { row_lower: lower.into(), row_upper: upper.into(), ..problem.clone() }
-    }
-
-    /// Complements [`Model::check_solution`], with the same rounding and tolerances.
-    pub fn find_violations(&self, model: &Model, values: &[f64]) -> Vec<LogicViolation> {
-        if self.is_empty() {
-            return Vec::new();
-        }
-        let (problem, names) = (&model.problem, &model.column_names);
-        let enforced = self.enforce_indicators(problem, |row| row.condition.is_met(values));
-        let mut values = values.to_vec();
-        let mut rows = enforced.verify_as_normalized(&mut values).err().unwrap_or_default();
-        rows.retain(|violation| violation.kind == ViolationKind::Row);
-        let mut violations = Vec::new();
-        let mut add_violation = |kind, name: &String, value, limit, description| {
-            violations.push(LogicViolation { kind, name: name.clone(), value, limit, description });
-        };
-        for &Indicator { condition, row, .. } in &self.indicators {
-            if let Ok(index) = rows.binary_search_by_key(&row, |violation| violation.index) {
-                let description = format!(
-                    "{}, which applies because {} is {}",
-                    model.describe_violation(&rows[index]),
-                    names[condition.column],
-                    u8::from(condition.value)
-                );
-                let (value, limit) = (rows[index].value, rows[index].limit);
-                add_violation("indicator", &model.row_names[row], value, limit, description);
-            }
-        }
-        for set @ OrderedSet { name, order, columns } in &self.sets {
-            let mut indices = set.iter_nonzeros(&values);
-            if let Some((first, last)) = indices.next().zip(indices.last())
-                && last - first >= *order
-            {
-                let [first, last] = [columns[first], columns[last]];
-                let description = format!(
-                    "SOS{order} {name}: {} and {} are both nonzero",
-                    names[first], names[last]
-                );
-                add_violation("sos", name, values[last], 0.0, description);
-            }
-        }
-        for &Semicontinuous { column, lower, upper } in &self.semicontinuous {
-            let (name, value) = (&names[column], values[column]);
-            let select_end = |(lower, upper)| if value > 0.0 { lower } else { upper };
-            let limit = select_end((lower, upper));
-            let end = match problem.is_integer[column] {
-                true => select_end(round_integer_bounds((lower, upper))),
-                false => limit,
-            };
-            if is_nonzero(value) && (end - value) * value.signum() > FEASIBILITY_TOLERANCE {
-                let description = format!(
-                    "column {name}: value {value} is neither 0 nor from {lower} to {upper}"
-                );
-                add_violation("semicontinuous", name, value, limit, description);
-            }
-        }
-        violations
     }
 }

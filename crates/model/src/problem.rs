@@ -19,9 +19,6 @@ pub struct Problem {
     pub columns: SparseMatrix,
     /// The transpose of `columns`.
     pub rows: SparseMatrix,
-    /// Whether no number is the margin of a strict inequality, whatever its digits. That holds if only the
-    /// fixings of a job give numbers that form. A model blob stores it as its [`crate::UnfixedBounds`].
-    pub ignores_margins: bool,
 }
 
 impl Problem {
@@ -115,7 +112,6 @@ impl ProblemBuilder {
             is_integer: self.is_integer.into(),
             row_lower: self.row_lower.into(),
             row_upper: self.row_upper.into(),
-            ignores_margins: false,
         }
     }
 }

@@ -5,6 +5,7 @@
 
 use std::{error::Error, path::Path, sync::atomic::AtomicBool, time::Instant};
 
+use shunter_acceptance::accept_solution;
 use shunter_model::{Model, Sense, read_model, write_mps_file};
 use shunter_presolve::{Mode, Options, presolve};
 
@@ -31,7 +32,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             .map(str::parse)
             .collect::<Result<_, _>>()?;
         let verified =
-            model.problem.verify_solution(&mut presolved.postsolve.restore_solution(&values));
+            accept_solution(&model.problem, &mut presolved.postsolve.restore_solution(&values));
         let value = verified.map_err(|violations| model.describe_violation(&violations[0]))?;
         objective = model.sense.convert_objective(value).to_string();
     } else if let Some(path) = arguments.get(1) {

@@ -2,6 +2,7 @@
 
 use rand::{Rng, SeedableRng, seq::index::sample};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_acceptance::accept_solution;
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_propagate::{BoundChange, Conflict, Domain};
 
@@ -34,7 +35,7 @@ fn enumerate_points(problem: &Problem, threshold: f64) -> Vec<Vec<f64>> {
     let mut points =
         Vec::from_iter((0..UPPER_BOUNDS.iter().map(|upper| upper + 1).product()).map(decode_point));
     points.retain_mut(|point| {
-        problem.verify_solution(point).is_ok_and(|objective| objective <= threshold)
+        accept_solution(problem, point).is_ok_and(|objective| objective <= threshold)
     });
     points
 }

@@ -6,7 +6,7 @@
 
 use std::{cell::OnceCell, time::Instant};
 
-use shunter_model::{Digits, Problem};
+use shunter_model::{Problem, apply_allowances};
 use shunter_relax::{Limits, LpStatus, Simplex};
 
 use crate::{
@@ -195,7 +195,7 @@ impl Draft {
         let mut trials = PenaltyTrials { problem, columns, solve_mip, remaining_work, should_stop };
         let mut draft = self.clone();
         draft.disable_columns(columns);
-        let enforced = draft.build_problem().normalize_integer_parts();
+        let enforced = draft.build_problem().round_integer_rows();
         let enforces_rows = is_lp_within_trial_limit(&enforced, should_stop)
             && trials.does_relaxation_raise_cost(&enforced, penalty);
         DefaultPenalty { penalty, enforces_rows }
@@ -204,8 +204,7 @@ impl Draft {
 
 /// Returns whether the intended solutions of `problem` may need the feasibility tolerance.
 fn has_long_number(problem: &Problem) -> bool {
-    let digits = problem.classify_digits();
-    [digits.rows, digits.lower, digits.upper].iter().any(|classes| classes.contains(&Digits::Long))
+    apply_allowances(problem, &Default::default(), &Default::default()).0 != *problem
 }
 
 fn is_lp_within_trial_limit(problem: &Problem, should_stop: &dyn Fn() -> bool) -> bool {

@@ -85,6 +85,10 @@ impl Draft {
 
     pub fn into_job_model(self) -> JobModel {
         let problem = self.build_problem();
-        JobModel { linear: Model { problem, ..self.model }, mapping: Some(self.mapping) }
+        JobModel {
+            linear: Model { problem, ..self.model },
+            mapping: Some(self.mapping),
+            literal_sides: Default::default(),
+        }
     }
 }

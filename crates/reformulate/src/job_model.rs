@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use shunter_model::{
-    Array, Condition, DecodeError, FEASIBILITY_TOLERANCE, Model, NamedSolution, OrderedSet,
-    Problem, add_attachment, decode_attachment, is_nonzero,
+    Array, Condition, DecodeError, LiteralSides, MAX_ALLOWANCE, Model, NamedSolution, OrderedSet,
+    Problem, add_attachment, decode_attachment, decode_literal_sides,
 };
 
 use crate::derivations::Derivations;
@@ -14,6 +14,8 @@ pub struct JobModel {
     pub linear: Model,
     /// `None` if `linear` is the user's model.
     pub(crate) mapping: Option<Mapping>,
+    /// The result of [`crate::canonicalize_model`]. [`shunter_model::add_optional_lists`] stores it.
+    pub literal_sides: LiteralSides,
 }
 
 /// Part of model blob version 2. Any change but an appended enum variant needs a new version.
@@ -73,10 +75,21 @@ pub struct Evaluation {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct RowViolation {
     pub row: usize,
+    /// What exceeds the allowance of `limit`.
     pub amount: f64,
     pub activity: f64,
     pub limit: f64,
     pub penalty: f64,
+}
+
+/// Returns the first run of `set.order` members with the largest total magnitude, unless all are 0.
+fn select_segment(set: &OrderedSet, values: &[f64]) -> Option<usize> {
+    let sum_magnitudes =
+        |columns: &[usize]| columns.iter().map(|&column| values[column].abs()).sum::<f64>();
+    (set.columns.windows(set.order).map(sum_magnitudes).enumerate())
+        .filter(|&(_, magnitude)| magnitude > 0.0)
+        .min_by(|first, second| second.1.total_cmp(&first.1))
+        .map(|(index, _)| index)
 }
 
 impl JobModel {
@@ -89,7 +102,11 @@ impl JobModel {
     }
 
     pub fn decode_blob(bytes: Array<u8>) -> Result<Self, DecodeError> {
-        Ok(Self { mapping: decode_attachment(bytes.clone())?, linear: Model::decode_blob(bytes)? })
+        Ok(Self {
+            mapping: decode_attachment(bytes.clone())?,
+            literal_sides: decode_literal_sides(bytes.clone())?,
+            linear: Model::decode_blob(bytes)?,
+        })
     }
 
     pub fn get_user_column_count(&self) -> usize {
@@ -115,21 +132,17 @@ impl JobModel {
                 | Definition::Slack(_) => {
                     let amount =
                         mapping.measure_charge(&self.linear.problem, definition, user_values);
-                    // A start within the tolerance is solved again, which may avoid the charge.
-                    values.extend(
-                        amount.map(|(x, _)| if x <= FEASIBILITY_TOLERANCE { 0.0 } else { x }),
-                    );
+                    values.extend(amount.map(|(amount, _)| amount));
                 }
                 Definition::Derivations(_) => {}
                 Definition::NonzeroFlag(column) => {
                     let value = user_values[column];
-                    values.push(keep_undecided(value, is_nonzero(value).into()));
+                    values.push(keep_undecided(value, (value.abs() > MAX_ALLOWANCE).into()));
                 }
                 Definition::Segments(ref set) => {
                     let sum = set.columns.iter().map(|&column| user_values[column]).sum();
                     let last = set.columns.len() - set.order;
-                    let selected =
-                        set.iter_nonzeros(user_values).next().map(|index| index.min(last));
+                    let selected = select_segment(set, user_values);
                     let get_value = |index| keep_undecided(sum, (Some(index) == selected).into());
                     values.extend((0..=last).map(get_value));
                 }
@@ -156,6 +169,11 @@ impl JobModel {
         let mut violations: Vec<_> = (mapping.clone())
             .flat_map(|mapping| mapping.list_violations(&self.linear.problem, values))
             .collect();
+        for violation in &mut violations {
+            if let Some((lower, upper)) = self.literal_sides.find_row_sides(violation.row) {
+                violation.limit = if violation.activity < violation.limit { lower } else { upper };
+            }
+        }
         let values = &values[..self.get_user_column_count()];
         let distances = (mapping.flat_map(|mapping| &mapping.reference))
             .map(|&(column, reference)| (values[column] - reference).abs());

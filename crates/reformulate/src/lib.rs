@@ -11,6 +11,7 @@
 //! - A linear model without options is unchanged, and so is its blob.
 
 mod bounds;
+mod canonical;
 mod changes;
 mod cost_range;
 mod default_penalty;
@@ -24,6 +25,7 @@ mod relaxation;
 
 use std::{sync::Arc, time::Duration};
 
+pub use canonical::canonicalize_model;
 pub use job_model::{Evaluation, JobModel, RowViolation};
 pub use penalties::Penalties;
 pub use relaxation::RowPattern;
@@ -87,7 +89,7 @@ fn build_job_model(
 ) -> Result<JobModel, String> {
     let has_penalties = !options.relaxed_rows.is_empty() || options.change_penalty.is_some();
     if logic.is_empty() && !has_penalties {
-        return Ok(JobModel { linear: model, mapping: None });
+        return Ok(JobModel { linear: model, mapping: None, literal_sides: Default::default() });
     }
     if options.is_counting && has_penalties {
         return Err("count cannot be combined with relax_rows or change_penalty".into());

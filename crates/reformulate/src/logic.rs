@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use shunter_model::{Indicator, Logic, OrderedSet, Semicontinuous};
+use shunter_model::{
+    Indicator, Logic, OrderedSet, Semicontinuous, add_decimals, add_decimals_exactly,
+};
 
 use crate::{
     bounds::{ColumnBounds, round_side},
@@ -11,32 +13,8 @@ use crate::{
     job_model::Definition,
 };
 
-/// Up to here, the rounding of a big-M row stays below half the feasibility tolerance.
+/// Up to here, the rounding of a big-M row stays below 5e-7 in the simplex method.
 const MAX_BIG_M: f64 = 3e9;
-
-/// Up to this ratio to a number, a big-M adds no more error to it than the other terms of a row commonly do.
-const MAX_NEGLIGIBLE_RATIO: f64 = 1e3;
-/// The verifier allows the rounding error of a large side with more significant digits.
-const MAX_EXACT_DIGIT_COUNT: i32 = 13;
-
-/// Returns the decimal sum of `addend` and the integer `big_m`, unless its terms need over `digit_count` digits.
-fn add_as_decimals(addend: f64, big_m: f64, digit_count: i32) -> Option<f64> {
-    let place_count = digit_count - 1 - (big_m.abs() + addend.abs()).log10() as i32;
-    let scale = 10f64.powi(place_count.max(0));
-    let mantissa = (addend * scale).round();
-    (mantissa / scale == addend).then(|| (mantissa + big_m * scale) / scale)
-}
-
-/// In binary, 1.500001 - 2 is -0.4999990000000001, which is no longer the side of a strict inequality.
-fn add_big_m(addend: f64, big_m: f64) -> f64 {
-    add_as_decimals(addend, big_m, f64::DIGITS as i32).unwrap_or(addend + big_m)
-}
-
-/// Returns whether the sum of `addend` and the integer `big_m` loses digits of `addend`.
-fn is_sum_inexact(addend: f64, big_m: f64) -> bool {
-    big_m > MAX_NEGLIGIBLE_RATIO * addend.abs().max(1.0)
-        && add_as_decimals(addend, big_m, MAX_EXACT_DIGIT_COUNT).is_none()
-}
 
 fn name_side(direction: f64) -> &'static str {
     if direction > 0.0 { "upper" } else { "lower" }
@@ -144,15 +122,19 @@ impl Linearizer<'_> {
             let own_entry = entries.iter().find(|entry| entry.0 == condition.column);
             let mut addends = own_entry.map(|entry| entry.1).into_iter().chain([side]);
             let (switch, coefficient, side) = match condition.value {
-                true if addends.any(|addend| is_sum_inexact(addend, big_m)) => {
+                true if addends
+                    .any(|addend| add_decimals_exactly(addend, direction * big_m).is_none()) =>
+                {
                     let get_column = || self.add_complement_column(&name, condition.column);
                     (*complement.get_or_insert_with(get_column), -direction * big_m, side)
                 }
-                true => (condition.column, direction * big_m, add_big_m(side, direction * big_m)),
+                true => {
+                    (condition.column, direction * big_m, add_decimals(side, direction * big_m))
+                }
                 false => (condition.column, -direction * big_m, side),
             };
             match entries.iter_mut().find(|entry| entry.0 == switch) {
-                Some(entry) => entry.1 = add_big_m(entry.1, coefficient),
+                Some(entry) => entry.1 = add_decimals(entry.1, coefficient),
                 None => entries.push((switch, coefficient)),
             }
             let linear_row = Row::from_side(entries, direction, side);

@@ -3,7 +3,8 @@
 
 use std::sync::Arc;
 
-use shunter_model::{Array, DecodeError, FEASIBILITY_TOLERANCE, Problem, decode_attachment};
+use shunter_acceptance::accept_solution;
+use shunter_model::{Array, DecodeError, MAX_ALLOWANCE, Problem, decode_attachment};
 use shunter_propagate::get_rounding_error_factor;
 
 use crate::job_model::{Definition, Mapping, RelaxedSide, RowViolation};
@@ -38,7 +39,7 @@ impl Penalties {
                 lowered[column] = amount;
             }
         }
-        match (lowered != values).then(|| problem.verify_solution(&mut lowered)) {
+        match (lowered != values).then(|| accept_solution(problem, &mut lowered)) {
             Some(Ok(objective)) => (objective, lowered),
             _ => (objective, values),
         }
@@ -111,7 +112,7 @@ impl RelaxedSide {
         let (activity, magnitude) =
             (terms.clone().sum::<f64>(), terms.clone().map(f64::abs).sum::<f64>());
         let rounding_error =
-            (get_rounding_error_factor(terms.count() + 2) * magnitude).min(FEASIBILITY_TOLERANCE);
+            (get_rounding_error_factor(terms.count() + 2) * magnitude).min(MAX_ALLOWANCE);
         let excess = direction * (activity - limit);
         let amount = match condition {
             Some(condition) if user_values[condition.column].is_nan() => f64::NAN,

@@ -59,15 +59,14 @@ impl PenaltyTrials<'_> {
     /// is found that matches its cost. A hard row may keep a violation for which a slack column is charged.
     pub fn does_relaxation_raise_cost(&mut self, enforced: &Problem, penalty: f64) -> bool {
         let Some(values) = self.solve_problem(enforced) else { return false };
-        if enforced.compute_largest_violation(&values) == 0.0 {
+        if shunter_acceptance::find_violations(enforced, &values).is_empty() {
             return false;
         }
         let cost = enforced.compute_objective(&values);
         let cost_limit = cost + MAX_RELATIVE_LOSS * cost.abs().max(1.0);
         // A proof of infeasibility may exclude a point with a larger violation.
-        let proves_feasibility = |values: &[f64]| {
-            enforced.compute_largest_violation(values) <= shunter_model::FEASIBILITY_TOLERANCE
-        };
+        let proves_feasibility =
+            |values: &[f64]| shunter_acceptance::find_violations(enforced, values).is_empty();
         let relaxed = self.create_problem(self.problem.objective.to_vec(), penalty);
         let Some(mut relaxed_values) = self.solve_problem(&relaxed) else {
             return proves_feasibility(&values);

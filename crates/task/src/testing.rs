@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use rand_xoshiro::{Xoshiro256PlusPlus, rand_core::SeedableRng};
+use shunter_acceptance::accept_solution;
 use shunter_model::Problem;
 use shunter_relax::CertifiedBound;
 
@@ -38,7 +39,7 @@ impl TaskContext for TestContext<'_> {
     }
 
     fn submit_solution(&mut self, values: &[f64]) -> Submission {
-        let objective = self.problem.verify_solution(&mut values.to_vec()).unwrap();
+        let objective = accept_solution(self.problem, &mut values.to_vec()).unwrap();
         self.job.set_incumbent(Solution { objective, values: values.into() });
         Submission::Feasible { objective }
     }

@@ -9,7 +9,7 @@ use super::{
     request::{convert_error_after_commit, create_key},
     solution::START_CHECK_TIMEOUT,
     start::{PreparedStart, parse_upload, prepare_start, run_preparation},
-    status::{JobMetadata, describe_start},
+    status::describe_start,
 };
 
 /// What only the reply to a change says about its start.
@@ -118,18 +118,8 @@ impl Service {
         upload: Upload,
     ) -> Result<PreparedStart, ApiError> {
         let model = self.load_model(record).await?;
-        // A stored job does not always list the columns that it fixes.
-        let has_fixings = JobMetadata::decode(record)?.model.fixed_count > 0;
-        let listed_blobs = Vec::from_iter(record.starts.iter().map(|start| start.blob));
         let prepare = move |_: &_| {
-            parse_upload(&upload, &model.linear).map(|named| {
-                let start = prepare_start(&model, &named, |_| false);
-                // A submit knows those columns, so its result for the same start takes precedence.
-                match has_fixings && !listed_blobs.contains(&BlobHash::hash_bytes(&start.blob)) {
-                    true => prepare_start(&model, &named, |_| true),
-                    false => start,
-                }
-            })
+            parse_upload(&upload, &model.linear).map(|named| prepare_start(&model, &named))
         };
         run_preparation(prepare).await
     }

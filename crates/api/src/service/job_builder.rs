@@ -4,13 +4,17 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use shunter_client::{ApiError, JobOptions, ModelSummary, Upload};
-use shunter_model::{EXACT_INTEGER_LIMIT, Model, NamedSolution, ParsedModel, add_optional_lists};
-use shunter_reformulate::{ChangePenalty, JobModel, Options, reformulate_until_stopped};
+use shunter_model::{
+    AllowanceOptions, EXACT_INTEGER_LIMIT, Model, NamedSolution, ParsedModel, add_optional_lists,
+};
+use shunter_reformulate::{
+    ChangePenalty, JobModel, Options, canonicalize_model, reformulate_until_stopped,
+};
 use tokio_util::sync::CancellationToken;
 
 use super::{
     request::MAX_LABEL_BYTES,
-    start::{PreparedStart, apply_fixings, list_changed_bounds, parse_upload, prepare_start},
+    start::{PreparedStart, parse_fixings, parse_upload, prepare_start},
     submission::{Submission, get_content},
     variable_keys::{KeyedSolution, parse_variable_keys},
 };
@@ -35,14 +39,12 @@ pub fn build_job(
     cancellation: &CancellationToken,
 ) -> Result<BuiltJob, ApiError> {
     let ParsedModel { mut model, mut logic, mut warnings } = submission.model;
-    model.problem.snap_integer_parts(&mut logic);
-    let unfixed_problem = model.problem.clone();
-    let (fixed_count, fix_warnings) = match &submission.fix {
-        Some(fix) => apply_fixings(&mut model, fix)?,
-        None => (0, Vec::new()),
-    };
-    let mut unfixed_bounds = list_changed_bounds(unfixed_problem, &model.problem);
-    warnings.extend(fix_warnings);
+    let fixings = submission.fix.as_ref().map(|fix| parse_fixings(&model, fix, &mut warnings));
+    let fixings = fixings.transpose()?.unwrap_or_default();
+    let (fixed_count, feasibility_tolerance) =
+        (fixings.len(), submission.options.feasibility_tolerance);
+    let allowance_options = AllowanceOptions { feasibility_tolerance, fixings };
+    let literal_sides = canonicalize_model(&mut model, &mut logic, &allowance_options);
     if submission.options.count {
         check_countable(&model)?;
     }
@@ -78,29 +80,18 @@ pub fn build_job(
             .map_err(ApiError::bad_input)?;
     let penalty_seconds =
         (!options.relaxed_rows.is_empty()).then(|| started_at.elapsed().as_secs_f64());
-    model.linear.problem = model.linear.problem.normalize_integer_parts();
+    model.linear.problem = model.linear.problem.round_integer_rows();
+    model.literal_sides = literal_sides;
     check_integer_magnitudes(&model.linear)?;
     row_blocks.iter_mut().for_each(|blocks| blocks.resize(model.linear.problem.row_count(), None));
-    let ignores_margins =
-        shunter_search::has_only_fixed_margins(&model.linear.problem, &unfixed_bounds);
-    model.linear.problem.ignores_margins = ignores_margins;
     let solutions = job_solution.iter().chain(&file_solution);
-    let has_fixing = |column| unfixed_bounds.binary_search_by_key(&column, |entry| entry.0).is_ok();
-    let mut starts =
-        Vec::from_iter(solutions.map(|solution| prepare_start(&model, solution, has_fixing)));
+    let mut starts = Vec::from_iter(solutions.map(|solution| prepare_start(&model, solution)));
     starts.dedup_by(|later, earlier| later.blob == earlier.blob);
-    // Workers need these bounds only to ignore margins, and to decide the rule for amplified violations.
-    if fixed_count > 0
-        && !ignores_margins
-        && !shunter_search::amplifies_tolerance(&model.linear.problem)
-    {
-        unfixed_bounds.clear();
-    }
     let row_blocks = row_blocks.unwrap_or_default();
     let model_blob = model.encode_blob_with_blocks(&row_blocks);
     Ok(BuiltJob {
         penalty_seconds,
-        model_blob: add_optional_lists(model_blob, &row_blocks, &unfixed_bounds, &keys).into(),
+        model_blob: add_optional_lists(model_blob, &row_blocks, &model.literal_sides, &keys).into(),
         summary,
         warnings,
         starts,
@@ -162,7 +153,7 @@ fn check_integer_magnitudes(model: &Model) -> Result<(), ApiError> {
 fn check_countable(model: &Model) -> Result<(), ApiError> {
     let problem = &model.problem;
     let is_continuous = |&column: &usize| {
-        !problem.is_integer[column] && problem.column_lower[column] != problem.column_upper[column]
+        !problem.is_integer[column] && problem.column_lower[column] < problem.column_upper[column]
     };
     if let Some(column) = (0..problem.column_count()).find(is_continuous) {
         let name = &model.column_names[column];

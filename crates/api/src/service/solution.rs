@@ -1,19 +1,16 @@
 //! A job's best solution, with the names of its model.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
+use shunter_acceptance::accept_solution;
 use shunter_client::{ApiError, ErrorCode, JobHistory, JobSolution, JobStatus};
 use shunter_ledger::{
-    CheckedStart, Incumbent, Job, JobId, JobRecord, JobSpec, Start, StartOutcome,
+    BlobHash, CheckedStart, Incumbent, Job, JobId, JobRecord, JobSpec, Start, StartOutcome,
 };
-use shunter_model::{FEASIBILITY_TOLERANCE, Problem, decode_solution, write_named_values};
+use shunter_model::{MAX_ALLOWANCE, Problem, decode_solution, write_named_values};
 use shunter_reformulate::JobModel;
-use shunter_search::{
-    StartAccuracy, amplifies_tolerance, check_start_accuracy, find_strict_violations,
-    move_start_to_limit,
-};
+use shunter_search::is_objective_accurate;
 use shunter_transport::run_blocking;
-use shunter_tree::is_bound_undercut;
 use tokio::sync::Semaphore;
 
 use super::{
@@ -21,13 +18,13 @@ use super::{
     error::convert_error,
     parse_job_id,
     start::PreparedStart,
-    start_checks::run_with_timeout,
-    status::{CHECK_TIMEOUT_MESSAGE, JobMetadata, convert_state, describe_history},
+    status::{JobMetadata, convert_state, describe_history},
 };
 
-/// A submit has up to two starts, and clients wait 300 s for its reply. They repeat a change for 150 s.
-pub(super) const START_CHECK_TIMEOUT: Duration = Duration::from_secs(100);
+pub(super) const START_CHECK_TIMEOUT: u32 = 0;
 const ACCEPTED_START_MESSAGE: &str = "feasible as given";
+const INACCURATE_START_MESSAGE: &str =
+    "as given, the rounding of its values may change its objective";
 
 /// Bounds the memory in which solution files are built. Further requests wait.
 static SOLUTION_PERMITS: Semaphore = Semaphore::const_new(4);
@@ -65,30 +62,13 @@ pub(super) fn format_text(
     String::from_utf8(bytes).map_err(ApiError::failed)
 }
 
-/// Returns `values`, or a solution within `limit` that differs only in the accuracy of its continuous columns.
-async fn meet_objective_limit(
-    problem: Problem,
-    given_objective: f64,
-    values: Vec<f64>,
-    limit: f64,
-    timeout: Duration,
-) -> Vec<f64> {
-    let move_values = move |stop: &_| match problem.compute_objective(&values) > limit {
-        true => {
-            move_start_to_limit(&problem, given_objective, &values, limit, stop).unwrap_or(values)
-        }
-        false => values,
-    };
-    run_with_timeout(timeout, move_values).await
-}
-
-/// Returns whether `values` passes the verifier, which rounds its integer columns, and meets `objective_limit`.
+/// Returns whether `values` passes [`accept_solution`], which rounds its integer columns, and meets `objective_limit`.
 pub(super) fn is_feasible_within_limit(
     problem: &Problem,
     values: &mut [f64],
     objective_limit: Option<f64>,
 ) -> bool {
-    problem.verify_solution(values).is_ok()
+    accept_solution(problem, values).is_ok()
         && objective_limit.is_none_or(|limit| problem.is_objective_within(values, limit))
 }
 
@@ -131,9 +111,8 @@ impl Service {
         let start_values = decode_solution(&start_blob, values.len()).map_err(ApiError::failed)?;
         let decided =
             (0..model.get_user_column_count()).filter(|&column| !start_values[column].is_nan());
-        let changed = (decided.clone()).filter(|&column| {
-            (start_values[column] - values[column]).abs() > FEASIBILITY_TOLERANCE
-        });
+        let changed = (decided.clone())
+            .filter(|&column| (start_values[column] - values[column]).abs() > MAX_ALLOWANCE);
         let describe_change = |column: usize| {
             (model.linear.column_names[column].clone(), start_values[column], values[column])
         };
@@ -143,101 +122,64 @@ impl Service {
         }))
     }
 
-    /// Stores a start for the blob `model`. A feasible one gets its solution, without what it gains
-    /// from the feasibility tolerance. One for which that takes too long is left to a worker.
+    /// Stores a start of the job `spec`. One that needs a completion or a repair is left to a worker.
     pub(super) async fn check_start(
         &self,
         spec: &JobSpec,
         start: PreparedStart,
-        timeout: Duration,
+        _timeout: u32,
     ) -> Result<CheckedStart, ApiError> {
         let PreparedStart { blob, feasible_values, problem, .. } = start;
-        let blob = self.put_blob(blob).await?;
+        let (blob, limit) = (self.put_blob(blob).await?, spec.options.objective_limit);
         let Some(values) = feasible_values else {
             return Ok(CheckedStart::create_pending(blob, String::new()));
         };
-        let (checked_problem, checked_values) = (problem.clone(), values.clone());
-        let check = move |stop: &_| check_start_accuracy(&checked_problem, &checked_values, stop);
-        let Some(accuracy) = self.start_checks.run_check((spec.model, blob, timeout), check).await
-        else {
-            return Ok(CheckedStart::create_pending(blob, CHECK_TIMEOUT_MESSAGE.to_owned()));
+        let examine_values = move || {
+            let is_within_limit =
+                limit.is_none_or(|limit| problem.is_objective_within(&values, limit));
+            (is_objective_accurate(&problem, &values), is_within_limit, values)
         };
-        let given_objective = problem.compute_objective(&values);
-        let (values, (outcome, message)) = match accuracy {
-            StartAccuracy::Accurate => {
-                (values, (StartOutcome::Accepted, ACCEPTED_START_MESSAGE.to_owned()))
+        match run_blocking(examine_values).await {
+            (false, ..) => {
+                Ok(CheckedStart::create_pending(blob, INACCURATE_START_MESSAGE.to_owned()))
             }
-            StartAccuracy::GainsFromTolerance { gain, values } => {
-                let message =
-                    format!("as given, it uses the feasibility tolerance to be {gain:.1e} better");
-                (values, (StartOutcome::Repaired, message))
-            }
-            StartAccuracy::Unconfirmed => {
-                let message = "as given, it uses the feasibility tolerance".to_owned();
-                return Ok(CheckedStart::create_pending(blob, message));
-            }
-        };
-        let values = match spec.options.objective_limit {
-            Some(limit) => {
-                meet_objective_limit(problem.clone(), given_objective, values, limit, timeout).await
-            }
-            None => values,
-        };
-        let verdict = self.coordinator.build_incumbent(spec.model, None, values).await;
-        let Ok(solution) = verdict.map_err(convert_error)? else {
-            return Ok(CheckedStart::create_pending(blob, String::new()));
-        };
-        // The ledger's own test includes the tolerances of pruning.
-        if let Some(limit) = spec.options.objective_limit
-            && solution.objective > limit
-            && !problem.is_objective_within(&self.load_incumbent(&solution).await?, limit)
-        {
-            return Ok(CheckedStart::create_beyond_cutoff(blob));
+            (true, false, _) => Ok(CheckedStart::create_beyond_cutoff(blob)),
+            (true, true, values) => self.accept_start(spec, blob, values).await,
         }
-        Ok(CheckedStart { start: Start { blob, outcome, message }, solution: Some(solution) })
     }
 
-    /// As [`Self::check_start`], for the solution of `replaced_job`, which has the same model files. Clients have
-    /// seen that solution, so it keeps what it gains from the feasibility tolerance, unless it breaks a strict rule.
-    /// Also returns a warning if that gain may exceed the optimality tolerance.
+    /// As [`Self::check_start`], for the solution of `replaced_job`, which has the same model files. Clients
+    /// have seen that solution, so it is kept as it is if the model of `spec` accepts it.
     pub(super) async fn check_stored_solution(
         &self,
         spec: &JobSpec,
         start: PreparedStart,
         replaced_job: JobId,
-    ) -> Result<(CheckedStart, Option<String>), ApiError> {
+    ) -> Result<CheckedStart, ApiError> {
         let (problem, limit) = (start.problem.clone(), spec.options.objective_limit);
-        // A start drops charges below the tolerance, so it serves only if the auxiliary columns differ.
         let stored_values = self.load_values(&self.read_record(replaced_job).await?).await?;
-        let candidates = [stored_values, start.feasible_values.clone()];
-        let mut checked = self.check_start(spec, start, START_CHECK_TIMEOUT).await?;
-        let has_completion = checked.start.outcome != StartOutcome::Pending;
         let select_values = move || {
-            (candidates.into_iter().flatten())
-                .filter(|values| values.len() == problem.column_count())
-                .find_map(|mut values| {
-                    is_feasible_within_limit(&problem, &mut values, limit).then_some(values)
-                })
-                .filter(|_| has_completion || !amplifies_tolerance(&problem))
-                .filter(|values| find_strict_violations(&problem, values).is_empty())
+            let mut values = stored_values?;
+            is_feasible_within_limit(&problem, &mut values, limit).then_some(values)
         };
-        let Some(values) = run_blocking(select_values).await else { return Ok((checked, None)) };
+        match run_blocking(select_values).await {
+            Some(values) => self.accept_start(spec, self.put_blob(start.blob).await?, values).await,
+            None => self.check_start(spec, start, START_CHECK_TIMEOUT).await,
+        }
+    }
+
+    async fn accept_start(
+        &self,
+        spec: &JobSpec,
+        blob: BlobHash,
+        values: Vec<f64>,
+    ) -> Result<CheckedStart, ApiError> {
         let verdict = self.coordinator.build_incumbent(spec.model, None, values).await;
-        let start_objective = checked.solution.as_ref().map(|solution| solution.objective);
-        let Some(solution) = (verdict.map_err(convert_error)?.ok())
-            .filter(|solution| start_objective.is_none_or(|other| solution.objective < other))
-        else {
-            return Ok((checked, None));
+        let Ok(solution) = verdict.map_err(convert_error)? else {
+            return Ok(CheckedStart::create_pending(blob, String::new()));
         };
-        let has_gain =
-            start_objective.is_none_or(|other| is_bound_undercut(other, solution.objective));
-        let warning = has_gain.then(|| {
-            format!("keeping the solution of job {replaced_job}, which depends on the feasibility tolerance")
-        });
-        checked.start.outcome = StartOutcome::Accepted;
-        checked.start.message = ACCEPTED_START_MESSAGE.to_owned();
-        checked.solution = Some(solution);
-        Ok((checked, warning))
+        let (outcome, message) = (StartOutcome::Accepted, ACCEPTED_START_MESSAGE.to_owned());
+        Ok(CheckedStart { start: Start { blob, outcome, message }, solution: Some(solution) })
     }
 
     async fn load_incumbent(&self, incumbent: &Incumbent) -> Result<Vec<f64>, ApiError> {

@@ -1,10 +1,10 @@
 //! Starting solutions and fixings: matching by name, and the report on what does not fit.
 
 use bytes::Bytes;
+use shunter_acceptance::{accept_solution, compute_check_tolerance, round_file_value};
 use shunter_client::{ApiError, StartMatch, Upload};
 use shunter_model::{
-    FEASIBILITY_TOLERANCE, MatchedSolution, Model, NamedSolution, Problem, UnfixedBounds,
-    encode_solution,
+    MAX_ALLOWANCE, MatchedSolution, Model, NamedSolution, Problem, ViolationKind, encode_solution,
 };
 use shunter_reformulate::JobModel;
 use shunter_transport::run_blocking;
@@ -15,8 +15,6 @@ use tokio_util::sync::CancellationToken;
 const MAX_EXAMPLE_COUNT: usize = 10;
 /// A longer name is cut, because every status repeats the report.
 const MAX_EXAMPLE_BYTES: usize = 255;
-/// As in `shunter check`: the loosest integrality tolerance of other solvers.
-const INTEGRALITY_TOLERANCE: f64 = 1e-5;
 pub const POSITIONAL_NAMES_WARNING: &str = "the names look positional (x1, x2, ...), so they may \
     denote other variables in this model; export models with stable, meaningful names";
 
@@ -51,29 +49,36 @@ pub fn parse_upload(upload: &Upload, model: &Model) -> Result<NamedSolution, Api
         .map_err(ApiError::bad_file)
 }
 
-/// `may_have_fixing` returns whether the bounds of a column may be those of `--fix`.
-pub fn prepare_start(
-    job: &JobModel,
-    solution: &NamedSolution,
-    may_have_fixing: impl Fn(usize) -> bool,
-) -> PreparedStart {
+pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> PreparedStart {
     let (model, problem) = (&job.linear, &job.linear.problem);
     let mut matched = model.match_solution(solution);
     let column_count = job.get_user_column_count();
     matched.missing_columns.retain(|&column| column < column_count);
     matched.assign_fixed_columns(problem);
     // The model of a start that omits zeros may have lacked that constant.
-    for column in (0..column_count).filter(|&column| is_constant(problem, column)) {
-        if solution.omits_zeros && matched.values[column] == Some(0.0) && !may_have_fixing(column) {
+    for column in (0..column_count).filter(|&column| is_constant(job, column)) {
+        if solution.omits_zeros && matched.values[column] == Some(0.0) {
             matched.values[column] = Some(problem.column_lower[column]);
         }
     }
     let mut values: Vec<_> = matched.values.iter().map(|value| value.unwrap_or(f64::NAN)).collect();
     job.extend_values(&mut values);
     let blob = encode_solution(&values).into();
-    let violated_rows = find_violated_rows(problem, &values);
-    let is_violated = |&(column, &value): &(usize, &f64)| {
-        !value.is_nan() && fit_value(problem, column, value).is_none()
+    let is_outside_domain = |&column: &usize| {
+        !values[column].is_nan() && fit_value(problem, column, values[column]).is_none()
+    };
+    let mut violated_column_count = (0..column_count).filter(is_outside_domain).count();
+    let (is_feasible, violated_rows) = match matched.missing_columns.is_empty()
+        && violated_column_count == 0
+    {
+        true => {
+            let violations = accept_solution(problem, &mut values).err().unwrap_or_default();
+            let (rows, columns): (Vec<&_>, Vec<&_>) =
+                violations.iter().partition(|item| item.kind == ViolationKind::Row);
+            violated_column_count = columns.iter().filter(|item| item.index < column_count).count();
+            (violations.is_empty(), rows.iter().map(|item| item.index).collect())
+        }
+        false => (false, find_violated_rows(problem, &values)),
     };
     let name_match = StartMatch {
         matched_count: matched.listed_values.len(),
@@ -82,15 +87,8 @@ pub fn prepare_start(
         undecided_count: matched.missing_columns.len(),
         violated_row_count: violated_rows.len(),
         violated_rows: select_examples(violated_rows.iter().map(|&row| &model.row_names[row])),
-        violated_column_count: values[..column_count]
-            .iter()
-            .enumerate()
-            .filter(is_violated)
-            .count(),
+        violated_column_count,
     };
-    let is_feasible = matched.missing_columns.is_empty()
-        && name_match.violated_column_count == 0
-        && problem.verify_solution(&mut values).is_ok();
     let mut warnings = warn_about_names("start", &matched);
     let violated_rows = list_examples(&name_match.violated_rows, name_match.violated_row_count);
     let findings = [
@@ -111,74 +109,53 @@ pub fn prepare_start(
 }
 
 /// Returns whether `column` has the form in which Pyomo and Gurobi write an objective constant: it is
-/// continuous, fixed at 1, and shares no row with another column.
-fn is_constant(problem: &Problem, column: usize) -> bool {
+/// continuous, fixed at 1 by the model file, and shares no row with another column.
+fn is_constant(job: &JobModel, column: usize) -> bool {
+    let problem = &job.linear.problem;
     !problem.is_integer[column]
+        && job.literal_sides.find_column_bounds(column).is_none()
         && (problem.column_lower[column], problem.column_upper[column]) == (1.0, 1.0)
         && problem.get_column(column).iter().all(|(row, _)| problem.get_row(row).len() == 1)
 }
 
-/// Sets both bounds of each variable that `fix` lists. Returns their count, and warnings.
-pub fn apply_fixings(model: &mut Model, fix: &Upload) -> Result<(usize, Vec<String>), ApiError> {
+/// Returns `(column, value)` for each variable that `fix` lists, and appends to `warnings`.
+pub fn parse_fixings(
+    model: &Model,
+    fix: &Upload,
+    warnings: &mut Vec<String>,
+) -> Result<Vec<(usize, f64)>, ApiError> {
     let matched = model.match_solution(&parse_upload(fix, model)?);
-    let (file_name, problem) = (&fix.file_name, &mut model.problem);
+    let (file_name, problem) = (&fix.file_name, &model.problem);
     if let ([], [name, ..]) = (&matched.listed_values[..], &matched.unknown_names[..]) {
         let message =
             format!("{file_name}: the model has none of the listed names, such as {name}");
         return Err(ApiError::bad_file(message));
     }
-    let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
-    let keeps_violations = needs_bound_tolerance(problem, &matched);
-    for &(column, value) in &matched.listed_values {
+    warnings.extend(warn_about_names("fix", &matched));
+    let fit_fixing = |&(column, value): &(usize, f64)| {
         let fixed_value = fit_value(problem, column, value).ok_or_else(|| {
             let kind = if problem.is_integer[column] { "an integer" } else { "a value" };
             ApiError::bad_file(format!(
                 "{file_name}: cannot fix {} at {value}; expected {kind} from {} to {}",
-                model.column_names[column], lower[column], upper[column]
+                model.column_names[column],
+                problem.column_lower[column],
+                problem.column_upper[column]
             ))
         })?;
-        let is_kept = keeps_violations && !problem.is_integer[column];
-        let fixed_value = if is_kept { value } else { fixed_value };
-        (lower[column], upper[column]) = (fixed_value, fixed_value);
-    }
-    (problem.column_lower, problem.column_upper) = (lower.into(), upper.into());
-    Ok((matched.listed_values.len(), warn_about_names("fix", &matched)))
-}
-
-/// Returns the column bounds of `unfixed` that differ from those of `fixed`.
-pub fn list_changed_bounds(unfixed: Problem, fixed: &Problem) -> UnfixedBounds {
-    let get_bounds = |problem: &Problem, column: usize| {
-        (column, problem.column_lower[column], problem.column_upper[column])
+        Ok((column, fixed_value))
     };
-    let columns = 0..fixed.column_count();
-    columns
-        .map(|column| get_bounds(&unfixed, column))
-        .filter(|&entry| entry != get_bounds(fixed, entry.0))
-        .collect()
+    matched.listed_values.iter().map(fit_fixing).collect()
 }
 
-/// Returns whether `matched` is a complete solution that is infeasible once it is moved into its bounds.
-fn needs_bound_tolerance(problem: &Problem, matched: &MatchedSolution) -> bool {
-    let is_feasible = |values: Option<Vec<f64>>| {
-        values.is_some_and(|mut values| problem.verify_solution(&mut values).is_ok())
-    };
-    let fit_entry = |(column, value): (usize, &Option<f64>)| fit_value(problem, column, (*value)?);
-    is_feasible(matched.values.iter().copied().collect())
-        && !is_feasible(matched.values.iter().enumerate().map(fit_entry).collect())
-}
-
-/// Returns the point of the column's domain that `value` denotes within the tolerances.
+/// Returns the value that `value` in a file denotes, if `shunter check` finds it in the domain of `column`.
 fn fit_value(problem: &Problem, column: usize, value: f64) -> Option<f64> {
-    let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
-    if problem.is_integer[column] {
-        let rounded = value.round();
-        let is_inside =
-            lower - FEASIBILITY_TOLERANCE <= rounded && rounded <= upper + FEASIBILITY_TOLERANCE;
-        (is_inside && (rounded - value).abs() <= INTEGRALITY_TOLERANCE).then_some(rounded)
-    } else {
-        let clamped = value.max(lower).min(upper);
-        (lower <= upper && (clamped - value).abs() <= FEASIBILITY_TOLERANCE).then_some(clamped)
-    }
+    let value = round_file_value(problem, column, value);
+    let excess = (problem.column_lower[column] - value).max(value - problem.column_upper[column]);
+    let is_inside = match problem.is_integer[column] {
+        true => value.fract() == 0.0 && excess <= compute_check_tolerance(0.0),
+        false => excess <= compute_check_tolerance(value.abs()),
+    };
+    is_inside.then_some(value)
 }
 
 /// Returns the rows that no values of the undecided (NaN) columns, within their bounds, satisfy.
@@ -192,8 +169,8 @@ fn find_violated_rows(problem: &Problem, values: &[f64]) -> Vec<usize> {
             minimum += at_lower.min(at_upper);
             maximum += at_lower.max(at_upper);
         }
-        minimum > problem.row_upper[row] + FEASIBILITY_TOLERANCE
-            || maximum < problem.row_lower[row] - FEASIBILITY_TOLERANCE
+        minimum > problem.row_upper[row] + MAX_ALLOWANCE
+            || maximum < problem.row_lower[row] - MAX_ALLOWANCE
     };
     (0..problem.row_count()).filter(is_violated).collect()
 }

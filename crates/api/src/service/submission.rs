@@ -2,7 +2,7 @@
 
 use shunter_client::{ApiError, JobOptions, Upload};
 use shunter_ledger::{BlobHash, JobId};
-use shunter_model::ParsedModel;
+use shunter_model::{MAX_FEASIBILITY_TOLERANCE, ParsedModel};
 
 use super::{
     change::validate_limits,
@@ -38,7 +38,7 @@ impl Submission {
     /// Extends `files_hash` by the other inputs of the job's model. Jobs store the result, so a new
     /// option must leave it unchanged at its default value.
     pub(super) fn hash_model_inputs(&self, files_hash: BlobHash) -> Result<BlobHash, ApiError> {
-        let JobOptions { change_penalty, relax_rows, .. } = &self.options;
+        let JobOptions { change_penalty, relax_rows, feasibility_tolerance, .. } = &self.options;
         let reference_file = self.start.as_ref().filter(|_| change_penalty.is_some());
         let reference_job =
             self.parse_start_job()?.filter(|_| change_penalty.is_some() && self.start.is_none());
@@ -46,6 +46,9 @@ impl Submission {
         let penalties = penalties.map_err(ApiError::failed)?;
         let mut parts = vec![&files_hash.0[..], &penalties];
         parts.extend(reference_file.map(|upload| &upload.content[..]));
+        let tolerance =
+            feasibility_tolerance.map(|value| format!("feasibility_tolerance={value:e}"));
+        parts.extend(tolerance.as_ref().map(String::as_bytes));
         Ok(hash_parts(&parts))
     }
 
@@ -72,6 +75,14 @@ pub(super) fn validate_options(options: &JobOptions) -> Result<(), ApiError> {
     if let Some(length) = pattern_lengths.find(|&length| length > MAX_PATTERN_BYTES) {
         return Err(ApiError::bad_input(format!(
             "a relax_rows pattern has {length} bytes; the limit is {MAX_PATTERN_BYTES}"
+        )));
+    }
+    if let Some(value) = options
+        .feasibility_tolerance
+        .filter(|value| !(0.0..=MAX_FEASIBILITY_TOLERANCE).contains(value))
+    {
+        return Err(ApiError::bad_input(format!(
+            "feasibility_tolerance is {value}; expected 0 to {MAX_FEASIBILITY_TOLERANCE}"
         )));
     }
     if options.replace && options.start_job.is_none() {

@@ -182,7 +182,7 @@ impl Service {
         *findings = starts.last().map(StartFindings::new);
         let model = self.put_blob(model_blob).await?;
         summary.hash = model.to_string();
-        let mut metadata = JobMetadata {
+        let metadata = JobMetadata {
             model: summary,
             options: options.clone(),
             start_match: findings.as_ref().map(|findings| findings.name_match.clone()),
@@ -197,10 +197,8 @@ impl Service {
         if let Some(id) = kept_job
             && let Some(start) = starts.next()
         {
-            let (checked, warning) = self.check_stored_solution(&job.spec, start, id).await?;
+            let checked = self.check_stored_solution(&job.spec, start, id).await?;
             job.starts.push(checked);
-            metadata.warnings.extend(warning);
-            job.spec = build_spec(model, &metadata)?;
         }
         for start in starts {
             let checked = self.check_start(&job.spec, start, START_CHECK_TIMEOUT).await?;

@@ -3,19 +3,16 @@
 //! The second search runs in a temporary directory, so the stored job changes only if it is refuted.
 //! A valid stored solution is never replaced by a worse one, or by none.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc};
 
 use shunter_api::{Service, Submission};
 use shunter_client::{ApiError, JobState, JobStatus, JobUpdate, format_objective};
-use shunter_model::{ParsedModel, parse_solution};
-use shunter_reformulate::{Options, reformulate_model};
-use shunter_transport::{MemoryNetwork, run_blocking};
+use shunter_transport::MemoryNetwork;
 use tokio_util::sync::CancellationToken;
 
 use super::{DataDirectory, run_job, run_until_replica_fails, start_coordinator, submit_or_resume};
 use crate::{
     arguments::{ResultArguments, SolveArguments},
-    file_commands::find_job_model_violations,
     output::{Output, print_notice},
 };
 
@@ -76,18 +73,7 @@ pub async fn check_inherited_proof(
             result.objective.map(convert).is_none_or(|other| objective < other)
         });
     if is_stored_solution_better {
-        let time_limit = submission.options.time_limit.map(Duration::try_from_secs_f64);
-        let timeout = time_limit.and_then(Result::ok).unwrap_or(Duration::MAX);
-        let check = is_invalid_without_fixings(service, &stored, &submission);
-        let Some(Ok(is_invalid)) =
-            stop.run_until_cancelled(tokio::time::timeout(timeout, check)).await
-        else {
-            print_notice(
-                "warning: the result of an earlier version is unconfirmed; the check of its solution was interrupted",
-            );
-            return Ok(stored);
-        };
-        if !is_invalid? {
+        {
             let outcome = match result.objective {
                 Some(_) => format!("the objective {}", format_objective(result.objective)),
                 None => "no solution".to_owned(),
@@ -105,35 +91,6 @@ pub async fn check_inherited_proof(
         true => submit_or_resume(service, submission, directory, output).await,
         false => service.replace_job(job_id, submission).await,
     }
-}
-
-/// Returns whether the solution of `job` has amplified violations in the model without `--fix`, as in
-/// `shunter check`. [`Service::has_invalid_solution`] applies all other rules, but has only the fixed model.
-async fn is_invalid_without_fixings(
-    service: &Service,
-    job: &JobStatus,
-    submission: &Submission,
-) -> Result<bool, ApiError> {
-    if submission.fix.is_none() {
-        return Ok(false);
-    }
-    let text = service.get_solution(&job.job_id).await?.text;
-    let patterns = service.list_stated_relaxations(&job.job_id).await?;
-    let relaxed_rows = patterns.iter().map(|text| text.parse()).collect::<Result<_, String>>();
-    let options =
-        Options { relaxed_rows: relaxed_rows.map_err(ApiError::failed)?, ..Options::default() };
-    let ParsedModel { model, logic, .. } = submission.model.clone();
-    run_blocking(move || {
-        let solution =
-            parse_solution(text.as_bytes(), "stored solution", &model).map_err(ApiError::failed)?;
-        let mut matched = model.match_solution(&solution);
-        matched.assign_fixed_columns(&model.problem);
-        let values = matched.to_dense();
-        // Without the fixings, the model may have no linear form, and thus no such rule.
-        let job_model = reformulate_model(model, &logic, &options);
-        Ok(job_model.is_ok_and(|model| !find_job_model_violations(&model, values).is_empty()))
-    })
-    .await
 }
 
 /// Returns the final status, and its solution as a start.

@@ -8,6 +8,7 @@ use std::{
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_acceptance::accept_solution;
 use shunter_decompose::{DecomposeSource, Partition};
 use shunter_model::Problem;
 use shunter_relax::{CertifiedBound, Limits, Simplex};
@@ -43,7 +44,7 @@ impl TaskContext for Findings {
 
     fn submit_solution(&mut self, values: &[f64]) -> Submission {
         let mut values = values.to_vec();
-        let Ok(objective) = self.problem.verify_solution(&mut values) else {
+        let Ok(objective) = accept_solution(&self.problem, &mut values) else {
             return Submission::Rejected;
         };
         if self.incumbent.as_ref().is_none_or(|known| objective < known.objective) {

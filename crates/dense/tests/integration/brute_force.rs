@@ -1,5 +1,6 @@
 //! Compares the engine with exact enumeration, on every instruction set and with interruptions.
 
+use shunter_acceptance::accept_solution;
 use shunter_dense::{DenseEngine, InstructionSet};
 use shunter_engine::{Request, SearchContext, Submission, explore_task};
 use shunter_generate::random::{
@@ -34,7 +35,7 @@ impl SearchContext for TestContext<'_> {
     }
 
     fn submit_solution(&mut self, values: &[f64]) -> Submission {
-        let Ok(objective) = self.problem.verify_solution(&mut values.to_vec()) else {
+        let Ok(objective) = accept_solution(self.problem, &mut values.to_vec()) else {
             return Submission::Rejected;
         };
         self.incumbent = Some(self.incumbent.map_or(objective, |best| best.min(objective)));

@@ -2,6 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_acceptance::accept_solution;
 use shunter_dense::{CoreSearch, CoreStep, DenseEngine, InstructionSet, KernelCounters};
 use shunter_engine::{Request, SearchContext, Submission, testing::search_to_completion};
 use shunter_model::{Problem, ProblemBuilder};
@@ -205,7 +206,7 @@ impl SearchContext for IncumbentContext<'_> {
     }
 
     fn submit_solution(&mut self, values: &[f64]) -> Submission {
-        let Ok(objective) = self.problem.verify_solution(&mut values.to_vec()) else {
+        let Ok(objective) = accept_solution(self.problem, &mut values.to_vec()) else {
             return Submission::Rejected;
         };
         self.incumbent = Some(self.incumbent.map_or(objective, |best| best.min(objective)));

@@ -1,5 +1,6 @@
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_acceptance::accept_solution;
 use shunter_first_order::{Rounding, RoundingRequest, RoundingSchedule};
 use shunter_model::{Problem, ProblemBuilder};
 
@@ -59,7 +60,7 @@ fn breaks_odd_cycles_with_any_thread_count() {
     let (mut values, unsettled_count) = round_from(&problem, &start, SCHEDULE, 1);
     assert_eq!(unsettled_count, 0);
     assert_eq!(round_from(&problem, &start, SCHEDULE, 2).0, values);
-    assert!(problem.verify_solution(&mut values).is_ok());
+    assert!(accept_solution(&problem, &mut values).is_ok());
     assert!(problem.compute_objective(&values) <= 1.1 * 5.0 * 6000.0);
 }
 

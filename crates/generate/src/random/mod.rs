@@ -5,7 +5,7 @@
 //!
 //! let model = generate_random_model(7, &RandomOptions::default());
 //! if let Some(mut optimum) = solve_by_enumeration(&model.problem).into_optimum() {
-//!     let objective = model.problem.verify_solution(&mut optimum.values).unwrap();
+//!     let objective = shunter_acceptance::accept_solution(&model.problem, &mut optimum.values).unwrap();
 //!     assert!((objective - optimum.objective).abs() < 1e-6);
 //! }
 //! ```

@@ -134,7 +134,7 @@ fn railway_models_are_feasible() {
         ] {
             let model = generate_model(&format!("{family} --seed {seed}"));
             let violations =
-                model.check_solution(&build_fallback_plan(&model)).err().unwrap_or_default();
+                shunter_acceptance::find_violations(&model.problem, &build_fallback_plan(&model));
             assert_eq!(
                 violations.first().map(|violation| model.describe_violation(violation)),
                 None,

@@ -1,5 +1,6 @@
 //! The exact oracle, on models with known answers, and the variety of the random models.
 
+use shunter_acceptance::accept_solution;
 use shunter_generate::random::{
     Answer, RandomOptions, generate_random_model, solve_by_enumeration,
 };
@@ -36,7 +37,7 @@ fn random_models_have_every_outcome_and_verified_optima() {
             Answer::Unbounded => counts[1] += 1,
             Answer::Optimal(mut optimum) => {
                 counts[2] += 1;
-                let objective = problem.verify_solution(&mut optimum.values).unwrap();
+                let objective = accept_solution(&problem, &mut optimum.values).unwrap();
                 assert!(
                     (objective - optimum.objective).abs() <= 1e-12 * objective.abs().max(1e3),
                     "seed {seed}"

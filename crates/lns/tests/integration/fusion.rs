@@ -13,7 +13,7 @@ fn fuse_points(problem: &Problem, start: &[f64], target: &[f64], seed: u64) -> (
 }
 
 fn is_feasible(problem: &Problem, values: &[f64]) -> bool {
-    shunter_acceptance::accept_solution(&problem, &mut values.to_vec()).is_ok()
+    shunter_acceptance::accept_solution(problem, &mut values.to_vec()).is_ok()
 }
 
 /// Each row is covered once by the first half of the columns and at most once by the second half.

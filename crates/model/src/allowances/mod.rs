@@ -4,13 +4,14 @@
 //! Invariants:
 //! - No other module infers anything from the digits of a number. The result is exact data.
 //! - An allowance follows from the numbers of its row, or of the rows that continuous columns connect to it.
-//! - With only short decimals, the result equals the input. A fixed value never moves.
+//! - With only short decimals, the result equals the input.
+//! - A fixed value moves only if the fixed values of its component violate a row by themselves.
 //! - The time is linear in the size of the model.
 
+mod components;
 mod digits;
 mod integer_rows;
 mod rule;
-mod shares;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -21,10 +22,13 @@ pub use summary::AllowanceSummary;
 
 use crate::{Logic, Problem};
 
+/// The largest `feasibility_tolerance` that a user may give.
+pub const MAX_FEASIBILITY_TOLERANCE: f64 = 0.01;
+
 /// What defines a canonical model, apart from the model file.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct AllowanceOptions {
-    /// Replaces the table with this allowance on every row. It is finite and not negative.
+    /// Replaces the table with this allowance on every row. It also limits those of the bounds.
     pub feasibility_tolerance: Option<f64>,
     /// `(column, value)` for each column of `--fix`. The value of an integer column is an integer.
     pub fixings: Vec<(usize, f64)>,
@@ -38,7 +42,7 @@ pub fn apply_allowances(
     options: &AllowanceOptions,
 ) -> (Problem, Logic) {
     let enforced = logic.enforce_indicators(problem, |_| true);
-    let rule = AllowanceRule::new(&enforced, options);
+    let rule = AllowanceRule::new(&enforced, logic, options);
     let (mut row_lower, mut row_upper): (Vec<_>, Vec<_>) =
         (0..problem.row_count()).map(|row| rule.widen_row(row)).unzip();
     let (column_lower, column_upper): (Vec<_>, Vec<_>) =

@@ -1,13 +1,13 @@
 //! The table of allowances. `journal/canonical-model.md` has the measurements behind its constants.
 
-use std::cell::OnceCell;
+use std::{cell::OnceCell, collections::HashSet};
 
 use super::{
     AllowanceOptions,
-    digits::{Digits, has_more_places, is_margin},
-    shares::compute_component_errors,
+    components::Components,
+    digits::{Digits, compute_relative_error, has_more_places, is_margin},
 };
-use crate::{Problem, add_decimals, is_integer};
+use crate::{Logic, Problem, activity::DecimalSum, add_decimals, is_integer};
 
 /// No allowance of the table is larger, and `check` accepts a violation of this size.
 pub const MAX_ALLOWANCE: f64 = 1e-6;
@@ -16,6 +16,10 @@ const ROUNDING_ALLOWANCE: f64 = 4.99e-7;
 /// Leaves 1e-9 for the arithmetic of another program's check at 1e-6.
 const EQUATION_ALLOWANCE: f64 = 9.99e-7;
 const NOISE_ALLOWANCE: f64 = 1e-8;
+/// A side or the coefficient of an integer column with a larger relative error has too few digits to be rounded.
+const MAX_CAPACITY_ERROR: f64 = 1e-6;
+/// The same for the coefficient of a continuous column: the largest error at 8 significant digits.
+const MAX_DEMAND_ERROR: f64 = 5e-8;
 /// The side of a row with integer activities is an integer if it is this close to one.
 const INTEGER_SIDE_NOISE: f64 = 1e-9;
 /// A job's own solution meets the canonical sides only up to these errors, and may be fixed again.
@@ -25,16 +29,21 @@ const RELATIVE_FIXING_ERROR: f64 = 1e-15;
 pub(super) struct AllowanceRule<'a> {
     /// The rows of indicators have their sides.
     problem: &'a Problem,
+    logic: &'a Logic,
     feasibility_tolerance: Option<f64>,
     /// By column: its fixing, or else the value of a continuous column with equal bounds.
     fixed_values: Vec<Option<f64>>,
     /// By column: the class of a fixed continuous value, and otherwise `Short`.
     fixed_digits: Vec<Digits>,
-    component_errors: OnceCell<Vec<f64>>,
+    components: OnceCell<Components>,
+    /// By column: the largest relative error of a capacity in its component.
+    capacity_errors: OnceCell<Vec<f64>>,
+    /// By column: the largest violation of a row of its component that has only fixed columns.
+    fixed_row_violations: OnceCell<Vec<f64>>,
 }
 
 impl<'a> AllowanceRule<'a> {
-    pub fn new(problem: &'a Problem, options: &AllowanceOptions) -> Self {
+    pub fn new(problem: &'a Problem, logic: &'a Logic, options: &AllowanceOptions) -> Self {
         let mut fixed_values = Vec::from_iter((0..problem.column_count()).map(|column| {
             let lower = problem.column_lower[column];
             (lower == problem.column_upper[column] && !problem.is_integer[column]).then_some(lower)
@@ -50,9 +59,16 @@ impl<'a> AllowanceRule<'a> {
         {
             fixed_digits[column] = file_digits;
         }
-        let (feasibility_tolerance, component_errors) =
-            (options.feasibility_tolerance, OnceCell::new());
-        Self { problem, feasibility_tolerance, fixed_values, fixed_digits, component_errors }
+        Self {
+            problem,
+            logic,
+            feasibility_tolerance: options.feasibility_tolerance,
+            fixed_values,
+            fixed_digits,
+            components: OnceCell::new(),
+            capacity_errors: OnceCell::new(),
+            fixed_row_violations: OnceCell::new(),
+        }
     }
 
     /// Returns the canonical sides of `row`.
@@ -84,8 +100,13 @@ impl<'a> AllowanceRule<'a> {
             self.problem.column_lower[column],
             self.problem.column_upper[column],
         );
-        self.fixed_values[column]
-            .map_or((lower, upper), |value| (lower.max(value), upper.min(value)))
+        let Some(value) = self.fixed_values[column] else { return (lower, upper) };
+        // A large coefficient would amplify a move, so it is only the alternative to infeasibility.
+        let must_move = self.fixed_digits[column] != Digits::Short
+            && self.fixed_row_violations.get_or_init(|| self.measure_fixed_rows())[column] > 0.0;
+        let (low, high) =
+            if must_move { self.widen_bounds(column, value, value) } else { (value, value) };
+        (lower.max(low), upper.min(high))
     }
 
     /// Returns the canonical form of a range of `column`.
@@ -132,15 +153,7 @@ impl<'a> AllowanceRule<'a> {
         let problem = self.problem;
         let digits =
             Digits::classify_numbers(problem.get_row(row).values.iter().copied()).max(fixed_digits);
-        let is_fixed = |column: usize| {
-            self.fixed_values[column].is_some()
-                || problem.column_lower[column] == problem.column_upper[column]
-        };
         let least_allowance = match sides {
-            // Without a free column, the allowance changes no optimum.
-            _ if fixed_digits != Digits::Short && self.iterate_columns(row).all(is_fixed) => {
-                MAX_ALLOWANCE
-            }
             [lower, upper] if lower == upper && digits == Digits::Rounded => EQUATION_ALLOWANCE,
             [1.0, 1.0] | [-1.0, -1.0] => self.compute_share_allowance(row),
             _ => 0.0,
@@ -152,10 +165,56 @@ impl<'a> AllowanceRule<'a> {
 
     /// Lets shares that sum to 1 fall short by the relative error of the capacities that limit them.
     fn compute_share_allowance(&self, row: usize) -> f64 {
-        let errors = self.component_errors.get_or_init(|| compute_component_errors(self.problem));
+        let errors = self.capacity_errors.get_or_init(|| {
+            self.get_components().compute_maxima(|row| self.compute_capacity_error(row))
+        });
         (self.iterate_columns(row).map(|column| errors[column]).reduce(f64::min))
             .filter(|&error| error > 0.0)
             .map_or(0.0, |error| error.clamp(NOISE_ALLOWANCE, ROUNDING_ALLOWANCE))
+    }
+
+    fn get_components(&self) -> &Components {
+        self.components.get_or_init(|| Components::find_components(self.problem))
+    }
+
+    fn compute_capacity_error(&self, row: usize) -> f64 {
+        let problem = self.problem;
+        let terms = problem.get_row(row).iter().map(|(column, value)| {
+            (value, if problem.is_integer[column] { MAX_CAPACITY_ERROR } else { MAX_DEMAND_ERROR })
+        });
+        let sides =
+            [problem.row_lower[row], problem.row_upper[row]].map(|side| (side, MAX_CAPACITY_ERROR));
+        (terms.chain(sides))
+            .filter_map(|(value, limit)| {
+                compute_relative_error(value).filter(|&error| error <= limit)
+            })
+            .fold(0.0, f64::max)
+    }
+
+    fn measure_fixed_rows(&self) -> Vec<f64> {
+        let problem = self.problem;
+        let conditional_rows =
+            HashSet::<_>::from_iter(self.logic.indicators.iter().map(|item| item.row));
+        let add_term = |sum: DecimalSum, (column, coefficient): (usize, f64)| {
+            let lower = problem.column_lower[column];
+            let value = self.fixed_values[column]
+                .or((lower == problem.column_upper[column]).then_some(lower));
+            Some(sum.add_product(coefficient, value?))
+        };
+        self.get_components().compute_maxima(|row| {
+            let activity = problem.get_row(row).iter().try_fold(DecimalSum::default(), add_term);
+            activity.filter(|_| !conditional_rows.contains(&row)).map_or(0.0, |activity| {
+                let (lower, upper) = self.widen_row(row);
+                let magnitude = problem
+                    .get_row(row)
+                    .values
+                    .iter()
+                    .fold(lower.abs().min(upper.abs()), |sum, value| sum + value.abs());
+                // Twice the working precision leaves this much of decimal terms that cancel exactly.
+                activity.compute_distance(lower).max(-activity.compute_distance(upper))
+                    - 1e-22 * magnitude
+            })
+        })
     }
 
     fn bound_fixing_error(&self, row: usize) -> f64 {

@@ -61,17 +61,18 @@ fn share_allowance_needs_a_connection_through_continuous_columns() {
 }
 
 #[test]
-fn fixed_value_widens_its_rows_and_does_not_move() {
-    let mut builder = build_row(3.0, false, (1.0, INFINITY));
-    let free_column = builder.add_column(0.0, 0.0, 1.0, false);
-    builder.add_row(1.0, INFINITY, [(0, 3.0), (free_column, 1.0)]);
-    let options = AllowanceOptions { feasibility_tolerance: None, fixings: vec![(0, 0.333333)] };
-    let problem = builder.build();
-    let canonical = widen_problem(&problem, &options);
-    assert_eq!((canonical.column_lower[0], canonical.column_upper[0]), (0.333333, 0.333333));
-    let summary = AllowanceSummary::compare_problems(&problem, &canonical);
-    assert_eq!(summary, AllowanceSummary { row_count: 2, column_count: 0, maximum: 1e-6 });
-    assert!((4.99e-7..5e-7).contains(&problem.measure_row_allowance(&canonical, 1)));
+fn fixed_value_moves_only_if_it_violates_a_row_by_itself() {
+    for (value, expected) in
+        [(0.3333333, (0.3333333, 0.3333333)), (0.333333, (0.333332501, 0.333333499))]
+    {
+        let problem = build_row(3.0, false, (1.0, INFINITY)).build();
+        let options = AllowanceOptions { feasibility_tolerance: None, fixings: vec![(0, value)] };
+        let canonical = widen_problem(&problem, &options);
+        assert_eq!((canonical.column_lower[0], canonical.column_upper[0]), expected);
+        let summary = AllowanceSummary::compare_problems(&problem, &canonical);
+        assert_eq!((summary.row_count, summary.column_count), (1, 0));
+        assert!((4.99e-7..5e-7).contains(&summary.maximum), "{summary}");
+    }
 }
 
 #[test]

@@ -208,7 +208,6 @@ impl ModelDraft {
             row_upper: self.row_upper.into(),
             columns,
             rows,
-            ignores_margins: false,
         };
         let file_stem = Path::new(file_name).file_prefix().unwrap_or_default().to_string_lossy();
         let model = Model {

@@ -2,6 +2,7 @@
 
 use std::{fs, path::PathBuf};
 
+use shunter_acceptance::check_solution;
 use shunter_generate::random::solve_by_enumeration;
 use shunter_model::{read_model, read_solution};
 
@@ -47,7 +48,12 @@ fn solutions_are_feasible_and_optimal() {
         let model = read_model(path.with_extension(extension), None).unwrap();
         let matched = model.match_solution(&read_solution(&path, &model).unwrap());
         assert_eq!(matched.unknown_names, [""; 0], "{path:?}");
-        assert_eq!(model.check_solution(&matched.to_dense()), Ok(expected), "{path:?}");
+        assert_eq!(
+            check_solution(&model, &Default::default(), &matched.to_dense(), None)
+                .get_feasible_objective(),
+            Some(expected),
+            "{path:?}"
+        );
     }
     let model = read_model(format!("{DIRECTORY}/gurobi_plain.mps"), None).unwrap();
     for name in ["gurobi_plain.mst", "mip_plain.mst"] {

@@ -6,6 +6,7 @@ use crate::common::{
     generate_assignment_problem, generate_structured_problem,
     near_structure::generate_near_structure,
 };
+use shunter_acceptance::accept_solution;
 use shunter_generate::random::{
     Answer, RandomOptions, enumerate_feasible_points, generate_random_model, solve_by_enumeration,
 };
@@ -130,9 +131,9 @@ fn check_optimum(problem: &Problem, expected: &Answer, mode: Mode, label: &str) 
         }
     };
     assert_close(optimum.objective, expected.objective, label);
-    reduced.verify_solution(&mut optimum.values).unwrap();
+    accept_solution(&reduced, &mut optimum.values).unwrap();
     let restored =
-        problem.verify_solution(&mut presolved.postsolve.restore_solution(&optimum.values));
+        accept_solution(&problem, &mut presolved.postsolve.restore_solution(&optimum.values));
     assert_close(
         restored.unwrap_or_else(|violations| panic!("{label}: {violations:?}")),
         expected.objective,
@@ -241,7 +242,7 @@ fn every_reduced_point_postsolves_to_a_feasible_point() {
         let Ok(presolved) = run_presolve(&problem, Mode::Full) else { continue };
         for values in enumerate_feasible_points(&presolved.problem) {
             let objective =
-                problem.verify_solution(&mut presolved.postsolve.restore_solution(&values));
+                accept_solution(&problem, &mut presolved.postsolve.restore_solution(&values));
             assert_close(
                 objective.expect(&label),
                 presolved.problem.compute_objective(&values),

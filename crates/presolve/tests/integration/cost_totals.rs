@@ -2,6 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_acceptance::accept_solution;
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_presolve::CostRelaxation;
 
@@ -59,20 +60,20 @@ fn generate_problem(random: &mut impl Rng) -> (Problem, Vec<f64>) {
 fn relaxation_keeps_feasible_points_and_completion_restores_their_totals() {
     for seed in 0..400 {
         let (problem, mut values) = generate_problem(&mut Xoshiro256PlusPlus::seed_from_u64(seed));
-        let expected_objective = problem.verify_solution(&mut values).unwrap();
+        let expected_objective = accept_solution(&problem, &mut values).unwrap();
         let relaxation = CostRelaxation::from_problem(&problem).unwrap();
-        let verdict = relaxation.problem.verify_solution(&mut values);
+        let verdict = accept_solution(&relaxation.problem, &mut values);
         assert_eq!(verdict, Ok(expected_objective), "seed={seed}");
 
         values[TERM_COUNT..].fill(0.0);
         relaxation.complete_totals(&problem, &mut values);
-        assert_eq!(problem.verify_solution(&mut values), Ok(expected_objective), "seed={seed}");
+        assert_eq!(accept_solution(&problem, &mut values), Ok(expected_objective), "seed={seed}");
 
         // A bound of the total stays in the relaxation.
         values[..TERM_COUNT].fill(1.0);
         relaxation.complete_totals(&problem, &mut values);
         let verdicts = [&problem, &relaxation.problem]
-            .map(|problem| problem.verify_solution(&mut values).is_ok());
+            .map(|problem| accept_solution(&problem, &mut values).is_ok());
         assert_eq!(verdicts[0], verdicts[1], "seed={seed}");
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicBool;
 
+use shunter_acceptance::accept_solution;
 use shunter_generate::random::solve_by_enumeration;
 use shunter_model::{Format, Problem, ProblemBuilder, parse_model};
 use shunter_presolve::{Infeasible, Mode, Options, Presolved, presolve, presolve_with_bounds};
@@ -131,7 +132,7 @@ fn items_are_fixed_to_interchangeable_bins() {
     assert!(reduced.column_count() <= 6, "{} of 12 columns remain", reduced.column_count());
     let is_optimal = |mask: &u32| {
         let values = (0..reduced.column_count()).map(|column| f64::from(mask >> column & 1));
-        reduced.verify_solution(&mut Vec::from_iter(values)) == Ok(18.0)
+        accept_solution(&reduced, &mut Vec::from_iter(values)) == Ok(18.0)
     };
     // Up to the order of the bins, `a` shares one with `b` or with `c`.
     assert!((1..=2).contains(&(0..1 << reduced.column_count()).filter(is_optimal).count()));
@@ -188,7 +189,7 @@ fn zero_cost_ray_is_cut_to_one_period() {
         assert!(problem.column_upper.iter().all(|bound| bound.is_finite()), "{rest}");
         assert_eq!(solve_through_presolve(&text), 1.0, "{rest}");
         let mut start = postsolve.reduce_solution(&[302.0, 201.0, 0.0]);
-        assert_eq!(problem.verify_solution(&mut start), Ok(1.0), "{rest}");
+        assert_eq!(accept_solution(&problem, &mut start), Ok(1.0), "{rest}");
     }
 }
 
@@ -224,7 +225,10 @@ fn large_shuffled_problem_is_renumbered_and_postsolved() {
     (0..COUNT).step_by(4).for_each(|position| values[get_column(position)] = 0.0);
     let mut reduced_values = postsolve.reduce_solution(&values);
     assert_eq!(postsolve.restore_solution(&reduced_values), values);
-    assert_eq!(reduced.verify_solution(&mut reduced_values), problem.verify_solution(&mut values));
+    assert_eq!(
+        accept_solution(&reduced, &mut reduced_values),
+        accept_solution(&problem, &mut values)
+    );
 }
 
 /// Returns the largest coefficient of `column` after the reductions that keep all columns.

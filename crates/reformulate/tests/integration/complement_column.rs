@@ -1,5 +1,6 @@
 //! The linear form of an indicator whose side would lose digits beside its big-M.
 
+use shunter_acceptance::accept_solution;
 use shunter_model::{ParsedModel, parse_model};
 use shunter_reformulate::reformulate_model;
 
@@ -12,6 +13,6 @@ fn long_side_gets_a_complement_column() {
     for (mut values, expected) in [(vec![4.0, 1.0], 0.0), (vec![2e9, 0.0], 1.0)] {
         job_model.extend_values(&mut values);
         assert_eq!(values[2..], [expected]);
-        assert!(job_model.linear.problem.verify_solution(&mut values).is_ok());
+        assert!(accept_solution(&job_model.linear.problem, &mut values).is_ok());
     }
 }

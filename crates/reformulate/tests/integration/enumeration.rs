@@ -2,6 +2,7 @@
 
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_acceptance::{accept_solution, check_solution};
 use shunter_generate::random::{enumerate_feasible_points, solve_by_enumeration};
 use shunter_model::{ParsedModel, Problem, parse_model, write_mps_with_logic};
 use shunter_reformulate::{ChangePenalty, JobModel, Options, Penalties, reformulate_model};
@@ -179,12 +180,13 @@ fn extended_points_have_the_stated_feasibility_and_objective() {
             let (expected, mut values) =
                 (sample.evaluate_point(&point), point.map(f64::from).to_vec());
             if seed % 2 == 0 {
-                let is_accepted = model.check_solution(&values).is_ok()
-                    && logic.find_violations(&model, &values).is_empty();
+                let is_accepted =
+                    check_solution(&model, &logic, &values, None).violations.is_empty();
                 assert_eq!(is_accepted, expected.is_some(), "seed {seed}, {point:?}");
             }
             job.extend_values(&mut values);
-            let objective = job.linear.check_solution(&values).ok();
+            let objective = check_solution(&job.linear, &Default::default(), &values, None)
+                .get_feasible_objective();
             assert_eq!(objective, expected.map(f64::from), "seed {seed}, {point:?}");
             let true_cost = job.evaluate_solution(&values).true_cost;
             assert_eq!(true_cost, f64::from(multiply_points(&sample.costs, &point)));
@@ -208,7 +210,7 @@ fn overcharged_points_get_the_stated_objective() {
             for column in (point.len()..values.len()).filter(|&j| problem.objective[j] > 0.0) {
                 values[column] = (values[column] + 1.0).min(problem.column_upper[column]);
             }
-            let Ok(charged) = problem.verify_solution(&mut values) else { continue };
+            let Ok(charged) = accept_solution(problem, &mut values) else { continue };
             let (objective, values) = penalties.remove_excess_charges(problem, charged, values);
             assert_eq!(objective, f64::from(sample.sign * expected), "seed {seed}, {point:?}");
             assert_eq!(problem.compute_objective(&values), objective);
@@ -231,10 +233,16 @@ fn large_change_penalty_does_not_round_the_costs() {
         for (point, distance) in
             [([1.0, 4.0, 2.0], 0.0), ([0.0, 6.0, 3.0], 4.0), ([1.0, 1.0, 2.0], 3.0)]
         {
-            let expected = model.check_solution(&point).unwrap() + penalty * distance;
+            let expected = check_solution(&model, &Default::default(), &point, None)
+                .get_feasible_objective()
+                .unwrap()
+                + penalty * distance;
             let mut values = point.to_vec();
             job.extend_values(&mut values);
-            let error = job.linear.check_solution(&values).unwrap() - expected;
+            let error = check_solution(&job.linear, &Default::default(), &values, None)
+                .get_feasible_objective()
+                .unwrap()
+                - expected;
             assert!(error.abs() <= 1e-7 + 1e-14 * expected, "{penalty}, {point:?}: {error}");
         }
     }

@@ -1,5 +1,6 @@
 //! Models with continuous columns, as other programs write them, and the refusals.
 
+use shunter_acceptance::check_solution;
 use shunter_generate::random::solve_by_enumeration;
 use shunter_model::{
     ParsedModel, parse_model, parse_solution, read_model_with_warnings, read_solution,
@@ -36,7 +37,12 @@ fn files_of_other_programs_give_their_optimum() {
                 read_solution(format!("{DIRECTORY}/gurobi_logic.sol"), &job.linear).unwrap();
             let mut values = job.linear.match_solution(&solution).to_dense();
             job.extend_values(&mut values);
-            assert_eq!(job.linear.check_solution(&values), Ok(-22.0), "{name}");
+            assert_eq!(
+                check_solution(&job.linear, &Default::default(), &values, None)
+                    .get_feasible_objective(),
+                Some(-22.0),
+                "{name}"
+            );
         }
     }
 }
@@ -95,7 +101,10 @@ fn stored_blob_of_version_2_keeps_its_meaning() {
     let solution = parse_solution(&b"c 2\nq 2\nr 2\nload 10"[..], "solution", &job.linear).unwrap();
     let mut values = job.linear.match_solution(&solution).to_dense();
     job.extend_values(&mut values);
-    assert_eq!(job.linear.check_solution(&values), Ok(-25.75));
+    assert_eq!(
+        check_solution(&job.linear, &Default::default(), &values, None).get_feasible_objective(),
+        Some(-25.75)
+    );
     let evaluation = job.evaluate_solution(&values);
     let amounts = Vec::from_iter(evaluation.violations.iter().map(|violation| violation.amount));
     assert_eq!(

@@ -1,5 +1,6 @@
 //! Compares the simplex with exact rational solutions of small LPs, badly scaled ones included.
 
+use shunter_acceptance::accept_solution;
 use shunter_generate::random::{
     Answer, RandomOptions, generate_random_model, solve_by_enumeration,
 };
@@ -119,7 +120,7 @@ fn rational_simplex_agrees_with_the_oracle() {
         problem.is_integer = vec![false; problem.column_count()].into();
         match (solve_exactly(&problem, &|| false), solve_by_enumeration(&problem)) {
             (ExactResult::Optimal(mut values), Answer::Optimal(optimum)) => {
-                let error = problem.verify_solution(&mut values).unwrap() - optimum.objective;
+                let error = accept_solution(&problem, &mut values).unwrap() - optimum.objective;
                 assert!(error.abs() <= 1e-9 * optimum.objective.abs().max(1.0), "seed {seed}");
                 answer_counts[0] += 1;
             }

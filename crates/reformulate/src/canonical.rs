@@ -1,0 +1,83 @@
+//! The first step from a model file to the model of a job: its allowances and its fixings.
+
+use shunter_acceptance::{check_solution, compute_rounding_tolerance};
+use shunter_model::{AllowanceOptions, LiteralSides, Logic, Model, Problem, apply_allowances};
+
+/// Replaces `model` and `logic` by their canonical form, and returns the numbers that this changes.
+pub fn canonicalize_model(
+    model: &mut Model,
+    logic: &mut Logic,
+    options: &AllowanceOptions,
+) -> LiteralSides {
+    let (mut problem, mut canonical_logic) = apply_allowances(&model.problem, logic, options);
+    let literal_sides = list_literal_sides(
+        &logic.enforce_indicators(&model.problem, |_| true),
+        &canonical_logic.enforce_indicators(&problem, |_| true),
+    );
+    if let Some(values) = find_checked_point(model, logic, options) {
+        admit_point(&mut problem, &mut canonical_logic, values);
+    }
+    (model.problem, *logic) = (problem, canonical_logic);
+    literal_sides
+}
+
+fn list_literal_sides(literal: &Problem, canonical: &Problem) -> LiteralSides {
+    let get_sides =
+        |problem: &Problem, row: usize| (row, problem.row_lower[row], problem.row_upper[row]);
+    let get_bounds = |problem: &Problem, column: usize| {
+        (column, problem.column_lower[column], problem.column_upper[column])
+    };
+    let is_row_listed = |&(row, lower, upper): &(usize, f64, f64)| {
+        canonical.row_lower[row] < lower || canonical.row_upper[row] > upper
+    };
+    let is_column_listed = |&(column, lower, upper): &(usize, f64, f64)| {
+        let (_, new_lower, new_upper) = get_bounds(canonical, column);
+        // A start has to tell such a fixing from the column of an objective constant.
+        let is_set_to_one =
+            !literal.is_integer[column] && lower < upper && [new_lower, new_upper] == [1.0; 2];
+        new_lower < lower || new_upper > upper || is_set_to_one
+    };
+    let rows = (0..literal.row_count()).map(|row| get_sides(literal, row));
+    let columns = (0..literal.column_count()).map(|column| get_bounds(literal, column));
+    LiteralSides {
+        rows: rows.filter(is_row_listed).collect(),
+        columns: columns.filter(is_column_listed).collect(),
+    }
+}
+
+/// Returns the fixed values, if every column has one and `shunter check` accepts them.
+fn find_checked_point(
+    model: &Model,
+    logic: &Logic,
+    options: &AllowanceOptions,
+) -> Option<Vec<f64>> {
+    let column_count = model.problem.column_count();
+    let mut values = (options.fixings.len() == column_count && column_count > 0)
+        .then(|| vec![0.0; column_count])?;
+    for &(column, value) in &options.fixings {
+        values[column] = value;
+    }
+    check_solution(model, logic, &values, options.feasibility_tolerance)
+        .violations
+        .is_empty()
+        .then_some(values)
+}
+
+/// Makes `values` the one solution of `problem` and `logic`.
+fn admit_point(problem: &mut Problem, logic: &mut Logic, values: Vec<f64>) {
+    *problem =
+        std::mem::take(logic).enforce_indicators(problem, |row| row.condition.is_met(&values));
+    let extend_sides = |row: usize| {
+        let (lower_distance, upper_distance) = problem.compute_side_distances(row, &values);
+        let activity = problem.compute_activity(row, &values);
+        let error = compute_rounding_tolerance(activity.abs());
+        (
+            if lower_distance > 0.0 { activity - error } else { problem.row_lower[row] },
+            if upper_distance < 0.0 { activity + error } else { problem.row_upper[row] },
+        )
+    };
+    let (lower, upper): (Vec<_>, Vec<_>) = (0..problem.row_count()).map(extend_sides).unzip();
+    (problem.row_lower, problem.row_upper) = (lower.into(), upper.into());
+    problem.column_lower = values.into();
+    problem.column_upper = problem.column_lower.clone();
+}
