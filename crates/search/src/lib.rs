@@ -12,6 +12,7 @@ mod atomic_float;
 mod completion;
 mod conflict_message;
 mod count;
+mod exact_leaf;
 mod formulation;
 mod general;
 mod heuristics;

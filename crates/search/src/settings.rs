@@ -48,6 +48,9 @@ pub struct Settings {
     /// parent completes.
     #[serde(skip)]
     pub is_approximate: bool,
+    /// Whether presolve made no dual reduction, so that a refused point stands for no other one.
+    #[serde(skip)]
+    pub keeps_every_point: bool,
     /// Turns on the debug mode, which names the step that loses this point. It is off because it
     /// needs a known solution and scans all columns at each node; use it to trace a wrong answer
     /// (`journal/general-search.md`). Not for counting.
@@ -77,6 +80,7 @@ impl Default for Settings {
             searches_neighbourhoods: true,
             sub_mip_depth: 0,
             is_approximate: false,
+            keeps_every_point: false,
             witness: None,
         }
     }

@@ -37,6 +37,8 @@ pub(crate) struct SubMipSearch<'a> {
     pub is_general_proof: bool,
     /// Whether its solutions are completed like those of the job. A general proof implies that.
     pub is_exact: bool,
+    /// Whether its presolve makes no dual reduction.
+    pub keeps_every_point: bool,
     /// Maps the columns of `sub_mip` to those of the pool, whose pseudocosts the search then inherits.
     pub pool_columns: Option<&'a Restriction>,
 }
@@ -63,7 +65,13 @@ pub fn presolve_proof(sub_mip: &SubMip) -> Option<(LeafId, Problem)> {
 
 impl<'a> From<SubMip<'a>> for SubMipSearch<'a> {
     fn from(sub_mip: SubMip<'a>) -> Self {
-        Self { sub_mip, is_general_proof: false, is_exact: false, pool_columns: None }
+        Self {
+            sub_mip,
+            is_general_proof: false,
+            is_exact: false,
+            keeps_every_point: false,
+            pool_columns: None,
+        }
     }
 }
 
@@ -191,7 +199,11 @@ impl<'a> SubMipSearch<'a> {
         let SubMip { problem, lower, upper, effort, sums, .. } = self.sub_mip;
         let is_proof = effort == SubMipEffort::Proof;
         let options =
-            Options::new(if is_proof || self.is_general_proof { Mode::Full } else { Mode::Fast });
+            Options::new(match (self.keeps_every_point, is_proof || self.is_general_proof) {
+                (true, _) => Mode::ColumnPreserving,
+                (false, true) => Mode::Full,
+                (false, false) => Mode::Fast,
+            });
         let mut presolved = presolve_with_bounds(problem, lower, upper, &options, stop).ok()?;
         append_sum_columns(&mut presolved, sums);
         Some(if is_proof { declare_slacks_integer(presolved) } else { presolved }.into())
@@ -224,6 +236,7 @@ impl<'a> SubMipSearch<'a> {
             witness: None,
             is_approximate: parent_settings.is_approximate
                 || !(self.is_exact || self.is_general_proof),
+            keeps_every_point: self.keeps_every_point,
             searches_neighbourhoods: self.sub_mip.start.is_some(),
             heuristic_share: if is_quick {
                 0.1

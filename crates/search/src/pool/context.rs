@@ -297,7 +297,7 @@ impl SearchContext for ThreadContext<'_> {
 
     fn solve_leaf_exactly(&mut self, values: &[f64]) -> bool {
         let expanded = self.columns.as_ref().map(|columns| columns.expand_values(values));
-        self.shared.solve_leaf(expanded.unwrap_or_else(|| values.to_vec()))
+        crate::exact_leaf::solve_leaf(self, expanded.unwrap_or_else(|| values.to_vec()))
     }
 
     fn record_statistics(&mut self, statistics: Statistics) {

@@ -8,10 +8,7 @@ use shunter_task::Solution;
 use shunter_tree::CutoffRule;
 
 use super::{SearchEvent, Shared, State};
-use crate::{
-    accurate_lp::AccurateResult,
-    completion::{accept_vertex, complete_solution, optimize_completion},
-};
+use crate::completion::complete_solution;
 
 impl State {
     /// Returns whether a solution with `objective` becomes the incumbent.
@@ -46,40 +43,12 @@ impl Shared {
         self.submit_original_solution(self.prepared.restore_solution(values))
     }
 
-    /// Submits the best original point with the integer columns of `presolved_values`. Returns whether a
-    /// certificate shows that they have no other point of interest.
-    pub fn solve_leaf(&self, presolved_values: Vec<f64>) -> bool {
-        let values = self.prepared.restore_solution(presolved_values);
-        if self.settings.is_approximate {
-            let is_single_point = !self.prepared.get_problem().is_integer.contains(&false);
-            return self.submit_original_solution(values) != Submission::Rejected
-                && is_single_point;
-        }
-        match optimize_completion(&self.original, values, &|| self.is_finished()) {
-            AccurateResult::Optimal(vertex) => {
-                let bound = vertex.certify_bound(&self.original);
-                let is_optimal = vertex.duality_gap == 0.0;
-                let submission = accept_vertex(&self.original, vertex)
-                    .map(|solution| self.offer_incumbent(solution));
-                submission.is_some() && is_optimal
-                    || bound.get_value() > self.signals.threshold.load()
-                    || self.is_beyond_limit(bound)
-            }
-            AccurateResult::Infeasible => true,
-            AccurateResult::Unbounded(values) => {
-                let is_feasible = self.submit_original_solution(values) != Submission::Rejected;
-                self.emit_event(SearchEvent::Unbounded { is_feasible });
-                false
-            }
-            AccurateResult::Undecided => false,
-        }
-    }
-
-    fn is_finished(&self) -> bool {
+    pub fn is_finished(&self) -> bool {
         self.signals.is_finished.load(Relaxed)
     }
 
-    fn offer_incumbent(&self, (objective, values): (f64, Vec<f64>)) -> Submission {
+    /// Makes an accepted solution the incumbent if it is better.
+    pub fn offer_incumbent(&self, (objective, values): (f64, Vec<f64>)) -> Submission {
         let (objective, values) =
             self.prepared.penalties.remove_excess_charges(&self.original, objective, values);
         // The cutoff of the objective limit includes the tolerances of pruning.

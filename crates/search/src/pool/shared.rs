@@ -3,7 +3,7 @@
 use std::{
     collections::VecDeque,
     sync::{
-        Arc, Weak,
+        Arc, OnceLock, Weak,
         atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed},
     },
     time::Instant,
@@ -248,6 +248,8 @@ pub(crate) struct Shared {
     pub wakeup: Condvar,
     pub reservation_changed: Condvar,
     pub job: Option<Arc<shunter_task::Job>>,
+    /// The result of the search without dual reductions, which runs at most once.
+    pub is_model_exhausted: OnceLock<bool>,
     pub(super) submissions: Mutex<SubmissionQueue>,
     state: Mutex<State>,
     on_event: Box<dyn Fn(SearchEvent) + Send + Sync>,
@@ -326,6 +328,7 @@ impl Shared {
             wakeup: Condvar::new(),
             reservation_changed: Condvar::new(),
             job: config.job,
+            is_model_exhausted: OnceLock::new(),
             submissions: Mutex::default(),
             state: Mutex::new(state),
             on_event,

@@ -64,8 +64,7 @@ impl<Engine: NodeEngine> TaskEngine for EngineWithFallback<Engine> {
         hint: Option<&Hint>,
     ) -> Exploration {
         if hint.is_some_and(|hint| hint.is::<NeedsDispatcher>() || hint.is::<NodeHint>()) {
-            let create_engine =
-                || Dispatcher::without_restarts(self.fallback.get_root(), context);
+            let create_engine = || Dispatcher::without_restarts(self.fallback.get_root(), context);
             return self
                 .general
                 .get_or_insert_with(create_engine)

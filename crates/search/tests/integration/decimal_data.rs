@@ -75,7 +75,7 @@ fn limit_includes_an_optimum_in_which_large_decimal_terms_cancel() {
 }
 
 #[test]
-fn side_of_17_digits_admits_its_point_although_a_shorter_number_has_the_same_float() {
+fn side_of_17_digits_stands_for_the_shortest_number_with_the_same_float() {
     let mut builder = ProblemBuilder::default();
     let columns = [(); 2].map(|()| builder.add_column(0.0, 1e6, 1e6 + 6.0, true));
     builder.add_row(5_562_915.719_1, 5_562_915.719_1, columns.into_iter().zip([3.46754, 2.09535]));
@@ -84,7 +84,7 @@ fn side_of_17_digits_admits_its_point_although_a_shorter_number_has_the_same_flo
     builder.add_row(f64::NEG_INFINITY, side, entries);
     assert_eq!(
         solve(&build_canonical_problem(&builder.build()), &SolveOptions::default()).status,
-        SolveStatus::Optimal
+        SolveStatus::Infeasible
     );
 }
 
