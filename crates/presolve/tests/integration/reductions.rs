@@ -21,9 +21,11 @@ fn run_presolve(text: &str, mode: Mode) -> Result<Presolved, Infeasible> {
 fn solve_through_presolve(text: &str) -> f64 {
     let presolved = run_presolve(text, Mode::Full).unwrap();
     let optimum = solve_by_enumeration(&presolved.problem).into_optimum().unwrap();
-    parse_problem(text)
-        .verify_solution(&mut presolved.postsolve.restore_solution(&optimum.values))
-        .unwrap()
+    accept_solution(
+        &parse_problem(text),
+        &mut presolved.postsolve.restore_solution(&optimum.values),
+    )
+    .unwrap()
 }
 
 #[test]

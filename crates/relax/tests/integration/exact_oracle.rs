@@ -92,7 +92,12 @@ fn check_random_problems() -> InexactSeeds {
                 assert_eq!(optimum, f64::INFINITY, "seed {seed}: infeasible point");
                 let coefficient_sum: f64 =
                     problem.rows.values.iter().map(|value| value.abs()).sum();
-                let violation = problem.compute_largest_violation(simplex.get_column_values());
+                let violations =
+                    shunter_acceptance::find_violations(&problem, simplex.get_column_values());
+                let violation = (violations.iter())
+                    .filter(|item| item.kind != shunter_model::ViolationKind::Integrality)
+                    .map(|item| (item.value - item.limit).abs())
+                    .fold(0.0, f64::max);
                 assert!(violation <= 1e-6 * coefficient_sum, "seed {seed}: violation={violation}");
                 if is_feasible_within_tolerance(&problem) {
                     seeds.concentrated_violations.push(seed);
