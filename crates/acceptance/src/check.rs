@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use serde::Serialize;
 use shunter_model::{
     AllowanceOptions, Logic, MAX_ALLOWANCE, Model, OrderedSet, Problem, Semicontinuous, Violation,
-    ViolationKind, apply_allowances,
+    ViolationKind, add_decimals, apply_allowances,
 };
 
 use crate::{compute_rounding_tolerance, find_violations, rows::sum_continuous_magnitudes};
@@ -30,7 +30,8 @@ pub struct CheckReport {
     pub objective: f64,
     /// What the point violates in the canonical model.
     pub canonical_violations: Vec<NamedViolation>,
-    /// Those of `canonical_violations` that exceed the file's numbers by over 1e-6.
+    /// Those of `canonical_violations` that exceed the file's numbers by over 1e-6, or belong to a row
+    /// with only integer coefficients and columns.
     pub violations: Vec<NamedViolation>,
 }
 
@@ -121,16 +122,16 @@ fn compare_with_literal(
 ) -> (Violation, bool) {
     let Violation { kind, index, value, .. } = violation;
     let (lower, upper, (lower_distance, upper_distance), magnitude) = match kind {
-        ViolationKind::Row => (
+        ViolationKind::Row if !literal.has_integer_activity(index) => (
             literal.row_lower[index],
             literal.row_upper[index],
             literal.compute_side_distances(index, values),
-            sum_continuous_magnitudes(literal, index, values).unwrap_or(0.0),
+            sum_continuous_magnitudes(literal, index, values),
         ),
         ViolationKind::ColumnBound => {
             let (lower, upper) = (literal.column_lower[index], literal.column_upper[index]);
-            let magnitude = if literal.is_integer[index] { 0.0 } else { value.abs() };
-            (lower, upper, (lower - value, upper - value), magnitude)
+            let magnitude = (!literal.is_integer[index]).then_some(value.abs());
+            (lower, upper, (add_decimals(lower, -value), add_decimals(upper, -value)), magnitude)
         }
         _ => return (violation, true),
     };
@@ -139,7 +140,11 @@ fn compare_with_literal(
     } else {
         (upper, -upper_distance)
     };
-    let is_small = magnitude.is_finite() && amount <= compute_check_tolerance(magnitude);
+    let is_small = match magnitude {
+        Some(magnitude) => magnitude.is_finite() && amount <= compute_check_tolerance(magnitude),
+        // On integer columns, a limit of 4.999999 is the usual way to exclude 5.
+        None => amount < MAX_ALLOWANCE * (1.0 - 1e-9),
+    };
     (Violation { limit, ..violation }, !is_small)
 }
 

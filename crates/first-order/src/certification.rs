@@ -46,6 +46,8 @@ pub struct Certification {
     pub bound: CertifiedBound,
     /// The reduced costs behind `bound`.
     pub reduced_costs: ReducedCosts,
+    /// The multipliers behind `bound`. They prove it only if the column bounds were those of the problem.
+    pub certificate: Option<Arc<shunter_relax::DualCertificate>>,
 }
 
 impl Certification {
@@ -66,6 +68,7 @@ impl Certification {
             farkas_ray: vec![0.0; problem.row_count()],
             bound: CertifiedBound::TRIVIAL,
             reduced_costs: ReducedCosts::default(),
+            certificate: None,
         }
     }
 
@@ -248,6 +251,8 @@ impl Certification {
     fn record_bound(&mut self, bound: CertifiedBound) -> CertifiedBound {
         if bound > self.bound {
             (self.bound, self.reduced_costs) = (bound, self.certifier.get_reduced_costs().clone());
+            self.certificate =
+                Some(self.certifier.export_certificate(&self.duals, false, bound).into());
         }
         bound
     }
@@ -271,7 +276,12 @@ impl Certification {
     /// Repairs and certifies `farkas_ray`.
     pub fn certify_ray(&mut self, problem: &Problem, (lower, upper): (&[f64], &[f64])) {
         self.repair.repair(problem, (lower, upper), None, 0.0, &mut self.farkas_ray);
-        self.bound = self.bound.max(self.certifier.certify_ray(lower, upper, &self.farkas_ray));
+        let bound = self.certifier.certify_ray(lower, upper, &self.farkas_ray);
+        if bound > self.bound {
+            self.bound = bound;
+            self.certificate =
+                Some(self.certifier.export_certificate(&self.farkas_ray, true, bound).into());
+        }
     }
 
     pub fn certify_crossed_bounds(&mut self, problem: &Problem, (lower, upper): (&[f64], &[f64])) {

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use shunter_model::{Indicator, Logic, OrderedSet, Semicontinuous};
+use shunter_model::{
+    Indicator, Logic, OrderedSet, Semicontinuous, add_decimals, add_decimals_exactly,
+};
 
 use crate::{
     bounds::{ColumnBounds, round_side},
@@ -11,27 +13,8 @@ use crate::{
     job_model::Definition,
 };
 
-/// Up to here, the rounding of a big-M row stays below half the feasibility tolerance.
+/// Up to here, the rounding of a big-M row stays below 5e-7 in the simplex method.
 const MAX_BIG_M: f64 = 3e9;
-
-/// Up to this ratio to a number, a big-M adds no more error to it than the other terms of a row commonly do.
-const MAX_NEGLIGIBLE_RATIO: f64 = 1e3;
-/// The verifier allows the rounding error of a large side with more significant digits.
-const MAX_EXACT_DIGIT_COUNT: i32 = 13;
-
-/// Returns the decimal sum of `addend` and the integer `big_m`, unless its terms need over `digit_count` digits.
-fn add_as_decimals(addend: f64, big_m: f64, digit_count: i32) -> Option<f64> {
-    let place_count = digit_count - 1 - (big_m.abs() + addend.abs()).log10() as i32;
-    let scale = 10f64.powi(place_count.max(0));
-    let mantissa = (addend * scale).round();
-    (mantissa / scale == addend).then(|| (mantissa + big_m * scale) / scale)
-}
-
-/// Returns whether the sum of `addend` and the integer `big_m` loses digits of `addend`.
-fn is_sum_inexact(addend: f64, big_m: f64) -> bool {
-    big_m > MAX_NEGLIGIBLE_RATIO * addend.abs().max(1.0)
-        && add_as_decimals(addend, big_m, MAX_EXACT_DIGIT_COUNT).is_none()
-}
 
 fn name_side(direction: f64) -> &'static str {
     if direction > 0.0 { "upper" } else { "lower" }
@@ -42,7 +25,6 @@ impl Draft {
         &mut self,
         logic: &Logic,
         is_counting: bool,
-        is_version_0: bool,
     ) -> Result<Option<Derivations>, String> {
         if logic.is_empty() {
             return Ok(None);
@@ -57,14 +39,8 @@ impl Draft {
         self.columns.column_upper.clone_from(&bounds.upper);
         (problem.column_lower, problem.column_upper) = (bounds.lower.into(), bounds.upper.into());
         let bounds = ColumnBounds::derive_bounds(&problem, &mut derivations.steps);
-        let mut linearizer = Linearizer {
-            draft: self,
-            bounds,
-            stated_bounds,
-            derivations,
-            is_counting,
-            is_version_0,
-        };
+        let mut linearizer =
+            Linearizer { draft: self, bounds, stated_bounds, derivations, is_counting };
         logic.indicators.iter().try_for_each(|indicator| linearizer.add_indicator(indicator))?;
         logic.semicontinuous.iter().try_for_each(|domain| linearizer.add_semicontinuous(domain))?;
         (1..).zip(&logic.sets).try_for_each(|(number, set)| linearizer.add_set(number, set))?;
@@ -79,8 +55,6 @@ struct Linearizer<'a> {
     stated_bounds: ColumnBounds,
     derivations: Derivations,
     is_counting: bool,
-    /// A stored job of rule version 0 has no complement columns.
-    is_version_0: bool,
 }
 
 impl Linearizer<'_> {
@@ -148,19 +122,19 @@ impl Linearizer<'_> {
             let own_entry = entries.iter().find(|entry| entry.0 == condition.column);
             let mut addends = own_entry.map(|entry| entry.1).into_iter().chain([side]);
             let (switch, coefficient, side) = match condition.value {
-                true if !self.is_version_0
-                    && addends.any(|addend| is_sum_inexact(addend, big_m)) =>
+                true if addends
+                    .any(|addend| add_decimals_exactly(addend, direction * big_m).is_none()) =>
                 {
                     let get_column = || self.add_complement_column(&name, condition.column);
                     (*complement.get_or_insert_with(get_column), -direction * big_m, side)
                 }
                 true => {
-                    (condition.column, direction * big_m, self.add_big_m(side, direction * big_m))
+                    (condition.column, direction * big_m, add_decimals(side, direction * big_m))
                 }
                 false => (condition.column, -direction * big_m, side),
             };
             match entries.iter_mut().find(|entry| entry.0 == switch) {
-                Some(entry) => entry.1 = self.add_big_m(entry.1, coefficient),
+                Some(entry) => entry.1 = add_decimals(entry.1, coefficient),
                 None => entries.push((switch, coefficient)),
             }
             let linear_row = Row::from_side(entries, direction, side);
@@ -176,12 +150,6 @@ impl Linearizer<'_> {
                 .add_row(format!("{name} (complement)"), Row { lower: 1.0, upper: 1.0, entries });
         }
         Ok(())
-    }
-
-    /// In binary, 1.500001 - 2 is -0.4999990000000001, which is no longer the side of a strict inequality.
-    fn add_big_m(&self, addend: f64, big_m: f64) -> f64 {
-        let sum = add_as_decimals(addend, big_m, f64::DIGITS as i32);
-        sum.filter(|_| !self.is_version_0).unwrap_or(addend + big_m)
     }
 
     /// Adds a binary for 1 minus `column`. It is 0 where the indicator `name` applies, so its big-M changes no number.

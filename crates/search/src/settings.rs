@@ -44,10 +44,10 @@ pub struct Settings {
     pub searches_neighbourhoods: bool,
     /// The number of sub-MIPs that enclose this search.
     pub sub_mip_depth: u32,
-    /// Whether only exactly feasible points are of interest. A pool derives this from its model, and
-    /// sub-MIPs inherit it.
+    /// Whether this is a sub-MIP whose data have rounding errors. Its solutions are candidates, which its
+    /// parent completes.
     #[serde(skip)]
-    pub refuses_inexact_points: bool,
+    pub is_approximate: bool,
     /// Whether presolve made no dual reduction, so that a refused point stands for no other one.
     #[serde(skip)]
     pub keeps_every_point: bool,
@@ -79,7 +79,7 @@ impl Default for Settings {
             uses_conflict_search: true,
             searches_neighbourhoods: true,
             sub_mip_depth: 0,
-            refuses_inexact_points: false,
+            is_approximate: false,
             keeps_every_point: false,
             witness: None,
         }

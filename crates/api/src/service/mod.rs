@@ -7,15 +7,17 @@ mod cluster;
 mod error;
 mod estimate;
 mod events;
+mod job_builder;
 mod metrics;
 mod model_cache;
 mod plan;
 mod request;
+mod resubmit;
 mod solution;
 mod start;
-mod start_checks;
 mod status;
 mod streaming;
+mod submission;
 mod submit;
 #[cfg(test)]
 mod tests;
@@ -36,7 +38,7 @@ use shunter_ledger::{BlobHash, Job, JobId, JobRecord, Ledger};
 use shunter_transport::Member;
 pub use solution::{PlanChanges, format_solution};
 pub use status::{compute_gap, describe_job};
-pub use submit::Submission;
+pub use submission::Submission;
 
 use self::error::convert_error;
 
@@ -50,7 +52,6 @@ pub struct Service {
     initial_members: Arc<[Member]>,
     cached_model: Arc<tokio::sync::Mutex<model_cache::ModelCache>>,
     cached_plans: Arc<Mutex<plan::PlanCache>>,
-    start_checks: Arc<start_checks::StartChecks>,
     /// Held from the proposal of a client's change until its reply has been read.
     change_lock: Arc<tokio::sync::Mutex<()>>,
     /// The lock of each membership request in progress, by the hash of its id.
@@ -78,7 +79,6 @@ impl Service {
             initial_members: initial_members.into(),
             cached_model: Arc::default(),
             cached_plans: Arc::default(),
-            start_checks: Arc::default(),
             change_lock: Arc::default(),
             membership_locks: Arc::default(),
             checked_inherited_job: Arc::default(),

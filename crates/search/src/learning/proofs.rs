@@ -3,7 +3,7 @@
 //! The duals `y` of a pruned node give `(c - A'y) x <= threshold - y'b`, and a Farkas ray gives the
 //! same without `c` and the threshold. That row holds at every point of interest, whatever `y` is.
 
-use shunter_model::{FEASIBILITY_TOLERANCE, SparseVector};
+use shunter_model::SparseVector;
 use shunter_relax::{LpStatus, get_rounding_error_factor};
 
 use crate::{
@@ -14,6 +14,8 @@ use crate::{
 const MAX_PROOF_COUNT: usize = 200;
 /// A proof is dropped after this many nodes at which it deduced nothing.
 const MAX_AGE: u32 = 100;
+/// Covers the rounding error of a proof's slack at a node.
+const SLACK_ERROR: f64 = 1e-6;
 
 /// `sum(value * x[column]) <= limit`, on integer columns, less the threshold if `uses_threshold`.
 #[derive(Clone)]
@@ -151,10 +153,7 @@ impl ProofPool {
                 });
             }
         }
-        let ray_tolerance = if uses_threshold { 0.0 } else { relaxation.lp.get_farkas_tolerance() };
-        // The proof also applies at nodes whose points all need the tolerance.
-        let tolerance = ray_tolerance + relaxation.lp.compute_row_tolerance(multipliers);
-        let limit = 4.0 * factor * magnitude - constant + FEASIBILITY_TOLERANCE + tolerance;
+        let limit = 4.0 * factor * magnitude - constant + SLACK_ERROR;
         limit.is_finite().then_some(Proof { terms, limit, uses_threshold, age: 0 })
     }
 
