@@ -1,6 +1,9 @@
 //! The incumbent of a pool: completes the candidates of its threads, and adopts committed ones.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Instant,
+};
 
 use shunter_engine::{Submission, accept_candidate};
 use shunter_relax::CertifiedBound;
@@ -33,7 +36,16 @@ impl Shared {
             true => {
                 accept_candidate(&self.original, &mut values).map(|objective| (objective, values))
             }
-            false => complete_solution(&self.original, values, &|| self.is_finished()),
+            false => {
+                let start = Instant::now();
+                let solution = complete_solution(&self.original, values, &|| self.is_finished());
+                tracing::trace!(
+                    seconds = start.elapsed().as_secs_f64(),
+                    is_accepted = solution.is_some(),
+                    "completion"
+                );
+                solution
+            }
         };
         solution.map_or(Submission::Rejected, |solution| self.offer_incumbent(solution))
     }
