@@ -1,5 +1,6 @@
 //! Compares the simplex with exact rational solutions of small LPs, badly scaled ones included.
 
+use shunter_acceptance::accept_solution;
 use shunter_generate::random::{
     Answer, RandomOptions, generate_random_model, solve_by_enumeration,
 };
@@ -91,7 +92,12 @@ fn check_random_problems() -> InexactSeeds {
                 assert_eq!(optimum, f64::INFINITY, "seed {seed}: infeasible point");
                 let coefficient_sum: f64 =
                     problem.rows.values.iter().map(|value| value.abs()).sum();
-                let violation = problem.compute_largest_violation(simplex.get_column_values());
+                let violations =
+                    shunter_acceptance::find_violations(&problem, simplex.get_column_values());
+                let violation = (violations.iter())
+                    .filter(|item| item.kind != shunter_model::ViolationKind::Integrality)
+                    .map(|item| (item.value - item.limit).abs())
+                    .fold(0.0, f64::max);
                 assert!(violation <= 1e-6 * coefficient_sum, "seed {seed}: violation={violation}");
                 if is_feasible_within_tolerance(&problem) {
                     seeds.concentrated_violations.push(seed);
@@ -119,7 +125,7 @@ fn rational_simplex_agrees_with_the_oracle() {
         problem.is_integer = vec![false; problem.column_count()].into();
         match (solve_exactly(&problem, &|| false), solve_by_enumeration(&problem)) {
             (ExactResult::Optimal(mut values), Answer::Optimal(optimum)) => {
-                let error = problem.verify_solution(&mut values).unwrap() - optimum.objective;
+                let error = accept_solution(&problem, &mut values).unwrap() - optimum.objective;
                 assert!(error.abs() <= 1e-9 * optimum.objective.abs().max(1.0), "seed {seed}");
                 answer_counts[0] += 1;
             }
