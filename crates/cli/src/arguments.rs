@@ -4,7 +4,7 @@ use std::{num::NonZeroUsize, path::PathBuf};
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use jiff::Timestamp;
-use shunter_model::Format;
+use shunter_model::{Format, MAX_FEASIBILITY_TOLERANCE};
 
 /// A fault-tolerant distributed solver for mixed-integer linear programs
 #[derive(Parser)]
@@ -141,6 +141,8 @@ pub enum FileCommand {
         #[command(flatten)]
         model: ModelFile,
         solution: PathBuf,
+        #[command(flatten)]
+        tolerance: ToleranceArgument,
     },
     /// Write a model as MPS
     Convert {
@@ -228,6 +230,14 @@ pub struct ModelFile {
     pub format: Option<Format>,
 }
 
+#[derive(Args)]
+pub struct ToleranceArgument {
+    /// Let every row be violated by T, from 0 to 0.01. 0 selects the literal model [default: up to
+    /// 1e-6, for rows with rounded numbers]
+    #[arg(long, value_name = "T", value_parser = parse_feasibility_tolerance, allow_hyphen_values = true)]
+    pub feasibility_tolerance: Option<f64>,
+}
+
 /// The options that `update` and `resume` can change.
 #[derive(Args)]
 pub struct LimitArguments {
@@ -274,6 +284,8 @@ pub struct JobArguments {
     /// Charge P for each unit by which an integer variable differs from the start
     #[arg(long, value_name = "P", value_parser = parse_nonnegative, allow_negative_numbers = true)]
     pub change_penalty: Option<f64>,
+    #[command(flatten)]
+    pub tolerance: ToleranceArgument,
     /// Only solutions with objective V or better are of interest
     #[arg(long, value_name = "V", value_parser = parse_finite, allow_hyphen_values = true)]
     pub cutoff: Option<f64>,
@@ -445,6 +457,11 @@ pub struct RecoverArguments {
 fn parse_finite(text: &str) -> Result<f64, String> {
     let value = text.parse::<f64>().ok().filter(|value| value.is_finite());
     value.ok_or_else(|| "expected a finite number".to_owned())
+}
+
+fn parse_feasibility_tolerance(text: &str) -> Result<f64, String> {
+    let value = parse_nonnegative(text).ok().filter(|&value| value <= MAX_FEASIBILITY_TOLERANCE);
+    value.ok_or_else(|| format!("expected a number from 0 to {MAX_FEASIBILITY_TOLERANCE}"))
 }
 
 fn parse_nonnegative(text: &str) -> Result<f64, String> {

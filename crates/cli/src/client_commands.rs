@@ -148,7 +148,7 @@ pub fn build_options(job: &JobArguments) -> JobOptions {
         seed: job.seed,
         relax_rows: job.relax_rows.clone(),
         change_penalty: job.change_penalty,
-        feasibility_tolerance: None,
+        feasibility_tolerance: job.tolerance.feasibility_tolerance,
     }
 }
 

@@ -23,9 +23,12 @@ pub fn run_command(command: FileCommand, output: Output) -> CommandResult {
         FileCommand::Inspect { model, decomposition } => {
             inspect_model(&model, decomposition.as_deref(), output)
         }
-        FileCommand::Check { model, solution } => {
-            check_solution_file(load_model(&model)?, &solution, None, output)
-        }
+        FileCommand::Check { model, solution, tolerance } => check_solution_file(
+            load_model(&model)?,
+            &solution,
+            tolerance.feasibility_tolerance,
+            output,
+        ),
         FileCommand::Convert { model, output: path } => {
             check_output_path(&path)?;
             let ParsedModel { model, logic, .. } = load_model(&model)?;

@@ -7,7 +7,6 @@ use shunter_ledger::{BlobHash, ChangeKind, JobChange, JobId, JobRecord, Operatio
 use super::{
     Service, parse_job_id,
     request::{convert_error_after_commit, create_key},
-    solution::START_CHECK_TIMEOUT,
     start::{PreparedStart, parse_upload, prepare_start, run_preparation},
     status::describe_start,
 };
@@ -104,7 +103,7 @@ impl Service {
                 let upload = Upload { file_name: "start".to_owned(), content: content.into() };
                 let prepared = self.prepare_start_file(&record, upload).await?;
                 findings = Some(StartFindings::new(&prepared));
-                start = Some(self.check_start(&record.spec, prepared, START_CHECK_TIMEOUT).await?);
+                start = Some(self.check_start(&record.spec, prepared).await?);
             }
             Ok(Operation::Change { job: id, kind, change, start })
         };

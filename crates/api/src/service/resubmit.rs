@@ -7,7 +7,7 @@ use shunter_ledger::{
 
 use super::{
     Service, Submission, change::StartFindings, error::convert_error, job_builder::build_job,
-    solution::START_CHECK_TIMEOUT, start::run_preparation, status::JobMetadata, submit::build_spec,
+    start::run_preparation, status::JobMetadata, submit::build_spec,
 };
 
 /// Returns whether `options` asks for a `start_job` or a replacement that the job with `earlier_options` did not get.
@@ -56,7 +56,7 @@ impl Service {
             let start = self.prepare_start_file(&record, upload).await?;
             let blob = findings.insert(StartFindings::new(&start)).blob;
             if record.starts.iter().all(|earlier| earlier.blob != blob) {
-                let start = self.check_start(&record.spec, start, START_CHECK_TIMEOUT).await?;
+                let start = self.check_start(&record.spec, start).await?;
                 return Ok(Operation::Resubmit { job, start });
             }
         }

@@ -18,13 +18,10 @@ use super::{
     error::convert_error,
     parse_job_id,
     start::PreparedStart,
-    status::{JobMetadata, convert_state, describe_history},
+    status::{INACCURATE_START_MESSAGE, JobMetadata, convert_state, describe_history},
 };
 
-pub(super) const START_CHECK_TIMEOUT: u32 = 0;
 const ACCEPTED_START_MESSAGE: &str = "feasible as given";
-const INACCURATE_START_MESSAGE: &str =
-    "as given, the rounding of its values may change its objective";
 
 /// Bounds the memory in which solution files are built. Further requests wait.
 static SOLUTION_PERMITS: Semaphore = Semaphore::const_new(4);
@@ -127,7 +124,6 @@ impl Service {
         &self,
         spec: &JobSpec,
         start: PreparedStart,
-        _timeout: u32,
     ) -> Result<CheckedStart, ApiError> {
         let PreparedStart { blob, feasible_values, problem, .. } = start;
         let (blob, limit) = (self.put_blob(blob).await?, spec.options.objective_limit);
@@ -164,7 +160,7 @@ impl Service {
         };
         match run_blocking(select_values).await {
             Some(values) => self.accept_start(spec, self.put_blob(start.blob).await?, values).await,
-            None => self.check_start(spec, start, START_CHECK_TIMEOUT).await,
+            None => self.check_start(spec, start).await,
         }
     }
 

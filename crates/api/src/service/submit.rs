@@ -11,7 +11,6 @@ use super::{
     error::convert_error,
     job_builder::{BuiltJob, build_job},
     request::{convert_error_after_commit, create_key},
-    solution::START_CHECK_TIMEOUT,
     start::{POSITIONAL_NAMES_WARNING, run_preparation},
     status::{JobMetadata, get_sense},
     submission::{Submission, get_content, validate_options},
@@ -201,7 +200,7 @@ impl Service {
             job.starts.push(checked);
         }
         for start in starts {
-            let checked = self.check_start(&job.spec, start, START_CHECK_TIMEOUT).await?;
+            let checked = self.check_start(&job.spec, start).await?;
             job.starts.push(checked);
         }
         // The solution lock covers neither the commits of another leader nor those of abandoned requests.
