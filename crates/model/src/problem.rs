@@ -19,9 +19,6 @@ pub struct Problem {
     pub columns: SparseMatrix,
     /// The transpose of `columns`.
     pub rows: SparseMatrix,
-    /// Whether no number is the margin of a strict inequality, whatever its digits. That holds if only the
-    /// fixings of a job give numbers that form. A model blob stores it as its [`crate::UnfixedBounds`].
-    pub ignores_margins: bool,
 }
 
 impl Problem {
@@ -48,6 +45,14 @@ impl Problem {
     #[inline]
     pub fn get_row(&self, row: usize) -> SparseVector<'_> {
         self.rows.get_vector(row)
+    }
+
+    /// Returns whether `row` is an equation, or a range as narrow as one with an allowance. This is for
+    /// the detection of structure: no deduction may take such a range for an equation.
+    #[inline]
+    pub fn is_narrow_row(&self, row: usize) -> bool {
+        const MAX_WIDTH: f64 = 3e-6;
+        self.row_upper[row] - self.row_lower[row] <= MAX_WIDTH
     }
 }
 
@@ -115,7 +120,6 @@ impl ProblemBuilder {
             is_integer: self.is_integer.into(),
             row_lower: self.row_lower.into(),
             row_upper: self.row_upper.into(),
-            ignores_margins: false,
         }
     }
 }

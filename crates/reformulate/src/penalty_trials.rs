@@ -4,7 +4,6 @@
 //! is sufficient for every model. An estimate can also be so large that it stalls the search.
 
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_relax::FARKAS_TOLERANCE;
 
 use crate::{MAX_PENALTY, MipSolver};
 
@@ -60,14 +59,14 @@ impl PenaltyTrials<'_> {
     /// is found that matches its cost. A hard row may keep a violation for which a slack column is charged.
     pub fn does_relaxation_raise_cost(&mut self, enforced: &Problem, penalty: f64) -> bool {
         let Some(values) = self.solve_problem(enforced) else { return false };
-        if enforced.compute_largest_violation(&values) == 0.0 {
+        if shunter_acceptance::find_violations(enforced, &values).is_empty() {
             return false;
         }
         let cost = enforced.compute_objective(&values);
         let cost_limit = cost + MAX_RELATIVE_LOSS * cost.abs().max(1.0);
         // A proof of infeasibility may exclude a point with a larger violation.
         let proves_feasibility =
-            |values: &[f64]| enforced.compute_largest_violation(values) <= FARKAS_TOLERANCE;
+            |values: &[f64]| shunter_acceptance::find_violations(enforced, values).is_empty();
         let relaxed = self.create_problem(self.problem.objective.to_vec(), penalty);
         let Some(mut relaxed_values) = self.solve_problem(&relaxed) else {
             return proves_feasibility(&values);

@@ -35,8 +35,10 @@ pub(crate) struct SubMipSearch<'a> {
     pub sub_mip: SubMip<'a>,
     /// Uses the general engine only, with full strong branching.
     pub is_general_proof: bool,
-    /// Whether only exactly feasible points are of interest, as in a widened problem.
-    pub refuses_inexact_points: bool,
+    /// Whether its solutions are completed like those of the job. A general proof implies that.
+    pub is_exact: bool,
+    /// Whether its presolve makes no dual reduction.
+    pub keeps_every_point: bool,
     /// Maps the columns of `sub_mip` to those of the pool, whose pseudocosts the search then inherits.
     pub pool_columns: Option<&'a Restriction>,
 }
@@ -46,8 +48,6 @@ pub(crate) struct SubMipOutcome {
     /// Holds for every feasible point of the neighbourhood.
     pub bound: CertifiedBound,
     pub tree: Option<SubMipTree>,
-    /// In estimated microseconds, without presolve.
-    pub work: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +65,13 @@ pub fn presolve_proof(sub_mip: &SubMip) -> Option<(LeafId, Problem)> {
 
 impl<'a> From<SubMip<'a>> for SubMipSearch<'a> {
     fn from(sub_mip: SubMip<'a>) -> Self {
-        Self { sub_mip, is_general_proof: false, refuses_inexact_points: false, pool_columns: None }
+        Self {
+            sub_mip,
+            is_general_proof: false,
+            is_exact: false,
+            keeps_every_point: false,
+            pool_columns: None,
+        }
     }
 }
 
@@ -100,7 +106,7 @@ impl<'a> SubMipSearch<'a> {
         let is_proof = self.sub_mip.effort == SubMipEffort::Proof;
         let Some(prepared) = self.prepare_problem(&context.shared.signals.is_finished) else {
             let (end, bound) = (SubMipEnd::Exhausted, CertifiedBound::INFEASIBLE);
-            return SubMipOutcome { end, bound, tree: None, work: 0.0 };
+            return SubMipOutcome { end, bound, tree: None };
         };
         let lattice = prepared.get_lattice();
         let root_id = is_proof.then(|| LeafId::derive_root(&prepared.encode()));
@@ -185,16 +191,19 @@ impl<'a> SubMipSearch<'a> {
             pseudocosts: shared.pseudocosts.encode().unwrap_or_default().into(),
         });
         let end = if is_exhausted { SubMipEnd::Exhausted } else { SubMipEnd::LimitReached };
-        SubMipOutcome { end, bound: CertifiedBound::from_leaf_bound(bound), tree, work }
+        SubMipOutcome { end, bound: CertifiedBound::from_leaf_bound(bound), tree }
     }
 
     /// Returns `None` if presolve proves infeasibility.
     fn prepare_problem(&self, stop: &AtomicBool) -> Option<Prepared> {
         let SubMip { problem, lower, upper, effort, sums, .. } = self.sub_mip;
         let is_proof = effort == SubMipEffort::Proof;
-        // The fast mode drops the tolerance of the columns that it eliminates.
         let options =
-            Options::new(if is_proof || self.is_general_proof { Mode::Full } else { Mode::Fast });
+            Options::new(match (self.keeps_every_point, is_proof || self.is_general_proof) {
+                (true, _) => Mode::ColumnPreserving,
+                (false, true) => Mode::Full,
+                (false, false) => Mode::Fast,
+            });
         let mut presolved = presolve_with_bounds(problem, lower, upper, &options, stop).ok()?;
         append_sum_columns(&mut presolved, sums);
         Some(if is_proof { declare_slacks_integer(presolved) } else { presolved }.into())
@@ -203,8 +212,12 @@ impl<'a> SubMipSearch<'a> {
     fn derive_settings(&self, parent_settings: &Settings) -> Settings {
         if self.sub_mip.effort == SubMipEffort::Proof {
             let sub_mip_depth = parent_settings.sub_mip_depth + 1;
-            let settings =
-                Settings { sub_mip_depth, window_round_limit: 20, ..Settings::default() };
+            let settings = Settings {
+                sub_mip_depth,
+                is_approximate: true,
+                window_round_limit: 20,
+                ..Settings::default()
+            };
             // A continued proof has had its heuristics, and is unlikely to end. So only its bound counts.
             return match self.sub_mip.tree {
                 Some(_) => {
@@ -221,8 +234,9 @@ impl<'a> SubMipSearch<'a> {
             reliability: if self.is_general_proof { parent_settings.reliability } else { 1 },
             uses_special_engines: parent_settings.uses_special_engines && !self.is_general_proof,
             witness: None,
-            refuses_inexact_points: parent_settings.refuses_inexact_points
-                || self.refuses_inexact_points,
+            is_approximate: parent_settings.is_approximate
+                || !(self.is_exact || self.is_general_proof),
+            keeps_every_point: self.keeps_every_point,
             searches_neighbourhoods: self.sub_mip.start.is_some(),
             heuristic_share: if is_quick {
                 0.1

@@ -7,9 +7,8 @@ use shunter_ledger::{BlobHash, ChangeKind, JobChange, JobId, JobRecord, Operatio
 use super::{
     Service, parse_job_id,
     request::{convert_error_after_commit, create_key},
-    solution::START_CHECK_TIMEOUT,
     start::{PreparedStart, parse_upload, prepare_start, run_preparation},
-    status::{JobMetadata, describe_start},
+    status::describe_start,
 };
 
 /// What only the reply to a change says about its start.
@@ -104,7 +103,7 @@ impl Service {
                 let upload = Upload { file_name: "start".to_owned(), content: content.into() };
                 let prepared = self.prepare_start_file(&record, upload).await?;
                 findings = Some(StartFindings::new(&prepared));
-                start = Some(self.check_start(&record.spec, prepared, START_CHECK_TIMEOUT).await?);
+                start = Some(self.check_start(&record.spec, prepared).await?);
             }
             Ok(Operation::Change { job: id, kind, change, start })
         };
@@ -118,18 +117,8 @@ impl Service {
         upload: Upload,
     ) -> Result<PreparedStart, ApiError> {
         let model = self.load_model(record).await?;
-        // A stored job does not always list the columns that it fixes.
-        let has_fixings = JobMetadata::decode(record)?.model.fixed_count > 0;
-        let listed_blobs = Vec::from_iter(record.starts.iter().map(|start| start.blob));
         let prepare = move |_: &_| {
-            parse_upload(&upload, &model.linear).map(|named| {
-                let start = prepare_start(&model, &named, |_| false);
-                // A submit knows those columns, so its result for the same start takes precedence.
-                match has_fixings && !listed_blobs.contains(&BlobHash::hash_bytes(&start.blob)) {
-                    true => prepare_start(&model, &named, |_| true),
-                    false => start,
-                }
-            })
+            parse_upload(&upload, &model.linear).map(|named| prepare_start(&model, &named))
         };
         run_preparation(prepare).await
     }

@@ -11,7 +11,6 @@ use super::{
     error::convert_error,
     job_builder::{BuiltJob, build_job},
     request::{convert_error_after_commit, create_key},
-    solution::START_CHECK_TIMEOUT,
     start::{POSITIONAL_NAMES_WARNING, run_preparation},
     status::{JobMetadata, get_sense},
     submission::{Submission, get_content, validate_options},
@@ -182,7 +181,7 @@ impl Service {
         *findings = starts.last().map(StartFindings::new);
         let model = self.put_blob(model_blob).await?;
         summary.hash = model.to_string();
-        let mut metadata = JobMetadata {
+        let metadata = JobMetadata {
             model: summary,
             options: options.clone(),
             start_match: findings.as_ref().map(|findings| findings.name_match.clone()),
@@ -197,13 +196,11 @@ impl Service {
         if let Some(id) = kept_job
             && let Some(start) = starts.next()
         {
-            let (checked, warning) = self.check_stored_solution(&job.spec, start, id).await?;
+            let checked = self.check_stored_solution(&job.spec, start, id).await?;
             job.starts.push(checked);
-            metadata.warnings.extend(warning);
-            job.spec = build_spec(model, &metadata)?;
         }
         for start in starts {
-            let checked = self.check_start(&job.spec, start, START_CHECK_TIMEOUT).await?;
+            let checked = self.check_start(&job.spec, start).await?;
             job.starts.push(checked);
         }
         // The solution lock covers neither the commits of another leader nor those of abandoned requests.

@@ -13,7 +13,6 @@ use shunter_presolve::{Mode, Options, Presolved, presolve_with_bounds};
 use shunter_relax::{Basis, ReducedCosts, State};
 
 use crate::{
-    Settings,
     domain::{BoundChange, Domain, Infeasible},
     relaxation::{Relaxation, compute_reduced_costs},
     restriction::Restriction,
@@ -94,11 +93,8 @@ impl RootInput {
         Separator::new(problem, cliques, implications, is_implied_integer)
     }
 
-    pub fn create_relaxation(&self, settings: &Settings) -> Relaxation {
+    pub fn create_relaxation(&self) -> Relaxation {
         let mut relaxation = Relaxation::new(&self.presolved.problem);
-        if settings.refuses_inexact_points {
-            relaxation.lp.refuse_inexact_points();
-        }
         if let Some(cuts) = &self.cuts {
             let get_cut = |row| (cuts.row_lower[row], cuts.row_upper[row], cuts.get_row(row));
             relaxation.lp.add_rows((0..cuts.row_count()).map(get_cut));
