@@ -37,6 +37,23 @@ pub fn accept_solution(problem: &Problem, values: &mut [f64]) -> Result<f64, Vec
     if violations.is_empty() { Ok(problem.compute_objective(values)) } else { Err(violations) }
 }
 
+/// Returns `unrounded_objective` if the rounding of the continuous `values` explains its distance from their
+/// `objective`, and otherwise `objective`. If large terms cancel, no `f64` point attains the optimum.
+pub fn select_objective(
+    problem: &Problem,
+    values: &[f64],
+    objective: f64,
+    unrounded_objective: f64,
+) -> f64 {
+    let columns = (0..values.len()).filter(|&column| !problem.is_integer[column]);
+    let magnitude: f64 =
+        columns.map(|column| (problem.objective[column] * values[column]).abs()).sum();
+    let tolerance = RELATIVE_ROUNDING_TOLERANCE * magnitude;
+    let is_explained =
+        (objective - tolerance..=objective + tolerance).contains(&unrounded_objective);
+    if is_explained { unrounded_objective } else { objective }
+}
+
 /// Returns what `values` violate by more than rounding error: the columns, then the rows, each by index.
 pub fn find_violations(problem: &Problem, values: &[f64]) -> Vec<Violation> {
     if values.len() != problem.column_count() {

@@ -1,7 +1,7 @@
 //! Verifies solutions, and stores each one as a difference against an earlier one.
 
 use bytes::Bytes;
-use shunter_acceptance::accept_solution;
+use shunter_acceptance::{accept_solution, select_objective};
 use shunter_ledger::{Action, BlobHash, Incumbent, JobId, Ledger, LedgerError, Reply};
 use shunter_model::{
     Array, DecodeError, Problem, Violation, decode_solution, encode_solution,
@@ -35,15 +35,25 @@ impl Coordinator {
         job_id: JobId,
         values: Vec<f64>,
     ) -> Result<SolutionOutcome, CoordinatorError> {
+        self.commit_values(job_id, None, values).await
+    }
+
+    async fn commit_values(
+        &self,
+        job_id: JobId,
+        offered_objective: Option<f64>,
+        values: Vec<f64>,
+    ) -> Result<SolutionOutcome, CoordinatorError> {
         let (model, base_blob) = self.read_local(|ledger| {
             let record = &ledger.get_job(job_id)?.record;
             let base_blob = record.incumbent.as_ref().and_then(|incumbent| incumbent.base_blob);
             Ok::<_, CoordinatorError>((record.spec.model, base_blob))
         })?;
-        let incumbent = match self.build_incumbent(model, base_blob, values).await? {
-            Ok(incumbent) => incumbent,
-            Err(violations) => return Ok(SolutionOutcome::Infeasible(violations)),
-        };
+        let incumbent =
+            match self.build_incumbent(model, base_blob, offered_objective, values).await? {
+                Ok(incumbent) => incumbent,
+                Err(violations) => return Ok(SolutionOutcome::Infeasible(violations)),
+            };
         let objective = incumbent.objective;
         // The scheduler commits one solution at a time, so waiting would also block the next job.
         let _shared = tokio::select! {
@@ -86,12 +96,19 @@ impl Coordinator {
         &self,
         model: BlobHash,
         base_blob: Option<BlobHash>,
+        offered_objective: Option<f64>,
         mut values: Vec<f64>,
     ) -> Result<Result<Incumbent, Vec<Violation>>, CoordinatorError> {
         let (problem, penalties) = self.load_problem(model).await?;
         let is_small = problem.nonzero_count() + problem.column_count() <= MAX_INLINE_NONZERO_COUNT;
         let verify = move || {
             let objective = accept_solution(&problem, &mut values)?;
+            let objective = select_objective(
+                &problem,
+                &values,
+                objective,
+                offered_objective.unwrap_or(objective),
+            );
             Ok(penalties.remove_excess_charges(&problem, objective, values))
         };
         let verdict = if is_small { verify() } else { run_blocking(verify).await };
@@ -125,13 +142,14 @@ impl Coordinator {
     pub(crate) async fn commit_offer(
         &self,
         job_id: JobId,
+        objective: f64,
         values: Bytes,
     ) -> Result<bool, CoordinatorError> {
         let model =
             self.read_local(|ledger| ledger.get_job(job_id).map(|job| job.record.spec.model))?;
         let column_count = self.load_problem(model).await?.0.column_count();
         let Ok(values) = decode_solution(&values, column_count) else { return Ok(false) };
-        let outcome = self.commit_solution(job_id, values).await?;
+        let outcome = self.commit_values(job_id, Some(objective), values).await?;
         Ok(matches!(outcome, SolutionOutcome::Improved { .. } | SolutionOutcome::NotBetter))
     }
 

@@ -247,8 +247,9 @@ impl<'a> Term<'a> {
                 let task = self.coordinator.encode_vector(request);
                 self.encodings.push(task.map(move |result| (run_id, result)).boxed());
             }
-            Output::CommitSolution(job_id, values) => {
-                self.solution_commit = Some(self.coordinator.commit_offer(job_id, values).boxed());
+            Output::CommitSolution(job_id, objective, values) => {
+                self.solution_commit =
+                    Some(self.coordinator.commit_offer(job_id, objective, values).boxed());
             }
         }
     }

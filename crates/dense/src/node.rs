@@ -23,6 +23,8 @@ const REFINEMENT_STEP_LIMIT: usize = 2;
 
 /// The primal tolerance for a basis whose solution is a candidate with continuous columns.
 const CANDIDATE_PRIMAL_TOLERANCE: f32 = 1e-9;
+/// The noise that remains in a refined value.
+const REFINED_VALUE_ERROR: f64 = 1e-9;
 
 /// Heuristic passes below this fixing fraction find many solutions, each of which fails
 /// enumerations.
@@ -386,11 +388,19 @@ impl NodeSolver {
         context: &mut dyn SearchContext,
         bound: CertifiedBound,
     ) -> NodeOutcome {
-        if let Some(branch) = select_fallback_branch(model, &frame.bounds, &self.local_values) {
+        let has_continuous_column = model.columns.iter().any(|local| !local.is_integer);
+        let is_fractional = |column: usize| {
+            let value = self.local_values[column];
+            (value - value.round()).abs() > REFINED_VALUE_ERROR
+        };
+        // If the integer columns are integral, continuous ones weaken the bound, and branching would enumerate.
+        if let Some(branch) = select_fallback_branch(model, &frame.bounds, &self.local_values)
+            && (!has_continuous_column || is_fractional(branch.column as usize))
+        {
             frame.branch = branch;
             return NodeOutcome::Branched(bound);
         }
-        if model.columns.iter().any(|local| !local.is_integer) {
+        if has_continuous_column {
             return NodeOutcome::Failed(bound);
         }
         // The region is one point.

@@ -17,7 +17,7 @@ pub enum Output {
     /// A proposal whose outcomes the shell passes to `handle_outcomes`, unless the job has ended.
     Refine(RunId, Vec<RefinementBatch>),
     /// The shell verifies and commits the solution, then calls `handle_solution_result`.
-    CommitSolution(JobId, Bytes),
+    CommitSolution(JobId, f64, Bytes),
     /// The shell encodes the vector, then calls `handle_encoded_vector` unless the job has ended.
     EncodeVector(RunId, EncodingRequest),
 }

@@ -86,7 +86,7 @@ impl SolutionIntake {
             && let Some((offer, values)) = self.waiting.take()
         {
             self.committing = Some(offer);
-            outbox.push_output(Output::CommitSolution(offer.job_id, values));
+            outbox.push_output(Output::CommitSolution(offer.job_id, offer.objective, values));
         }
         if let Some(objective) = self.committed_objective
             && self.poll_timeout().is_some_and(|timeout| now >= timeout)

@@ -88,3 +88,22 @@ fn objective_survives_cancellation() {
     let problem = parse_problem("min 1e17 a + b - 1e17 c + 0.5\nend");
     assert_eq!(accept_solution(&problem, &mut [1.0; 3]), Ok(1.5));
 }
+
+#[test]
+fn offered_objective_counts_only_within_the_rounding_error_of_continuous_terms() {
+    for (is_integer, offered, expected) in
+        [(false, 2.0001, 2.0001), (false, 1.999, 2.0), (false, f64::NAN, 2.0), (true, 2.0001, 2.0)]
+    {
+        let mut builder = ProblemBuilder::default();
+        for cost in [1.0, -1.0] {
+            builder.add_column(cost, 0.0, 1e12, is_integer);
+        }
+        let objective = shunter_acceptance::select_objective(
+            &builder.build(),
+            &[1e11 + 2.0, 1e11],
+            2.0,
+            offered,
+        );
+        assert_eq!(objective, expected, "offered={offered}");
+    }
+}

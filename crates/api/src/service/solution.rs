@@ -170,7 +170,7 @@ impl Service {
         blob: BlobHash,
         values: Vec<f64>,
     ) -> Result<CheckedStart, ApiError> {
-        let verdict = self.coordinator.build_incumbent(spec.model, None, values).await;
+        let verdict = self.coordinator.build_incumbent(spec.model, None, None, values).await;
         let Ok(solution) = verdict.map_err(convert_error)? else {
             return Ok(CheckedStart::create_pending(blob, String::new()));
         };

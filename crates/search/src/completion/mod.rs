@@ -8,7 +8,7 @@ mod nearest_point;
 #[cfg(test)]
 mod tests;
 
-use shunter_acceptance::{accept_solution, find_violations};
+use shunter_acceptance::{accept_solution, find_violations, select_objective};
 use shunter_model::{Problem, Violation, ViolationKind};
 
 pub(crate) use self::accuracy::get_negligible_gap;
@@ -109,8 +109,10 @@ pub(crate) fn optimize_completion(
 
 /// Returns the objective and the values of `vertex` if it passes the acceptance test.
 pub(crate) fn accept_vertex(problem: &Problem, mut vertex: Vertex) -> Option<(f64, Vec<f64>)> {
-    accept_solution(problem, &mut vertex.values).ok()?;
-    Some((vertex.compute_objective(problem), vertex.values))
+    let objective = accept_solution(problem, &mut vertex.values).ok()?;
+    let objective =
+        select_objective(problem, &vertex.values, objective, vertex.compute_objective(problem));
+    Some((objective, vertex.values))
 }
 
 fn depends_on_continuous_column(problem: &Problem, violation: &Violation) -> bool {
