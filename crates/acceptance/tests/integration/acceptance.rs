@@ -94,7 +94,7 @@ fn offered_objective_counts_only_within_the_rounding_error_of_continuous_terms()
     for (is_integer, offered, expected) in
         [(false, 2.0001, 2.0001), (false, 1.999, 2.0), (false, f64::NAN, 2.0), (true, 2.0001, 2.0)]
     {
-        let mut builder = ProblemBuilder::default();
+        let mut builder = shunter_model::ProblemBuilder::default();
         for cost in [1.0, -1.0] {
             builder.add_column(cost, 0.0, 1e12, is_integer);
         }
