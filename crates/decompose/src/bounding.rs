@@ -1,6 +1,7 @@
 //! When the blocks are bounded at new multipliers, and the estimate of what that would give.
 
 use serde::{Deserialize, Serialize};
+use shunter_tree::GuardedBound;
 use shunter_tree::get_optimality_tolerance;
 
 use crate::{
@@ -21,7 +22,7 @@ pub(crate) struct Bounding {
     /// The only blocks that the first evaluation bounds. It is empty for later ones.
     sample: Vec<usize>,
     /// The highest certified bound so far.
-    pub best_bound: f64,
+    pub best_bound: GuardedBound,
     /// Multiplies the first time limit of each block.
     time_factor: f64,
     /// The thread time of the cluster since the start of the evaluation, and that of its first tasks.
@@ -61,7 +62,7 @@ impl Bounding {
         Self {
             evaluation: Evaluation::new(bundle, None, 0.0, 1.0),
             sample: select_sample(&bundle.structure, thread_count),
-            best_bound: f64::NEG_INFINITY,
+            best_bound: f64::NEG_INFINITY.into(),
             time_factor: 1.0,
             elapsed_thread_seconds: 0.0,
             first_pass_seconds: 0.0,
@@ -84,7 +85,8 @@ impl Bounding {
 
     /// Returns the gap that each block may keep in a proof of optimality.
     fn get_block_tolerance(&self) -> f64 {
-        let objective = if self.best_bound.is_finite() { self.best_bound } else { 0.0 };
+        let objective =
+            if self.best_bound.get_value().is_finite() { self.best_bound.get_value() } else { 0.0 };
         0.7 * get_optimality_tolerance(objective) / self.evaluation.proofs.len() as f64
     }
 
@@ -149,7 +151,7 @@ impl Bounding {
             value += block_value;
             total_size += block.get_size();
             if proofs[index].has_result {
-                gain += proofs[index].bound - block_value;
+                gain += proofs[index].bound.get_value() - block_value;
                 sample_size += block.get_size();
             }
         }

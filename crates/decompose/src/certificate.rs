@@ -1,6 +1,7 @@
-//! What the audit export says about the best bound of the decomposition. See `docs/audit.md`.
+//! The terms of a block bound, for its confirmation and for the audit export. See `docs/audit.md`.
 
 use shunter_model::Problem;
+use shunter_relax::CertifiedBound;
 use shunter_task::SubMip;
 use shunter_tree::{LeafId, Refinement};
 
@@ -57,7 +58,14 @@ pub struct TreeRecord {
     pub open_leaves: Vec<(LeafId, f64)>,
 }
 
-/// Returns the certificate in `payload`, the published state of an audited job, if it has one.
+/// Sums the terms in `payload`. Returns `None` unless it is a certificate of this kind.
+pub fn evaluate_certificate(payload: &[u8], problem: &Problem) -> Option<CertifiedBound> {
+    let (structure, evaluation) = decode_certificate(payload, problem)?;
+    let sum = evaluation.sum_terms(structure.compute_constant_term(&evaluation.multipliers));
+    Some(sum.min(CertifiedBound::from_remote_bound(structure.cuts.objective_limit)))
+}
+
+/// `payload` is a certificate, or a published state that includes one.
 pub fn read_certificate(
     payload: &[u8],
     problem: &Problem,
@@ -87,7 +95,7 @@ pub fn read_certificate(
             columns: block.columns.clone(),
             rows: rows.into(),
             cuts: cuts.iter().map(|row| row - row_count).collect(),
-            bound: proof.bound,
+            bound: proof.bound.get_value(),
             tree: create_tree_record(&structure, block, &multipliers, proof, presolve_proof),
         }
     };
@@ -130,7 +138,8 @@ fn create_tree_record(
     proof: &BlockProof,
     presolve_proof: PresolveProof,
 ) -> Option<TreeRecord> {
-    let tree = proof.tree.as_ref().filter(|tree| tree.compute_bound() >= proof.bound)?;
+    let tree =
+        proof.tree.as_ref().filter(|tree| tree.compute_bound() >= proof.bound.get_value())?;
     let scaling = tree.region.scaling;
     let problem = scaling.scale_problem(build_block_problem(block, multipliers).0);
     let sums = list_branching_sums(structure, block);

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shunter_relax::CertifiedBound;
+use shunter_tree::GuardedBound;
 
 use crate::{
     block_tree::{BlockTree, LeafSet},
@@ -33,7 +34,7 @@ pub(crate) struct BlockProof {
     /// `None` until a task has left several open leaves.
     pub tree: Option<BlockTree>,
     /// Certified.
-    pub bound: f64,
+    pub bound: GuardedBound,
     /// The lowest Lagrangian cost of a known point.
     pub best_value: f64,
     pub has_result: bool,
@@ -68,7 +69,7 @@ enum Scope {
 pub(crate) struct Evaluation {
     pub generation: u64,
     pub multipliers: Vec<f64>,
-    constant_term: f64,
+    constant_term: GuardedBound,
     pub proofs: Vec<BlockProof>,
 }
 
@@ -82,7 +83,7 @@ impl BlockProof {
             problem_hash,
             generation,
             tree: None,
-            bound: f64::NEG_INFINITY,
+            bound: f64::NEG_INFINITY.into(),
             best_value: f64::INFINITY,
             has_result: false,
             is_closed: false,
@@ -95,7 +96,7 @@ impl BlockProof {
     }
 
     pub fn get_gap(&self) -> f64 {
-        (self.best_value - self.bound).max(0.0)
+        (self.best_value - self.bound.get_value()).max(0.0)
     }
 
     /// Returns the bound of the part of the block that needs a task, if there is one.
@@ -103,7 +104,7 @@ impl BlockProof {
         match &self.tree {
             _ if self.is_closed => None,
             Some(tree) => tree.get_free_bound(),
-            None => (self.running_count == 0).then_some(self.bound),
+            None => (self.running_count == 0).then_some(self.bound.get_value()),
         }
     }
 
@@ -122,10 +123,10 @@ impl BlockProof {
         if let (Scope::Leaves(ids, previous_count), Some(tree)) = (scope, &mut self.tree) {
             new_node_count = node_count.abs_diff(*previous_count);
             result.region.into_iter().for_each(|region| tree.refine_leaves(ids, region.tree));
-            self.bound = self.bound.max(tree.compute_bound());
+            self.bound.raise_value(tree.compute_bound());
             self.is_closed |= tree.region.tree.subtree.count_open_leaves() == 0;
         } else {
-            self.bound = self.bound.max(result.bound);
+            self.bound.raise_value(result.bound);
             self.is_closed |= is_exhausted;
             if self.tree.is_none() && !is_exhausted && node_count > 1 {
                 self.tree = result.region.map(|region| BlockTree::new(region, is_audited));
@@ -171,7 +172,11 @@ impl Evaluation {
         let mut evaluation = Self {
             generation,
             multipliers: bundle.centre.clone(),
-            constant_term: bundle.structure.compute_constant_term(&bundle.centre).get_value(),
+            constant_term: bundle
+                .structure
+                .compute_constant_term(&bundle.centre)
+                .get_value()
+                .into(),
             proofs: bundle.structure.blocks.iter().map(create_proof).collect(),
         };
         evaluation.update_best_values(bundle);
@@ -186,8 +191,25 @@ impl Evaluation {
     }
 
     pub fn compute_bound(&self) -> CertifiedBound {
-        let terms = self.proofs.iter().map(|proof| proof.bound).chain([self.constant_term]);
-        sum_bounds(terms.map(CertifiedBound::from_remote_bound))
+        self.sum_terms(CertifiedBound::from_remote_bound(self.constant_term.get_value()))
+    }
+
+    pub fn sum_terms(&self, constant_term: CertifiedBound) -> CertifiedBound {
+        let bounds = self.proofs.iter().map(|proof| proof.bound.get_value());
+        sum_bounds(bounds.map(CertifiedBound::from_remote_bound).chain([constant_term]))
+    }
+
+    /// Only the audit export reads the trees of a certificate.
+    pub fn copy_for_certificate(&self, is_audited: bool) -> Self {
+        let copy_proof = |proof: &BlockProof| BlockProof {
+            tree: proof.tree.as_ref().filter(|_| is_audited).cloned(),
+            ..*proof
+        };
+        Self {
+            multipliers: self.multipliers.clone(),
+            proofs: self.proofs.iter().map(copy_proof).collect(),
+            ..*self
+        }
     }
 
     /// Selects the next of `blocks`: the largest one without a result, and then the one with the most
@@ -216,7 +238,9 @@ impl Evaluation {
     /// Selects a block that lacks a bound although each block has been assigned.
     pub fn select_unbounded_block(&self) -> Option<usize> {
         let lacks_bound = |proof: &BlockProof| {
-            !proof.has_result && !proof.is_lp_assigned && proof.bound == f64::NEG_INFINITY
+            !proof.has_result
+                && !proof.is_lp_assigned
+                && proof.bound.get_value() == f64::NEG_INFINITY
         };
         let block = self.proofs.iter().position(lacks_bound)?;
         self.proofs.iter().all(|proof| proof.has_result || proof.running_count > 0).then_some(block)
@@ -300,13 +324,13 @@ impl Evaluation {
     ) {
         let Some(proof) = self.find_proof(target) else { return };
         if matches!(target.scope, Scope::Lp) {
-            proof.bound = proof.bound.max(result.bound);
+            proof.bound.raise_value(result.bound);
         } else {
             proof.spent_seconds += seconds;
             proof.apply_result(&target.scope, result, is_preempted, is_audited);
             tracing::trace!(
                 target.block,
-                proof.bound,
+                bound = proof.bound.get_value(),
                 proof.best_value,
                 proof.spent_seconds,
                 proof.is_closed,

@@ -10,7 +10,7 @@
 //! - A result carries the hash of its request and counts once, so a late, duplicate, misdelivered or
 //!   lost message costs only time.
 //! - The published state is all that a new combiner needs. An unreadable state is ignored.
-//! - An audited job gets a bound only after a state with its certificate is committed.
+//! - A bound reaches the job only with its certificate, from which any process can repeat the sum.
 
 mod assembly;
 mod block_tree;
@@ -42,7 +42,9 @@ mod snapshot;
 mod source;
 mod structure;
 
-pub use certificate::{BlockRecord, Certificate, CutRecord, TreeRecord, read_certificate};
+pub use certificate::{
+    BlockRecord, Certificate, CutRecord, TreeRecord, evaluate_certificate, read_certificate,
+};
 pub use detection::detect_partition;
 pub use partition::{Partition, PartitionSummary};
 pub use source::DecomposeSource;

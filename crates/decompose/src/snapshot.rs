@@ -1,5 +1,7 @@
 //! The published state: the partition and the cuts for all processes, followed by the progress of the
-//! combiner. An audited job adds the partition, the cuts and the evaluation of its best bound.
+//! combiner. The partition of its best bound follows if it is another one, and then that bound's evaluation.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -24,7 +26,14 @@ pub(crate) struct Snapshot {
     pub budget: Budget,
 }
 
-pub(crate) fn encode_section(value: &impl Serialize) -> Bytes {
+/// The terms of one bound.
+pub(crate) struct CertificateTerms {
+    /// The result of [`encode_partition`].
+    pub partition: Bytes,
+    pub evaluation: Evaluation,
+}
+
+fn encode_section(value: &impl Serialize) -> Bytes {
     zstd::bulk::compress(&encode_value(value), COMPRESSION_LEVEL)
         .expect("zstd compresses any bytes")
         .into()
@@ -34,33 +43,59 @@ pub(crate) fn encode_partition(structure: &Structure) -> Bytes {
     encode_section(&(&structure.partition, &structure.cuts))
 }
 
-/// `certificate` has an encoded partition and an encoded evaluation, or two empty sections.
 pub(crate) fn encode_state(
     partition: &Bytes,
     snapshot: &Snapshot,
-    certificate: &[Bytes; 2],
+    certificate: Option<&CertificateTerms>,
 ) -> Bytes {
-    encode_value(&(FORMAT_TAG, partition, encode_section(snapshot), certificate))
+    let other_partition =
+        certificate.map(|terms| &terms.partition).filter(|&other| other != partition);
+    let sections =
+        [other_partition.cloned(), certificate.map(|terms| encode_section(&terms.evaluation))];
+    encode_value(&(
+        FORMAT_TAG,
+        partition,
+        encode_section(snapshot),
+        sections.map(Option::unwrap_or_default),
+    ))
+}
+
+/// Returns a state without a snapshot.
+pub(crate) fn encode_certificate(terms: &CertificateTerms) -> Bytes {
+    encode_value(&(
+        FORMAT_TAG,
+        &terms.partition,
+        [Bytes::new(), Bytes::new(), encode_section(&terms.evaluation)],
+    ))
 }
 
 pub(crate) fn decode_partition(payload: &[u8], problem: &Problem) -> Option<(Partition, RootCuts)> {
-    decode_partition_section(payload, 0, problem)
+    decode_partition_section(split_sections(payload)?[0], problem)
 }
 
 pub(crate) fn decode_certificate(
     payload: &[u8],
     problem: &Problem,
 ) -> Option<(Structure, Evaluation)> {
-    let (partition, cuts) = decode_partition_section(payload, 2, problem)?;
-    Some((Structure::new(problem, partition, cuts), decode_section(payload, 3)?))
+    let CertificateTerms { partition, evaluation } = decode_terms(payload)?;
+    let (partition, cuts) = decode_partition_section(&partition, problem)?;
+    let structure = Structure::new(problem, partition, cuts);
+    let has_all_terms = evaluation.multipliers.len() == structure.links.len()
+        && evaluation.proofs.len() == structure.blocks.len();
+    has_all_terms.then_some((structure, evaluation))
 }
 
-fn decode_partition_section(
-    payload: &[u8],
-    index: usize,
-    problem: &Problem,
-) -> Option<(Partition, RootCuts)> {
-    let (partition, cuts): (Partition, _) = decode_section(payload, index)?;
+fn decode_terms(payload: &[u8]) -> Option<CertificateTerms> {
+    let [partition, _, other_partition, evaluation] = split_sections(payload)?;
+    let partition = if other_partition.is_empty() { partition } else { other_partition };
+    Some(CertificateTerms {
+        evaluation: decode_section(evaluation)?,
+        partition: Bytes::copy_from_slice(partition),
+    })
+}
+
+fn decode_partition_section(section: &[u8], problem: &Problem) -> Option<(Partition, RootCuts)> {
+    let (partition, cuts): (Partition, _) = decode_section(section)?;
     let is_valid = partition.row_blocks.len() == problem.row_count()
         && (1..=problem.row_count()).contains(&partition.block_count)
         && partition
@@ -71,16 +106,14 @@ fn decode_partition_section(
     is_valid.then_some((partition, cuts))
 }
 
-/// Also returns the sections of the certificate.
-pub(crate) fn decode_snapshot(payload: &[u8]) -> Option<(Snapshot, [Bytes; 2])> {
-    let [_, _, certificate @ ..] = split_sections(payload)?;
-    Some((decode_section(payload, 1)?, certificate.map(Bytes::copy_from_slice)))
+pub(crate) fn decode_snapshot(payload: &[u8]) -> Option<(Snapshot, Option<Arc<CertificateTerms>>)> {
+    Some((decode_section(split_sections(payload)?[1])?, decode_terms(payload).map(Arc::new)))
 }
 
 fn split_sections(payload: &[u8]) -> Option<[&[u8]; 4]> {
     postcard::from_bytes(payload.strip_prefix(&FORMAT_TAG)?).ok()
 }
 
-fn decode_section<T: DeserializeOwned>(payload: &[u8], index: usize) -> Option<T> {
-    postcard::from_bytes(&zstd::decode_all(split_sections(payload)?[index]).ok()?).ok()
+fn decode_section<T: DeserializeOwned>(section: &[u8]) -> Option<T> {
+    postcard::from_bytes(&zstd::decode_all(section).ok()?).ok()
 }

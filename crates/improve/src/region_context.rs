@@ -4,8 +4,7 @@ use std::time::Instant;
 
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::Problem;
-use shunter_relax::CertifiedBound;
-use shunter_task::{CancelCondition, SubMip, SubMipResult, Submission, TaskContext};
+use shunter_task::{BoundOffer, CancelCondition, SubMip, SubMipResult, Submission, TaskContext};
 
 ///  No solution, bound or gain of `problem` reaches the job.
 pub(crate) struct RegionContext<'a> {
@@ -31,7 +30,7 @@ impl TaskContext for RegionContext<'_> {
         verdict.map_or(Submission::Rejected, |objective| Submission::Feasible { objective })
     }
 
-    fn raise_bound(&self, _bound: CertifiedBound) {}
+    fn offer_bound(&self, _offer: BoundOffer) {}
 
     fn record_gain(&self, _gain: f64) {}
 

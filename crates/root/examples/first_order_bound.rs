@@ -14,9 +14,8 @@ use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::{Sense, read_model};
 use shunter_presolve::{Mode, Options, presolve};
-use shunter_relax::CertifiedBound;
 use shunter_root::{RelaxSource, SeparateSource};
-use shunter_task::{Job, SubMip, SubMipResult, Submission, TaskContext, TaskSource};
+use shunter_task::{BoundOffer, Job, SubMip, SubMipResult, Submission, TaskContext, TaskSource};
 
 /// As in the `shunter` binary.
 #[global_allocator]
@@ -43,9 +42,9 @@ impl TaskContext for Context {
         unreachable!("the root submits no solution")
     }
 
-    fn raise_bound(&self, bound: CertifiedBound) {
+    fn offer_bound(&self, offer: BoundOffer) {
         let seconds = self.started_at.elapsed().as_secs_f64();
-        println!("{seconds:7.2} s  bound {:.1}", self.sense.convert_objective(bound.get_value()));
+        println!("{seconds:7.2} s  bound {:.1}", self.sense.convert_objective(offer.bound));
     }
 
     fn record_gain(&self, _gain: f64) {}

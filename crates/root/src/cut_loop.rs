@@ -5,12 +5,14 @@ use std::time::Duration;
 
 use rand::Rng;
 use shunter_cuts::{ApproximateSolution, Separator};
-use shunter_first_order::{FirstOrderSolver, RunOptions, RunStatus};
+use shunter_first_order::{FirstOrderSolver, Progress, RunOptions, RunStatus};
 use shunter_model::Problem;
 use shunter_relax::CertifiedBound;
-use shunter_task::RootRelaxation;
+use shunter_task::{BoundOffer, RootRelaxation};
+use shunter_tree::GuardedBound;
 
 use crate::{
+    certificate::create_offer,
     cut_lp::CutLp,
     method_scores::{METHOD_COUNT, MethodCosts, MethodScores},
     region::pack_regions,
@@ -33,7 +35,10 @@ const OBJECTIVE_LIMIT_FACTOR: f64 = 100.0;
 /// A resumable root solve. Every getter describes the relaxation of the last round.
 pub struct FirstOrderRoot {
     pub lp: CutLp,
-    pub bound: CertifiedBound,
+    /// The best bound of all rounds, including those of earlier combiners.
+    pub bound: GuardedBound,
+    /// The best bound whose certificate this process has offered.
+    pub offered_bound: GuardedBound,
     /// The cuts hold for points up to this objective, so it caps the bound.
     pub objective_limit: f64,
     pub schedule: RoundSchedule,
@@ -50,7 +55,8 @@ impl FirstOrderRoot {
     pub fn from_lp(lp: CutLp) -> Self {
         Self {
             lp,
-            bound: CertifiedBound::TRIVIAL,
+            bound: f64::NEG_INFINITY.into(),
+            offered_bound: f64::NEG_INFINITY.into(),
             objective_limit: f64::INFINITY,
             schedule: RoundSchedule::new(),
             scores: MethodScores::default(),
@@ -68,7 +74,7 @@ impl FirstOrderRoot {
         thread_count: usize,
         iteration_limit: u64,
         should_stop: &dyn Fn() -> bool,
-        on_bound: &mut dyn FnMut(CertifiedBound),
+        on_offer: &mut dyn FnMut(BoundOffer),
     ) -> RunStatus {
         let options = RunOptions {
             thread_count,
@@ -76,21 +82,24 @@ impl FirstOrderRoot {
             tolerance: self.schedule.get_tolerance(),
             should_stop: Some(should_stop),
         };
-        let mut raise_bound = |bound: CertifiedBound| {
-            let bound = if bound.get_value() > self.objective_limit {
-                CertifiedBound::from_value_and_error(self.objective_limit, 0.0)
-            } else {
-                bound
-            };
-            if bound.get_value() > self.bound.get_value() {
-                self.bound = bound;
-                if bound.get_value().is_finite() {
-                    on_bound(bound);
-                }
+        let CutLp { model, cuts, solver, .. } = &mut self.lp;
+        let mut offer_bound = |progress: &Progress| {
+            let bound = progress.bound.min(CertifiedBound::from_remote_bound(self.objective_limit));
+            if let Some(duals) = progress.certificate
+                && self.offered_bound.raise_value(bound.get_value())
+            {
+                self.bound.raise_value(bound.get_value());
+                on_offer(create_offer(
+                    bound,
+                    model.clone(),
+                    (cuts.clone(), self.objective_limit),
+                    duals.clone(),
+                ));
             }
         };
-        let status = self.lp.solver.run(&options, |progress| raise_bound(progress.bound));
-        raise_bound(self.lp.solver.certify());
+        let status = solver.run(&options, &mut offer_bound);
+        solver.certify();
+        offer_bound(&solver.get_progress());
         status
     }
 
@@ -99,11 +108,11 @@ impl FirstOrderRoot {
         &mut self,
         thread_count: usize,
         should_stop: &dyn Fn() -> bool,
-        on_bound: &mut dyn FnMut(CertifiedBound),
+        on_offer: &mut dyn FnMut(BoundOffer),
     ) -> RunStatus {
         let first_iteration = self.lp.solver.get_progress().iteration_count;
         let iteration_limit = self.schedule.remaining_iteration_count;
-        let status = self.run_solver(thread_count, iteration_limit, should_stop, on_bound);
+        let status = self.run_solver(thread_count, iteration_limit, should_stop, on_offer);
         self.schedule.remaining_iteration_count -=
             self.lp.solver.get_progress().iteration_count - first_iteration;
         let (bound, objective) =
@@ -121,7 +130,7 @@ impl FirstOrderRoot {
 
     /// Returns the best bound of all rounds.
     pub fn get_bound(&self) -> CertifiedBound {
-        self.bound
+        CertifiedBound::from_remote_bound(self.bound.get_value())
     }
 
     /// Returns the presolved problem with the current cuts as its last rows.
@@ -142,7 +151,7 @@ impl FirstOrderRoot {
     /// regions go on with more effort, as long as they gain anything.
     pub fn has_stalled(&self) -> bool {
         let is_small = self.lp.model.row_count() <= MAX_REGION_SIZE;
-        self.schedule.has_stalled(is_small) || self.bound.reaches(self.objective_limit)
+        self.schedule.has_stalled(is_small) || self.get_bound().reaches(self.objective_limit)
     }
 
     /// Starts the rounds again under the higher `objective_limit`, for which the cuts do not hold.
@@ -253,7 +262,7 @@ mod tests {
         let problem = builder.build();
         let separator = Separator::new(&problem, &Default::default(), &[], &[]).into_owned();
         let mut root = FirstOrderRoot::new(&problem);
-        root.bound = CertifiedBound::from_value_and_error(0.95, 0.0);
+        root.bound = 0.95.into();
         root.lp.solver.set_iterate(&[DEMAND, 0.0], &[1e5 + 3.0, 1e5]);
         for _ in 0..3 {
             root.run_iterations(1, &|| false, &mut |_| {});

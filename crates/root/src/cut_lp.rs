@@ -1,5 +1,7 @@
 //! An LP whose cuts come and go: that of the whole model, or that of one region.
 
+use std::sync::Arc;
+
 use rustc_hash::FxHashSet;
 use shunter_cuts::{Cut, CutPool};
 use shunter_first_order::FirstOrderSolver;
@@ -26,7 +28,7 @@ fn compute_idle_weight(mut weights: Vec<f64>) -> f64 {
 pub struct CutLp {
     pub model: Problem,
     /// The solver's rows after the model's.
-    pub cuts: Vec<Cut>,
+    pub cuts: Arc<Vec<Cut>>,
     /// By cut, until its method has been credited.
     pub origins: Vec<Option<CutOrigin>>,
     pub solver: FirstOrderSolver,
@@ -42,7 +44,7 @@ impl CutLp {
             model: model.clone(),
             solver,
             origins: vec![None; cuts.len()],
-            cuts,
+            cuts: cuts.into(),
             pool: CutPool::default(),
             idle_weight: 0.0,
         }
@@ -83,7 +85,8 @@ impl CutLp {
         let is_kept = Vec::from_iter(
             (0..self.cuts.len()).map(|index| index < kept_count || self.is_cut_useful(index)),
         );
-        let (mut cuts, old_cuts) = (Vec::new(), std::mem::take(&mut self.cuts));
+        let (mut cuts, old_cuts) =
+            (Vec::new(), Arc::unwrap_or_clone(std::mem::take(&mut self.cuts)));
         for (index, cut) in old_cuts.into_iter().enumerate() {
             if is_kept[index] {
                 cuts.push((cut, self.origins[index]));
@@ -96,7 +99,8 @@ impl CutLp {
             |(cut, _): &(Cut, _)| (cut.compute_hash(), (cut.upper * 1e6).round() as i64);
         let mut keys = FxHashSet::from_iter(cuts.iter().map(compute_key));
         cuts.extend(new_cuts.into_iter().filter(|cut| keys.insert(compute_key(cut))));
-        (self.cuts, self.origins) = cuts.into_iter().unzip();
+        let (cuts, origins) = cuts.into_iter().unzip();
+        (self.cuts, self.origins) = (Arc::new(cuts), origins);
         let problem = append_cuts(&self.model, &self.cuts);
         old_rows.resize(problem.row_count(), None);
         self.solver.replace_rows(&problem, &old_rows);

@@ -4,10 +4,12 @@
 //! Invariants:
 //! - Every bound is certified, and capped by the objective limit that the cuts assume. No cut assumes
 //!   a cutoff.
+//! - A bound reaches the job only with its certificate. The number in a published state only guides decisions.
 //! - The published state is all that a new combiner needs. An unreadable state is ignored, because it
 //!   can be recomputed.
 //! - A round waits for other tasks and processes only until its deadline, and advances without them.
 
+mod certificate;
 mod collection;
 mod cut_loop;
 mod cut_lp;
@@ -24,5 +26,6 @@ mod snapshot;
 #[cfg(test)]
 mod testing;
 
+pub use certificate::RootCertificate;
 pub use relax_source::RelaxSource;
 pub use separate_source::SeparateSource;

@@ -10,6 +10,7 @@ use std::{
 use parking_lot::Mutex;
 use shunter_first_order::RunStatus;
 use shunter_presolve::Presolved;
+use shunter_relax::CertifiedBound;
 use shunter_task::{Job, PublishedState, TaskContext, TaskKind, TaskSource};
 
 use crate::{
@@ -111,8 +112,9 @@ impl RelaxSource {
         let Some(snapshot) = published.and_then(|state| decode_payload(&state.payload)) else {
             return FirstOrderRoot::new(&self.presolved.problem);
         };
-        let root = FirstOrderRoot::from_snapshot(&self.presolved.problem, snapshot);
-        context.raise_bound(root.get_bound());
+        let mut root = FirstOrderRoot::from_snapshot(&self.presolved.problem, snapshot);
+        // The last offer of the previous combiner may be lost, and a finished root runs no further round.
+        root.run_solver(1, 0, &|| false, &mut |offer| context.offer_bound(offer));
         self.job.set_relaxation(root.export_relaxation().into());
         root
     }
@@ -144,8 +146,8 @@ impl RelaxSource {
         let should_stop =
             || collection.is_complete() || context.should_stop() || !self.is_combiner();
         if !should_stop() {
-            root.run_solver(thread_count, u64::MAX, &should_stop, &mut |bound| {
-                context.raise_bound(bound)
+            root.run_solver(thread_count, u64::MAX, &should_stop, &mut |offer| {
+                context.offer_bound(offer)
             });
         }
         while !should_stop() {
@@ -201,7 +203,7 @@ impl RelaxSource {
             status = root.run_iterations(
                 thread_count,
                 &|| should_stop() || should_pause(),
-                &mut |bound| context.raise_bound(bound),
+                &mut |offer| context.offer_bound(offer),
             );
             state.lp_duration += std::mem::replace(&mut started_at, Instant::now()).elapsed();
             if root.get_solver().is_diverging() {
@@ -219,7 +221,6 @@ impl RelaxSource {
         tracing::debug!(round, thread_count, bound, cut_count, "first-order round");
     }
 
-    /// The conflict comes before an infinite bound, so that the job ends with the names of its rows.
     fn handle_divergence(
         &self,
         context: &dyn TaskContext,
@@ -230,9 +231,10 @@ impl RelaxSource {
         if root.get_round_count() > 0 {
             state.divergence_count += 1;
             if state.divergence_count.is_power_of_two() || root.has_stalled() {
-                context.report_conflict();
+                context.report_conflict(CertifiedBound::from_remote_bound(
+                    root.offered_bound.get_value(),
+                ));
             }
-            context.raise_bound(root.get_bound());
         }
     }
 

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 use shunter_cuts::Cut;
 use shunter_model::Problem;
-use shunter_relax::CertifiedBound;
 use shunter_task::RootRelaxation;
 
 use crate::{
@@ -26,14 +25,6 @@ pub struct RootSnapshot {
 }
 
 impl RootSnapshot {
-    fn get_bound(&self) -> CertifiedBound {
-        if self.bound == f64::INFINITY {
-            CertifiedBound::from_value_and_error(1.0, 0.0).into_infeasibility_bound()
-        } else {
-            CertifiedBound::from_value_and_error(self.bound, 0.0)
-        }
-    }
-
     /// `model` is the presolved problem that the snapshot was taken of.
     pub fn build_relaxation(&self, model: &Problem) -> RootRelaxation {
         RootRelaxation {
@@ -76,7 +67,7 @@ impl FirstOrderRoot {
         let mut lp = CutLp::new(model, snapshot.unpack_cuts());
         snapshot.iterate.load_into(&mut lp.solver);
         Self {
-            bound: snapshot.get_bound(),
+            bound: snapshot.bound.into(),
             objective_limit: snapshot.objective_limit,
             schedule: snapshot.schedule,
             scores: snapshot.scores,

@@ -9,6 +9,7 @@
 
 mod accurate_lp;
 mod atomic_float;
+mod certificate;
 mod completion;
 mod conflict_message;
 mod count;

@@ -175,15 +175,13 @@ impl SearchPool {
         self.shared.lock_state().count_busy_threads()
     }
 
-    /// Returns a bound on all feasible points, which holds whatever becomes of the incumbent.
-    pub fn get_unconditional_bound(&self) -> f64 {
-        let state = self.shared.lock_state();
-        state.root_bound.min(state.frontier.get_cutoff().value)
-    }
-
-    /// Adopts [`Self::get_unconditional_bound`] of another pool of the same job.
-    pub fn adopt_remote_bound(&self, bound: f64) {
-        self.shared.raise_root_bound(CertifiedBound::from_remote_bound(bound));
+    /// Takes the place of the ledger for a pool that has none: prunes with the offer of a task source.
+    pub(crate) fn confirm_offered_bound(&self) {
+        if let Some(offer) = self.shared.job.as_ref().and_then(|job| job.take_offer_if(|_| true)) {
+            let (claim, certificate) = offer.encode_claim();
+            let bound = self.shared.prepared.evaluate_certificate(&certificate);
+            self.shared.raise_root_bound(bound.min(CertifiedBound::from_remote_bound(claim)));
+        }
     }
 
     /// Returns whether an added leaf would be searched at once, and its subtree be released on demand.

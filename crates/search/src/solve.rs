@@ -136,6 +136,7 @@ pub fn solve_until_stopped(
         let now = start.elapsed();
         if now >= report_at {
             report_at = now + get_report_interval(1);
+            pool.confirm_offered_bound();
             pool.take_report().inspect(|report| policy.handle_report((), report, now));
             let bound = pool.with_frontier(|frontier| frontier.get_lowest_bound());
             for ((), assignment) in policy.poll_assignments(bound, result.objective, now) {

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::ProblemBuilder;
 use shunter_relax::CertifiedBound;
-use shunter_task::{Solution, SubMip, SubMipResult, Submission, TaskContext};
+use shunter_task::{BoundOffer, Solution, SubMip, SubMipResult, Submission, TaskContext};
 
 use crate::{
     PoolConfig,
@@ -35,14 +35,19 @@ impl TaskContext for ThreadContext<'_> {
         self.create_solution_sink()(&values)
     }
 
-    fn raise_bound(&self, bound: CertifiedBound) {
+    fn offer_bound(&self, offer: BoundOffer) {
         // The conflict comes first, so that the job ends with the names of its rows.
-        if bound == CertifiedBound::INFEASIBLE {
-            self.report_conflict();
+        if offer.bound == f64::INFINITY {
+            self.report_conflict(CertifiedBound::TRIVIAL);
         }
-        self.shared.raise_root_bound(bound);
+        if let Some(witness) = self.shared.get_witness() {
+            witness.check_bound(offer.bound, "the root");
+        }
         if let Some(sources) = &mut self.shared.lock_state().sources {
-            sources.record_bound(self.kind, bound.get_value());
+            sources.record_bound(self.kind, offer.bound);
+        }
+        if let Some(job) = &self.shared.job {
+            job.queue_offer(offer);
         }
     }
 
@@ -66,8 +71,8 @@ impl TaskContext for ThreadContext<'_> {
         SubMipResult { solutions, bound: outcome.bound, is_exhausted, tree: outcome.tree }
     }
 
-    fn report_conflict(&self) {
-        crate::root::report_conflict(self);
+    fn report_conflict(&self, bound: CertifiedBound) {
+        crate::root::report_conflict_with_bound(self, bound);
     }
 
     fn reserve_threads(&self, thread_count: usize) -> usize {

@@ -10,7 +10,7 @@ use shunter_model::{Problem, SparseVector};
 use shunter_relax::CertifiedBound;
 use shunter_tree::{LeafId, Subtree};
 
-use crate::Solution;
+use crate::{BoundOffer, Solution};
 
 /// The tasks of one [`crate::TaskKind`] in one process.
 pub trait TaskSource: Send + Sync {
@@ -33,8 +33,8 @@ pub trait TaskContext {
     /// Verifies a point, and makes it the incumbent if it is better. This takes a pass over the model.
     fn submit_solution(&mut self, values: &[f64]) -> Submission;
 
-    /// Records that no feasible point lies below both `bound` and the cutoff of this process.
-    fn raise_bound(&self, bound: CertifiedBound);
+    /// Offers a bound on all feasible points. It counts once its certificate has been evaluated again.
+    fn offer_bound(&self, offer: BoundOffer);
 
     /// Credits the kind of this task with progress, in objective units, that has not yet reached the
     /// incumbent or the bound. What does reach them is credited automatically.
@@ -49,8 +49,8 @@ pub trait TaskContext {
     fn reserve_threads(&self, thread_count: usize) -> usize;
 
     /// Searches the original rows for a proof that the relaxation is infeasible. With one, the job ends
-    /// and names those rows.
-    fn report_conflict(&self) {}
+    /// and names those rows. A `bound` above every attainable objective is such a proof too.
+    fn report_conflict(&self, _bound: CertifiedBound) {}
 }
 
 /// What a sub-MIP is tuned for.

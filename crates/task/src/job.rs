@@ -7,6 +7,8 @@ use parking_lot::Mutex;
 use shunter_model::Problem;
 use shunter_policy::{Assignment, ByKind, Recipient, TaskKind};
 
+use crate::BoundOffer;
+
 /// Beyond these limits the oldest unread entries are dropped.
 const MAX_UNREAD_BYTES: usize = 64 << 20;
 const MAX_CANDIDATE_COUNT: usize = 16;
@@ -69,6 +71,7 @@ pub enum JobEvent {
     SendMessage { kind: TaskKind, recipient: Recipient, payload: Bytes },
     PublishState { kind: TaskKind, bound: f64, payload: Bytes },
     RestartTree,
+    BoundOffered,
 }
 
 #[derive(Default)]
@@ -90,7 +93,8 @@ struct JobState {
     candidates: VecDeque<Solution>,
     mailboxes: ByKind<Mailbox>,
     states: ByKind<Option<PublishedState>>,
-    audited_bounds: Option<ByKind<f64>>,
+    is_audited: bool,
+    offer: Option<BoundOffer>,
     spare_memory_bytes: u64,
 }
 
@@ -248,10 +252,9 @@ impl Job {
         self.state.lock().states[kind].clone()
     }
 
-    /// Returns the bound of the state of `kind` that an audit export would contain now, or `None` if
-    /// the job is not audited.
-    pub fn get_audited_bound(&self, kind: TaskKind) -> Option<f64> {
-        self.state.lock().audited_bounds.map(|bounds| bounds[kind])
+    /// Returns whether certificates have to include what the audit export shows.
+    pub fn is_audited(&self) -> bool {
+        self.state.lock().is_audited
     }
 }
 
@@ -275,7 +278,8 @@ impl Job {
             candidates: VecDeque::new(),
             mailboxes: ByKind::default(),
             states: ByKind::default(),
-            audited_bounds: None,
+            is_audited: false,
+            offer: None,
             spare_memory_bytes: u64::MAX,
         };
         Self { thread_count, state: Mutex::new(state), on_event: Box::new(on_event) }
@@ -293,16 +297,34 @@ impl Job {
         }
     }
 
-    pub fn set_audited_bounds(&self, bounds: ByKind<f64>) {
-        self.state.lock().audited_bounds = Some(bounds);
+    pub fn set_audited(&self, is_audited: bool) {
+        self.state.lock().is_audited = is_audited;
+    }
+
+    /// Keeps `offer` for [`Self::take_offer_if`], unless the job's bound or a waiting offer is as good.
+    pub fn queue_offer(&self, offer: BoundOffer) {
+        self.record_bound(offer.bound);
+        let mut state = self.state.lock();
+        let waiting_bound = state.offer.as_ref().map_or(f64::NEG_INFINITY, |offer| offer.bound);
+        if offer.bound > waiting_bound.max(state.assignment.job_bound) {
+            state.offer = Some(offer);
+            drop(state);
+            (self.on_event)(JobEvent::BoundOffered);
+        }
+    }
+
+    /// Returns the waiting offer, if `is_due` holds for its bound.
+    pub fn take_offer_if(&self, is_due: impl FnOnce(f64) -> bool) -> Option<BoundOffer> {
+        self.state.lock().offer.take_if(|offer| is_due(offer.bound))
     }
 
     pub fn set_committed_bound(&self, bound: f64) {
         self.state.lock().committed_bound = bound;
     }
 
-    pub fn set_bound(&self, bound: f64) {
-        self.state.lock().bound = bound;
+    pub fn record_bound(&self, bound: f64) {
+        let current = &mut self.state.lock().bound;
+        *current = current.max(bound);
     }
 
     pub fn set_spare_memory_bytes(&self, byte_count: u64) {

@@ -5,12 +5,13 @@
 //! Invariants:
 //! - A task is preemptible. Its result and each message can arrive late, twice, at another process or
 //!   never, which costs only time.
-//! - Every solution passes the verifier, and every bound has the certified type.
+//! - Every solution passes the verifier, and every bound has a certificate that any process can evaluate.
 //! - Data that leaves the process assumes no cutoff below [`Job::get_committed_threshold`].
 //! - All columns are those of the presolved problem.
 
 mod context;
 mod job;
+mod offer;
 #[cfg(feature = "testing")]
 pub mod testing;
 
@@ -18,5 +19,6 @@ pub use context::{
     CancelCondition, SubMip, SubMipEffort, SubMipResult, SubMipTree, TaskContext, TaskSource,
 };
 pub use job::{Job, JobEvent, Message, PublishedState, RootRelaxation, Solution, StartPlan};
+pub use offer::BoundOffer;
 pub use shunter_engine::Submission;
 pub use shunter_policy::{Assignment, ByKind, Recipient, TaskKind};

@@ -7,7 +7,7 @@ use shunter_acceptance::accept_solution;
 use shunter_model::Problem;
 use shunter_relax::CertifiedBound;
 
-use crate::{Job, Solution, SubMip, SubMipResult, Submission, TaskContext};
+use crate::{BoundOffer, Job, Solution, SubMip, SubMipResult, Submission, TaskContext};
 
 /// Its sub-MIPs find nothing, and it panics on an infeasible submission.
 pub struct TestContext<'a> {
@@ -44,8 +44,8 @@ impl TaskContext for TestContext<'_> {
         Submission::Feasible { objective }
     }
 
-    fn raise_bound(&self, bound: CertifiedBound) {
-        panic!("a primal heuristic raised the bound to {bound:?}");
+    fn offer_bound(&self, offer: BoundOffer) {
+        panic!("a primal heuristic offered the bound {}", offer.bound);
     }
 
     fn record_gain(&self, _gain: f64) {}

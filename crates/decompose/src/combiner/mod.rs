@@ -28,7 +28,7 @@ use crate::{
     improvement::Improvement,
     pricing::{Pricing, PricingState},
     shares::Shares,
-    snapshot::{Snapshot, encode_partition},
+    snapshot::{CertificateTerms, Snapshot, encode_partition},
     structure::Structure,
 };
 
@@ -71,14 +71,11 @@ pub(crate) struct Combiner {
     next_adoption_at: Instant,
     next_poll_at: Instant,
     next_gap_sample_at: Instant,
-    /// The time and the duration of the latest publication.
-    publication: Option<(Instant, Duration)>,
+    published_at: Option<Instant>,
     encoded_partition: Bytes,
-    /// See [`crate::snapshot::encode_state`].
-    certificate: [Bytes; 2],
-    reported_bound: f64,
-    /// The last bound that this combiner gave the job.
-    raised_bound: CertifiedBound,
+    /// That of the best bound.
+    certificate: Option<Arc<CertificateTerms>>,
+    is_certificate_offered: bool,
     /// Those of the latest poll.
     shares: Option<Shares>,
 }
@@ -112,7 +109,7 @@ impl Combiner {
     pub fn from_snapshot(
         job: Arc<Job>,
         structure: Arc<Structure>,
-        (snapshot, certificate): (Snapshot, [Bytes; 2]),
+        (snapshot, certificate): (Snapshot, Option<Arc<CertificateTerms>>),
         seed: u64,
     ) -> Option<Self> {
         let Snapshot { centre, points, pricing, bounding, budget } = snapshot;
@@ -140,7 +137,7 @@ impl Combiner {
     ) -> Self {
         let now = Instant::now();
         Self {
-            has_raised_bound: budget.is_promising() && bounding.best_bound.is_finite(),
+            has_raised_bound: budget.is_promising() && bounding.best_bound.get_value().is_finite(),
             job,
             pricing: Pricing::new(&bundle.structure, pricing),
             improvement: Improvement::new(
@@ -165,10 +162,9 @@ impl Combiner {
             next_adoption_at: now,
             next_poll_at: now,
             next_gap_sample_at: now,
-            publication: None,
-            certificate: Default::default(),
-            reported_bound: f64::NEG_INFINITY,
-            raised_bound: CertifiedBound::TRIVIAL,
+            published_at: None,
+            certificate: None,
+            is_certificate_offered: false,
             shares: None,
         }
     }
@@ -178,12 +174,12 @@ impl Combiner {
     }
 
     pub fn get_bound(&self) -> CertifiedBound {
-        CertifiedBound::from_remote_bound(self.bounding.best_bound)
+        CertifiedBound::from_remote_bound(self.bounding.best_bound.get_value())
     }
 
     /// Returns a positive estimate of the job's absolute gap.
     fn get_gap(&self) -> f64 {
-        let bound = self.get_job_bound().max(self.bounding.best_bound);
+        let bound = self.get_job_bound().max(self.bounding.best_bound.get_value());
         let bound = if bound.is_finite() { bound } else { 0.0 };
         let gap = self.adopted_objective.min(self.improvement.get_objective()) - bound;
         let default_gap = DEFAULT_RELATIVE_GAP * bound.abs().max(self.bundle.structure.cost_scale);
@@ -207,9 +203,7 @@ impl Combiner {
             PLANNING_INTERVAL
         };
         let delay = self.budget.get_delay(self.get_thread_count());
-        self.planned_at
-            + interval
-            + if self.has_unreported_bound() { Duration::ZERO } else { delay }
+        self.planned_at + interval + delay
     }
 
     /// Returns the values of the best assembly, if it improves on the incumbent and on earlier results.
@@ -227,7 +221,7 @@ impl Combiner {
     pub fn run_step(&mut self, context: &dyn TaskContext) {
         let now = Instant::now();
         self.update_bound();
-        self.report_bound(context);
+        self.offer_bound(context);
         if now >= self.next_adoption_at {
             self.adopt_incumbent();
             self.next_adoption_at = now + PLANNING_INTERVAL.max(PAUSE_FACTOR * now.elapsed());

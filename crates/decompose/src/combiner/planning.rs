@@ -81,7 +81,7 @@ impl Combiner {
         let tree_gain = if self.estimates.is_tractable { TREE_GAIN_FRACTION * gap } else { 0.0 };
         let forecast = self.estimates.bound + self.forecast_multiplier_gain() + tree_gain;
         if self.has_raised_bound
-            && self.bounding.best_bound >= job_bound - SIGNIFICANT_FRACTION * gap
+            && self.bounding.best_bound.get_value() >= job_bound - SIGNIFICANT_FRACTION * gap
         {
             Rating::Strongest
         } else if self.is_sample_above(job_bound) || self.is_renewal_above(job_bound) {
@@ -148,7 +148,11 @@ impl Combiner {
         // A sample of all blocks raises the job's bound itself.
         let has_raised_job_bound = rating == Rating::Strongest
             && self.bounding.is_sampling()
-            && self.bounding.evaluation.compute_bound().reaches(self.bounding.best_bound);
+            && self
+                .bounding
+                .evaluation
+                .compute_bound()
+                .reaches(self.bounding.best_bound.get_value());
         let is_sample_passed = has_raised_job_bound
             || (rating == Rating::SampleStronger && self.bounding.is_sampling())
             || self.is_sample_above(job_bound);
@@ -235,7 +239,7 @@ impl Combiner {
 
     fn has_root_advanced(&self, root: &RootRelaxation) -> bool {
         let limit = self.bundle.structure.cuts.objective_limit;
-        if self.bounding.best_bound >= limit {
+        if self.bounding.best_bound.get_value() >= limit {
             return self.adopted_objective.is_finite() && self.adopted_objective > limit;
         }
         let (gain, multiplier_gain) =
@@ -302,7 +306,8 @@ impl Combiner {
         let previous = std::mem::replace(self, successor);
         self.cut_round = previous.cut_round;
         self.improvement.inherit_methods(previous.improvement);
-        (self.certificate, self.reported_bound) = (previous.certificate, previous.reported_bound);
+        (self.certificate, self.is_certificate_offered) =
+            (previous.certificate, previous.is_certificate_offered);
         assembly.into_iter().for_each(|assembly| _ = self.improvement.offer_assembly(assembly));
     }
 }

@@ -87,7 +87,8 @@ impl Combiner {
                 for bytes in &result.points {
                     self.bundle.add_encoded_point(target.block, bytes);
                 }
-                let (is_audited, evaluation) = (self.is_audited(), &mut self.bounding.evaluation);
+                let (is_audited, evaluation) =
+                    (self.job.is_audited(), &mut self.bounding.evaluation);
                 let had_result = evaluation.proofs[target.block].has_result;
                 if !is_expired {
                     evaluation.release_target(&target);
@@ -313,7 +314,7 @@ impl Combiner {
 
     fn create_proof_request(&mut self) -> Option<(Purpose, Request, f64)> {
         let block = self.bounding.select_block(&self.estimates)?;
-        let magnitude = self.get_job_bound().max(self.bounding.best_bound).abs();
+        let magnitude = self.get_job_bound().max(self.bounding.best_bound.get_value()).abs();
         let thread_count =
             self.get_thread_count().div_ceil(if self.bundle.centre.is_empty() { 1 } else { 3 });
         let (target, request, seconds) =

@@ -1,7 +1,7 @@
 //! Several processes on one thread, with real sub-MIPs and a network that can be faulty.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     sync::{Arc, mpsc},
     time::{Duration, Instant},
 };
@@ -9,12 +9,12 @@ use std::{
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_acceptance::accept_solution;
-use shunter_decompose::{DecomposeSource, Partition};
+use shunter_decompose::{DecomposeSource, Partition, evaluate_certificate};
 use shunter_model::Problem;
-use shunter_relax::{CertifiedBound, Limits, Simplex};
+use shunter_relax::{Limits, Simplex};
 use shunter_search::run_with_task_context;
 use shunter_task::{
-    Assignment, ByKind, Job, JobEvent, Message, PublishedState, Recipient, RootRelaxation,
+    Assignment, BoundOffer, Job, JobEvent, Message, PublishedState, Recipient, RootRelaxation,
     Solution, SubMip, SubMipResult, Submission, TaskContext, TaskKind, TaskSource,
 };
 
@@ -24,6 +24,8 @@ const TIMEOUT: Duration = Duration::from_secs(600);
 /// What the tasks of all processes have found.
 pub struct Findings {
     pub bound: Cell<f64>,
+    /// That of `bound`.
+    pub certificate: RefCell<Vec<u8>>,
     pub incumbent: Option<Solution>,
     /// The sub-MIPs that continued a tree with a branch.
     pub resumed_count: usize,
@@ -53,8 +55,14 @@ impl TaskContext for Findings {
         Submission::Feasible { objective }
     }
 
-    fn raise_bound(&self, bound: CertifiedBound) {
-        self.bound.set(self.bound.get().max(bound.get_value()));
+    fn offer_bound(&self, offer: BoundOffer) {
+        let (offered, (claim, payload)) = (offer.bound, offer.encode_claim());
+        let bound = evaluate_certificate(&payload, &self.problem).unwrap().get_value();
+        assert_eq!([offered, claim], [bound; 2]);
+        if bound > self.bound.get() {
+            self.bound.set(bound);
+            self.certificate.replace(payload.into());
+        }
     }
 
     fn record_gain(&self, _: f64) {}
@@ -108,6 +116,7 @@ impl Cluster {
         let (duals, values) = (lp.get_row_duals().to_vec(), lp.get_column_values().to_vec());
         let findings = Findings {
             bound: f64::NEG_INFINITY.into(),
+            certificate: RefCell::default(),
             incumbent: None,
             resumed_count: 0,
             work_rate: f64::INFINITY,
@@ -175,10 +184,6 @@ impl Cluster {
         }
     }
 
-    fn get_committed_bound(&self) -> f64 {
-        self.state.as_ref().map_or(f64::NEG_INFINITY, |state| state.bound)
-    }
-
     pub fn get_demand(&self) -> usize {
         self.processes.iter().map(|process| process.source.get_demand()).sum()
     }
@@ -202,16 +207,12 @@ impl Cluster {
         }
         for index in 0..self.processes.len() {
             let Process { job, source, .. } = &self.processes[index];
-            job.set_bound(self.root_bound.max(self.findings.bound.get()));
-            if self.is_audited {
-                job.set_audited_bounds(ByKind::from_fn(|_| self.get_committed_bound()));
-            }
+            job.record_bound(self.root_bound.max(self.findings.bound.get()));
+            job.set_audited(self.is_audited);
             self.findings.incumbent.iter().for_each(|known| job.set_incumbent(known.clone()));
             if source.get_demand() > 0 {
                 source.run_task(&mut self.findings);
             }
-            let is_proven = self.findings.bound.get() <= self.get_committed_bound();
-            assert!(is_proven || !self.is_audited, "a bound precedes its certificate");
             while let Ok(event) = self.processes[index].events.try_recv() {
                 self.handle_event(index, event);
             }
@@ -222,7 +223,7 @@ impl Cluster {
     fn handle_event(&mut self, sender_index: usize, event: JobEvent) {
         let others = (0..self.processes.len()).filter(|&index| index != sender_index);
         match event {
-            JobEvent::RestartTree => unreachable!("the decomposition restarts no tree"),
+            JobEvent::RestartTree | JobEvent::BoundOffered => unreachable!("unexpected {event:?}"),
             JobEvent::SendMessage { recipient, payload, .. } => {
                 let recipients = match recipient {
                     Recipient::Combiner => vec![self.combiner_index],
@@ -233,7 +234,7 @@ impl Cluster {
                 self.messages.extend(recipients.into_iter().map(|index| (index, message.clone())));
             }
             JobEvent::PublishState { bound, payload, .. } => {
-                self.findings.raise_bound(CertifiedBound::from_remote_bound(bound));
+                assert!(bound <= self.findings.bound.get(), "a published bound was not offered");
                 if self.state.as_ref().is_none_or(|state| bound >= state.bound) {
                     let version = self.state.as_ref().map_or(1, |state| state.version + 1);
                     let state = self.state.insert(PublishedState { version, bound, payload });

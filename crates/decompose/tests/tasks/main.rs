@@ -167,7 +167,7 @@ fn cuts_of_hard_blocks_keep_the_optimum_despite_faults() {
             (0.05, 1.0, true);
         let list_cuts = |cluster: &Cluster| {
             let certificate =
-                read_certificate(&cluster.state.as_ref()?.payload, &problem, presolve_proof)?;
+                read_certificate(&cluster.findings.certificate.borrow(), &problem, presolve_proof)?;
             Some(certificate.cuts).filter(|cuts| !cuts.is_empty())
         };
         cluster.run_until(|cluster| list_cuts(cluster).is_some());
@@ -182,17 +182,19 @@ fn cuts_of_hard_blocks_keep_the_optimum_despite_faults() {
 }
 
 #[test]
-fn state_of_an_audited_job_proves_each_bound_with_a_complete_block_tree() {
+fn certificate_of_an_audited_job_proves_each_bound_with_a_complete_block_tree() {
     let tree_count = run_seeds(4, |seed| {
         let shape =
             Shape { block_count: 1, block_row_count: 80, block_column_count: 44, ..UNLINKED };
         let (problem, partition) = generate_block_model(shape, seed);
         let mut cluster = Cluster::new(&problem, partition, 2, seed);
         (cluster.is_audited, cluster.findings.work_rate) = (true, 50_000.0);
-        cluster.run_until(|cluster| cluster.findings.bound.get().is_finite());
+        cluster.run_until(|cluster| {
+            cluster.state.as_ref().is_some_and(|state| state.bound.is_finite())
+        });
         cluster.restart_processes(2);
         cluster.run_until(is_proven_optimal);
-        let payload = cluster.state.unwrap().payload;
+        let payload = cluster.findings.certificate.take();
         let certificate = read_certificate(&payload, &problem, presolve_proof).unwrap();
         assert_eq!(certificate.bound, cluster.findings.bound.get());
         let Some(tree) = &certificate.blocks[0].tree else { return 0 };

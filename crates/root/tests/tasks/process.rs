@@ -11,10 +11,10 @@ use shunter_generate::Generator;
 use shunter_model::Problem;
 use shunter_presolve::{Mode, Options, Presolved, presolve};
 use shunter_relax::CertifiedBound;
-use shunter_root::{RelaxSource, SeparateSource};
+use shunter_root::{RelaxSource, RootCertificate, SeparateSource};
 use shunter_task::{
-    Job, JobEvent, Message, PublishedState, SubMip, SubMipResult, Submission, TaskContext,
-    TaskSource,
+    BoundOffer, Job, JobEvent, Message, PublishedState, SubMip, SubMipResult, Submission,
+    TaskContext, TaskSource,
 };
 
 pub fn presolve_problem(problem: &Problem) -> Option<Arc<Presolved>> {
@@ -32,6 +32,7 @@ pub struct Context {
     pub has_conflict: Cell<bool>,
     /// The calls of `should_stop` that still return false.
     pub remaining_poll_count: Cell<usize>,
+    problem: Problem,
     random: Xoshiro256PlusPlus,
 }
 
@@ -48,11 +49,18 @@ impl TaskContext for Context {
         unreachable!("the root submits no solution")
     }
 
-    fn raise_bound(&self, bound: CertifiedBound) {
-        self.bound.set(self.bound.get().max(bound.get_value()));
+    fn offer_bound(&self, offer: BoundOffer) {
+        let (offered, (claim, payload)) = (offer.bound, offer.encode_claim());
+        let certificate = RootCertificate::decode_payload(&payload, &self.problem).unwrap();
+        assert!(certificate.evaluate_bound().reaches(claim));
+        assert!(
+            claim == offered || offered - claim <= 1e-9 * offered.abs().max(1.0),
+            "the certificate of {offered} proves only {claim}"
+        );
+        self.bound.set(self.bound.get().max(claim));
     }
 
-    fn report_conflict(&self) {
+    fn report_conflict(&self, _bound: CertifiedBound) {
         self.has_conflict.set(true);
     }
 
@@ -85,6 +93,7 @@ impl Process {
             bound: Cell::new(f64::NEG_INFINITY),
             has_conflict: Cell::new(false),
             remaining_poll_count: Cell::new(usize::MAX),
+            problem: presolved.problem.clone(),
             random: Xoshiro256PlusPlus::seed_from_u64(1),
         };
         Self { job, relax, separate, context, events }

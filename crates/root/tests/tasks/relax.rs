@@ -139,7 +139,9 @@ fn stalled_root_is_published_and_not_repeated() {
     second.job.set_state(TaskKind::Relax, first.take_state(1).unwrap());
     second.run_tasks(1000);
     assert_eq!(second.get_round_count(), first.get_round_count());
-    assert_eq!(second.context.bound.get(), first.context.bound.get());
+    // The successor certifies the stored duals, which have single precision.
+    let (bound, expected) = (second.context.bound.get(), first.context.bound.get());
+    assert!((bound - expected).abs() < 1e-4 * expected.abs(), "bound={bound}, expected={expected}");
 }
 
 #[test]

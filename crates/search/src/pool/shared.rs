@@ -15,7 +15,7 @@ use shunter_model::Problem;
 use shunter_policy::MemoryController;
 use shunter_relax::CertifiedBound;
 use shunter_task::{Solution, TaskKind};
-use shunter_tree::{Cutoff, CutoffRule, Frontier, Statistics, TaskId};
+use shunter_tree::{Cutoff, CutoffRule, Frontier, GuardedBound, Statistics, TaskId};
 
 use super::{
     PoolConfig, SearchEvent, SourceTable, ThreadContext,
@@ -73,8 +73,8 @@ pub(crate) struct State {
     pub incumbent_objective: Option<f64>,
     /// The best solution that has values, in the original columns.
     pub best_solution: Option<Solution>,
-    /// No feasible point lies below both this bound and the cutoff.
-    pub root_bound: f64,
+    /// No feasible point lies below both this bound and the cutoff. It leaves the process only in refinements.
+    pub root_bound: GuardedBound,
     pub statistics: Statistics,
     /// Follows from the next two fields.
     pub max_open_node_count: usize,
@@ -126,7 +126,7 @@ impl State {
     }
 
     pub fn is_root_closed(&self) -> bool {
-        self.frontier.get_cutoff().prunes(self.root_bound)
+        self.frontier.get_cutoff().prunes(self.root_bound.get_value())
     }
 
     pub fn has_final_formulation(&self) -> bool {
@@ -277,7 +277,7 @@ impl Shared {
             cutoff_rule: config.cutoff_rule,
             incumbent_objective: None,
             best_solution: None,
-            root_bound: f64::NEG_INFINITY,
+            root_bound: f64::NEG_INFINITY.into(),
             statistics: Statistics::default(),
             max_open_node_count: config.max_open_node_count,
             open_node_limits: [config.max_open_node_count; 2],
@@ -367,7 +367,8 @@ impl Shared {
         state.max_open_node_count = state.open_node_limits[usize::from(is_best_first)]
             .min(state.memory.get_max_open_node_count());
         state.apply_cutoff_rule();
-        if state.frontier.raise_bounds(state.cutoff_rule.round_bound(state.root_bound)) {
+        if state.frontier.raise_bounds(state.cutoff_rule.round_bound(state.root_bound.get_value()))
+        {
             self.emit_event(SearchEvent::RootBoundRaised);
         }
         self.emit_frontier_events(state);
@@ -463,8 +464,8 @@ impl Shared {
             witness.check_bound(bound, "the root");
         }
         self.update_state(|state| {
-            state.root_bound = state.root_bound.max(bound);
-            self.job.iter().for_each(|job| job.set_bound(state.root_bound));
+            state.root_bound.raise_value(bound);
+            self.job.iter().for_each(|job| job.record_bound(bound));
         });
     }
 }

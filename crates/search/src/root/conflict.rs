@@ -39,6 +39,11 @@ type Ray = Vec<(usize, f64)>;
 /// Looks for conflicting rows of a problem that is known or suspected to have an infeasible relaxation.
 /// If it finds some, it reports them. A certified ray or bound closes the root.
 pub(crate) fn report_conflict(context: &ThreadContext) {
+    report_conflict_with_bound(context, CertifiedBound::TRIVIAL);
+}
+
+/// `bound` holds for all feasible points.
+pub(crate) fn report_conflict_with_bound(context: &ThreadContext, bound: CertifiedBound) {
     let shared = context.shared;
     if shared.settings.sub_mip_depth > 0 || shared.lock_state().incumbent_objective.is_some() {
         return;
@@ -63,8 +68,8 @@ pub(crate) fn report_conflict(context: &ThreadContext) {
         shared.emit_event(SearchEvent::Conflict { rows });
         return shared.raise_root_bound(CertifiedBound::INFEASIBLE);
     }
-    let root_bound = shared.lock_state().root_bound;
-    if exceeds_largest_objective(problem, root_bound) {
+    let root_bound = shared.lock_state().root_bound.get_value();
+    if exceeds_largest_objective(problem, root_bound.max(bound.get_value())) {
         shared.raise_root_bound(CertifiedBound::INFEASIBLE);
     }
 }

@@ -39,7 +39,7 @@ use shunter_first_order::Certification;
 use shunter_relax::{Basis, CertifiedBound, LpStatus, Simplex};
 
 pub(crate) use self::{
-    conflict::{report_conflict, report_conflict_of_unsolved_root},
+    conflict::{report_conflict, report_conflict_of_unsolved_root, report_conflict_with_bound},
     exchange::RootExchange,
     local::{Derivation, LocalRoot},
     model::{NodeSample, RootModel},

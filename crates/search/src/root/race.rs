@@ -175,8 +175,8 @@ impl<'a> CutRace<'a> {
             return false;
         }
         let tree_bound = state.frontier.get_lowest_bound();
-        // The first-order root raises the bounds of the tree too.
-        if tree_bound <= state.cutoff_rule.round_bound(state.root_bound) {
+        // The cut loop raises the bounds of the tree too.
+        if tree_bound <= state.cutoff_rule.round_bound(state.root_bound.get_value()) {
             return false;
         }
         let tree_gain = tree_bound - state.cutoff_rule.round_bound(start);

@@ -1,0 +1,165 @@
+//! Bounds on the whole problem, with confirmers that are lost, slow or wrong. Worker 0 is the author.
+
+use shunter_ledger::{BlobHash, JobOptions};
+use shunter_policy::Report;
+use shunter_protocol::{CertificateBound, MemberStatus, SharingReport, SharingUpdate, ToCoordinator, ToWorker};
+
+use crate::fixture::{Fixture, RUN};
+
+const NO_BOUND: f64 = f64::NEG_INFINITY;
+
+fn get_certificate_hash() -> BlobHash {
+    BlobHash::hash_bytes(b"certificate")
+}
+
+impl Fixture {
+    fn create_team(member_count: u32) -> Self {
+        let mut fixture = Self::create_presolved(JobOptions::default());
+        (0..member_count).for_each(|connection| fixture.add_member(connection));
+        fixture
+    }
+
+    fn add_member(&mut self, connection: u32) {
+        self.add_idle_worker(connection, connection.into());
+        self.join_team(connection);
+    }
+
+    fn join_team(&mut self, connection: u32) {
+        let report = Report { thread_count: 1, ..Report::default() };
+        let status = SharingReport::Status(MemberStatus { report, busy_thread_count: 1 }.into());
+        self.send_message(connection, ToCoordinator::Sharing(RUN, status));
+    }
+
+    fn claim_bound(&mut self, bound: f64) {
+        let claim = CertificateBound { blob: get_certificate_hash(), bound };
+        self.send_message(0, ToCoordinator::Sharing(RUN, SharingReport::ClaimedBound(claim)));
+    }
+
+    /// Returns the job's bound afterwards.
+    fn send_evaluation(&mut self, connection: u32, bound: f64) -> f64 {
+        let result = CertificateBound { blob: get_certificate_hash(), bound };
+        self.send_message(connection, ToCoordinator::Sharing(RUN, SharingReport::EvaluatedBound(result)));
+        self.ledger.get_job(RUN.job_id).unwrap().record.bound
+    }
+
+    fn take_recipients(&mut self, create_update: fn(BlobHash) -> SharingUpdate) -> Vec<u32> {
+        let expected = ToWorker::Sharing(create_update(get_certificate_hash()));
+        let mut recipients = Vec::new();
+        for (&connection, inbox) in &mut self.inboxes {
+            recipients.extend(inbox.extract_if(.., |message| *message == expected).map(|_| connection));
+        }
+        recipients
+    }
+
+    fn take_confirmers(&mut self) -> Vec<u32> {
+        self.take_recipients(SharingUpdate::EvaluateCertificate)
+    }
+}
+
+#[test]
+fn one_other_worker_confirms_a_claim_in_a_team_of_any_size() {
+    for member_count in [2, 200] {
+        let mut fixture = Fixture::create_team(member_count);
+        fixture.claim_bound(5.0);
+        assert_eq!(fixture.take_confirmers(), [1]);
+        assert_eq!(fixture.send_evaluation(0, 5.0), NO_BOUND);
+        assert_eq!(fixture.send_evaluation(1, 1e9), 5.0);
+        assert_eq!(fixture.take_recipients(SharingUpdate::ReleaseCertificate), [0]);
+        assert!(fixture.take_confirmers().is_empty() && fixture.closed.is_empty());
+    }
+}
+
+#[test]
+fn confirmer_is_on_another_machine_if_possible() {
+    let mut fixture = Fixture::create_team(1);
+    for (connection, cache_id) in [(1, 0), (2, 2)] {
+        fixture.shared_cache_id = Some(cache_id);
+        fixture.add_member(connection);
+    }
+    fixture.claim_bound(5.0);
+    assert_eq!(fixture.take_confirmers(), [2]);
+}
+
+#[test]
+fn only_worker_confirms_or_refutes_its_own_claim() {
+    for (claim, expected_closed) in [(5.0, vec![]), (f64::INFINITY, vec![0])] {
+        let mut fixture = Fixture::create_team(1);
+        fixture.claim_bound(claim);
+        assert_eq!(fixture.take_confirmers(), [0]);
+        assert_eq!(fixture.send_evaluation(0, 5.0), 5.0);
+        assert_eq!(fixture.closed, expected_closed);
+    }
+}
+
+#[test]
+fn claim_waits_for_a_loading_worker_until_a_timeout() {
+    for is_loaded in [true, false] {
+        let mut fixture = Fixture::create_team(1);
+        fixture.register_worker(1, 1, None);
+        fixture.claim_bound(5.0);
+        fixture.advance_time(9, &[0, 1]);
+        assert!(fixture.take_confirmers().is_empty());
+        if is_loaded {
+            fixture.join_team(1);
+        }
+        fixture.advance_time(1, &[0, 1]);
+        assert_eq!(fixture.take_confirmers(), [u32::from(is_loaded)]);
+    }
+}
+
+#[test]
+fn lost_confirmer_is_replaced_at_once() {
+    let mut fixture = Fixture::create_team(3);
+    fixture.claim_bound(5.0);
+    for connection in [1, 2] {
+        assert_eq!(fixture.take_confirmers(), [connection]);
+        fixture.crash_worker(connection);
+    }
+    assert_eq!(fixture.take_confirmers(), [0]);
+    assert_eq!(fixture.send_evaluation(0, 5.0), 5.0);
+}
+
+#[test]
+fn slow_confirmer_gets_a_backup_and_is_then_avoided() {
+    let mut fixture = Fixture::create_team(3);
+    fixture.claim_bound(5.0);
+    fixture.advance_time(2, &[0, 1, 2]);
+    assert_eq!(fixture.take_confirmers(), [1, 2]);
+    assert_eq!(fixture.send_evaluation(2, 5.0), 5.0);
+    assert_eq!(fixture.take_recipients(SharingUpdate::ReleaseCertificate), [0, 1]);
+    fixture.claim_bound(6.0);
+    assert_eq!(fixture.take_confirmers(), [2]);
+}
+
+#[test]
+fn author_never_replaces_a_slow_confirmer() {
+    let mut fixture = Fixture::create_team(2);
+    fixture.claim_bound(5.0);
+    fixture.advance_time(60, &[0, 1]);
+    assert_eq!(fixture.take_confirmers(), [1; 5]);
+    assert_eq!(fixture.send_evaluation(1, 5.0), 5.0);
+}
+
+#[test]
+fn third_worker_decides_whether_the_author_or_the_confirmer_is_faulty() {
+    for (third_result, expected_faulty) in [(3.0, 0), (5.0, 1)] {
+        let mut fixture = Fixture::create_team(3);
+        fixture.claim_bound(5.0);
+        assert_eq!(fixture.send_evaluation(1, 3.0), 3.0);
+        assert_eq!((fixture.take_confirmers(), fixture.closed.len()), (vec![1, 2], 0));
+        assert_eq!(fixture.send_evaluation(2, third_result), third_result);
+        assert_eq!(fixture.closed, [expected_faulty]);
+    }
+}
+
+#[test]
+fn two_workers_that_disagree_commit_the_lower_value_and_both_stay() {
+    for (result, expected) in [(3.0, 3.0), (f64::NAN, NO_BOUND)] {
+        let mut fixture = Fixture::create_team(2);
+        fixture.claim_bound(5.0);
+        fixture.send_evaluation(1, result);
+        assert_eq!(fixture.send_evaluation(0, 5.0), expected);
+        assert_eq!(fixture.take_recipients(SharingUpdate::ReleaseCertificate), [0]);
+        assert!(fixture.closed.is_empty());
+    }
+}

@@ -1,0 +1,74 @@
+"""P3: one flipped bit in a worker's copy of the bound ends a job as `optimal`.
+
+The test flips that bit in every copy that a worker holds, in its own child processes. With
+--control, it writes each value back unchanged.
+"""
+
+import os
+import re
+import signal
+import struct
+import time
+from pathlib import Path
+
+import pytest
+
+from support.base import wait_until
+from support.command_cluster import Cluster, require_success, run_shunter
+
+ROUND_COUNT = 4
+
+
+def replace_in_memory(pid, value, replacement):
+    """Returns the number of aligned copies of `value` that it has replaced."""
+    pattern, count = re.compile(re.escape(struct.pack("<d", value))), 0
+    with open(f"/proc/{pid}/mem", "r+b", 0) as memory:
+        for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
+            if line.split()[1] != "rw-p":
+                continue
+            start, end = (int(text, 16) for text in line.split()[0].split("-"))
+            for address in range(start, end, 1 << 24):
+                data = os.pread(memory.fileno(), min(1 << 24, end - address), address)
+                for match in pattern.finditer(data):
+                    if match.start() % 8 == 0:
+                        offset, count = address + match.start(), count + 1
+                        os.pwrite(memory.fileno(), struct.pack("<d", replacement), offset)
+    return count
+
+
+def set_exponent_bit(value):
+    (bits,) = struct.unpack("<Q", struct.pack("<d", value))
+    index = next(index for index in range(52, 62) if not bits >> index & 1)
+    return struct.unpack("<d", struct.pack("<Q", bits | 1 << index))[0]
+
+
+@pytest.mark.parametrize("worker_count", [1, 2])
+def test_bit_flip_proves_false_optimum(directory, is_control, worker_count):
+    path = directory / "rail.mps"
+    require_success(run_shunter("generate", "rail", "--variables", 20000, "--output", path))
+    with Cluster(directory, replica_count=1) as cluster:
+        cluster.bootstrap_cluster()
+        workers = [
+            cluster.start_worker(f"worker{index}", thread_count=2 // worker_count)
+            for index in range(worker_count)
+        ]
+        job_id, corrupt_bounds = cluster.submit_job(path), []
+
+        def flip_bits():
+            job = cluster.run_command("status", job_id)
+            assert job["status"] == "running", job
+            if job["gap"] is None or job["gap"] > 0.4:
+                return False
+            # Each flip at least doubles the bound, which takes it above the objective.
+            assert all(job["bound"] < bound for bound in corrupt_bounds), job
+            worker = workers[len(corrupt_bounds) % worker_count]
+            corrupt_bound = set_exponent_bit(job["bound"])
+            replacement = job["bound"] if is_control else corrupt_bound
+            worker.send_signal(signal.SIGSTOP)
+            copy_count = replace_in_memory(worker.pid, job["bound"], replacement)
+            worker.send_signal(signal.SIGCONT)
+            corrupt_bounds.extend([corrupt_bound] * (copy_count > 0))
+            time.sleep(1)
+            return len(corrupt_bounds) > ROUND_COUNT
+
+        wait_until(flip_bits, 300, f"{ROUND_COUNT} rounds of flipped bits")
