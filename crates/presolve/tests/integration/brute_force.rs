@@ -108,8 +108,15 @@ fn check_optimum(problem: &Problem, expected: &Answer, mode: Mode, label: &str) 
     };
     assert_close(optimum.objective, expected.objective, label);
     accept_solution(reduced, &mut optimum.values).unwrap();
+    // A reduced row is wider by the rounding error of its reductions.
+    let shift_sides = |sides: &[f64], shift: f64| sides.iter().map(|side| side + shift).collect();
+    let widened = Problem {
+        row_lower: shift_sides(&problem.row_lower, -1e-9),
+        row_upper: shift_sides(&problem.row_upper, 1e-9),
+        ..problem.clone()
+    };
     let restored =
-        accept_solution(problem, &mut presolved.postsolve.restore_solution(&optimum.values));
+        accept_solution(&widened, &mut presolved.postsolve.restore_solution(&optimum.values));
     assert_close(
         restored.unwrap_or_else(|violations| panic!("{label}: {violations:?}")),
         expected.objective,
