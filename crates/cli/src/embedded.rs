@@ -290,7 +290,8 @@ async fn submit_or_resume(
     let job = service.submit_job(submission.clone(), None).await.map_err(|error| match error.code {
         ErrorCode::Conflict => ApiError::bad_input(format!(
             "{} holds the solve of a different model ({}), or of this model with another --fix, \
-             --decomposition, --cutoff, --count, --relax-rows or --change-penalty, or without --audit, \
+             --decomposition, --cutoff, --count, --relax-rows, --change-penalty or \
+             --feasibility-tolerance, or without --audit, \
              or of an earlier version that read the file differently; pass another --data-dir. \
              `shunter recover --data-dir {} --solution FILE` writes the stored solution, for --start",
             directory.display(),

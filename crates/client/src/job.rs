@@ -134,6 +134,16 @@ pub struct ModelSummary {
     /// Present and true if the job was submitted with `variable_keys`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_variable_keys: bool,
+    /// The rows and variables whose sides or bounds have an allowance. Omitted if there are none.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub allowance_count: usize,
+    /// Up to 10 of their names.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub allowance_names: Vec<String>,
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 /// What became of a starting solution.

@@ -13,6 +13,7 @@ use shunter_reformulate::{
 use tokio_util::sync::CancellationToken;
 
 use super::{
+    detail::list_allowance_names,
     request::MAX_LABEL_BYTES,
     start::{PreparedStart, parse_fixings, parse_upload, prepare_start},
     submission::{Submission, get_content},
@@ -58,7 +59,7 @@ pub fn build_job(
         build_reformulation_options(&submission.options, &model, reference, earlier_model)?;
     // The name may come from the file name, which is no part of the model's identity.
     let name = std::mem::take(&mut model.name);
-    let summary = ModelSummary {
+    let mut summary = ModelSummary {
         name: name[..name.floor_char_boundary(MAX_LABEL_BYTES)].to_owned(),
         hash: String::new(),
         is_maximization: model.sense == shunter_model::Sense::Maximize,
@@ -68,6 +69,8 @@ pub fn build_job(
         nonzero_count: model.problem.nonzero_count(),
         fixed_count,
         has_variable_keys: !keys.is_empty(),
+        allowance_count: 0,
+        allowance_names: Vec::new(),
     };
     let parse_blocks = |upload: Upload| {
         shunter_model::parse_decomposition(&*upload.content, &upload.file_name, &model)
@@ -82,6 +85,7 @@ pub fn build_job(
         (!options.relaxed_rows.is_empty()).then(|| started_at.elapsed().as_secs_f64());
     model.linear.problem = model.linear.problem.round_integer_rows();
     model.literal_sides = literal_sides;
+    (summary.allowance_count, summary.allowance_names) = list_allowance_names(&model);
     check_integer_magnitudes(&model.linear)?;
     row_blocks.iter_mut().for_each(|blocks| blocks.resize(model.linear.problem.row_count(), None));
     let solutions = job_solution.iter().chain(&file_solution);

@@ -4,6 +4,7 @@ mod audit;
 mod audit_decomposition;
 mod change;
 mod cluster;
+mod detail;
 mod error;
 mod estimate;
 mod events;

@@ -190,7 +190,7 @@ fn warn_about_names(option: &str, matched: &MatchedSolution) -> Vec<String> {
     warnings
 }
 
-fn select_examples<'a>(names: impl IntoIterator<Item = &'a String>) -> Vec<String> {
+pub fn select_examples<'a>(names: impl IntoIterator<Item = &'a String>) -> Vec<String> {
     let shorten_name = |name: &String| match name.len() > MAX_EXAMPLE_BYTES {
         true => format!("{}...", &name[..name.floor_char_boundary(MAX_EXAMPLE_BYTES - 3)]),
         false => name.clone(),
@@ -198,7 +198,7 @@ fn select_examples<'a>(names: impl IntoIterator<Item = &'a String>) -> Vec<Strin
     names.into_iter().take(MAX_EXAMPLE_COUNT).map(shorten_name).collect()
 }
 
-fn list_examples(names: &[String], total_count: usize) -> String {
+pub fn list_examples(names: &[String], total_count: usize) -> String {
     let shown = select_examples(names);
     match total_count {
         0 => String::new(),

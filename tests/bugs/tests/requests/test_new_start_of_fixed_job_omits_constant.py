@@ -22,7 +22,6 @@ End
 
 
 @pytest.mark.parametrize("command", ["update", "resume"])
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The fixed columns are not stored")
 def test_new_start_of_fixed_job_omits_constant(directory, is_control, command):
     start_text = "=obj= 6\ny 3\n" + ("ONE_VAR_CONSTANT 1\n" if is_control else "")
     for name, text in [("model.lp", MODEL), ("fix.sol", "x 0\n"), ("start.sol", start_text)]:
