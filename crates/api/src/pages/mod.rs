@@ -161,7 +161,10 @@ fn tabulate_options(job: &JobStatus) -> Table {
             format_optional(Some(options.relax_rows.join(", ")).filter(|text| !text.is_empty())),
         ),
         ("Change penalty", format_objective(options.change_penalty)),
-        ("Feasibility tolerance", format_optional(options.feasibility_tolerance.map(|value| format!("{value:e}")))),
+        (
+            "Feasibility tolerance",
+            format_optional(options.feasibility_tolerance.map(|value| format!("{value:e}"))),
+        ),
         ("Count", options.count.to_string()),
         ("Audit", options.audit.to_string()),
         ("Seed", options.seed.to_string()),

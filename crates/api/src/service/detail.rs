@@ -3,10 +3,12 @@
 use shunter_client::{JobState, ModelSummary};
 use shunter_reformulate::JobModel;
 
-use super::{start::{list_examples, select_examples}, status::JobMetadata};
+use super::{
+    start::{list_examples, select_examples},
+    status::JobMetadata,
+};
 
-const COMPLETE_FIXING_NOTE: &str =
-    "--fix lists every variable, so the tolerance of `shunter check` decides whether that point is feasible";
+const COMPLETE_FIXING_NOTE: &str = "--fix lists every variable, so the tolerance of `shunter check` decides whether that point is feasible";
 
 /// Returns the number of rows and columns with an allowance, and the first of their names.
 pub fn list_allowance_names(model: &JobModel) -> (usize, Vec<String>) {
@@ -20,8 +22,14 @@ pub fn list_allowance_names(model: &JobModel) -> (usize, Vec<String>) {
 }
 
 /// If the job `has_conflict`, its `message` names those rows, and says whether a tolerance could resolve them.
-pub fn build_detail(message: Option<&str>, state: JobState, has_conflict: bool, metadata: &JobMetadata) -> Option<String> {
-    let ModelSummary { fixed_count, column_count, allowance_count, ref allowance_names, .. } = metadata.model;
+pub fn build_detail(
+    message: Option<&str>,
+    state: JobState,
+    has_conflict: bool,
+    metadata: &JobMetadata,
+) -> Option<String> {
+    let ModelSummary { fixed_count, column_count, allowance_count, ref allowance_names, .. } =
+        metadata.model;
     let note = if fixed_count > 0 && fixed_count == column_count {
         state.is_finished().then(|| COMPLETE_FIXING_NOTE.to_owned())
     } else {
@@ -33,5 +41,9 @@ pub fn build_detail(message: Option<&str>, state: JobState, has_conflict: bool, 
             )
         })
     };
-    message.map(str::to_owned).into_iter().chain(note).reduce(|text, note| format!("{text}; {note}"))
+    message
+        .map(str::to_owned)
+        .into_iter()
+        .chain(note)
+        .reduce(|text, note| format!("{text}; {note}"))
 }

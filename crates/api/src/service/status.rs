@@ -13,9 +13,8 @@ use super::estimate::estimate_completion;
 
 /// Workers report thread time in batches, so shorter means would be noisy.
 const MIN_UTILIZATION_INTERVAL_SECONDS: f64 = 2.0;
-/// The message of a feasible start that the leader has left to a worker.
-pub const INACCURATE_START_MESSAGE: &str =
-    "as given, the rounding of its values may change its objective";
+/// The message of a start that `shunter check` accepts, and that the leader has left to a worker.
+pub const INACCURATE_START_MESSAGE: &str = "as given, it uses the feasibility tolerance";
 
 /// What the API stores with a job, as JSON, and the ledger does not interpret.
 #[derive(Serialize, Deserialize)]

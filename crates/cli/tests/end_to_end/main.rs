@@ -20,4 +20,5 @@ mod requests;
 mod stored_cluster;
 mod stored_fixings;
 mod stored_job;
+mod tolerances;
 mod workers;

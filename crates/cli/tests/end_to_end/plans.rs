@@ -114,7 +114,7 @@ fn start_that_undercuts_the_bound_by_tolerance_is_not_accepted_as_given() {
     cluster.run_json("update 1 --start start.sol");
     let job = cluster.wait_for_status("1", |job| job["start"]["outcome"] != "pending");
     assert_eq!(job["start"]["outcome"], "repaired");
-    assert_contains(&job["start"].to_string(), "feasibility tolerance to be 5.0e3 better");
+    assert_contains(&job["start"].to_string(), "uses the feasibility tolerance");
     assert!(job["objective"].as_f64() >= Some(1e10), "{job}");
 }
 
@@ -134,7 +134,7 @@ fn start_that_gains_from_the_tolerance_is_solved_again_without_a_bound() {
         cluster.run_json(&format!("{command} --start start.sol"));
         let job = cluster.wait_for_status(job_id, |job| job["start"]["outcome"] != "pending");
         assert_eq!(job["start"]["outcome"], "repaired");
-        assert_contains(&job["start"].to_string(), "feasibility tolerance to be 5.0e5 better");
+        assert_contains(&job["start"].to_string(), "uses the feasibility tolerance");
         assert!(job["objective"].as_f64() >= Some(1e8), "{job}");
         cluster.run_json(&format!("cancel {job_id}"));
     }
@@ -149,6 +149,7 @@ fn start_that_gains_from_the_tolerance_through_further_rows_is_not_the_optimum()
     for start in ["x 0.99995\ny 0.5\nz 500\nn 0\n", "x 0.999995\ny 0.95\nz 950\nn 0\n"] {
         cluster.write_file("start.sol", start);
         let job = cluster.run_json("submit chain.lp --start start.sol");
+        let job = cluster.run_json(&format!("wait {}", job["job_id"].as_str().unwrap()));
         assert_eq!(job["start"]["outcome"], "repaired");
         assert!((job["objective"].as_f64().unwrap() - 1000.0).abs() < 1e-6, "{job}");
     }
