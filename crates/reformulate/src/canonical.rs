@@ -14,8 +14,15 @@ pub fn canonicalize_model(
         &logic.enforce_indicators(&model.problem, |_| true),
         &canonical_logic.enforce_indicators(&problem, |_| true),
     );
-    if let Some(values) = find_checked_point(model, logic, options) {
-        admit_point(&mut problem, &mut canonical_logic, values);
+    if let Some(values) = find_fixed_point(&problem, options) {
+        if check_solution(model, logic, &values, options.feasibility_tolerance)
+            .violations
+            .is_empty()
+        {
+            admit_point(&mut problem, &mut canonical_logic, values);
+        } else {
+            restrict_to_point(&mut problem, &values);
+        }
     }
     (model.problem, *logic) = (problem, canonical_logic);
     literal_sides
@@ -45,22 +52,24 @@ fn list_literal_sides(literal: &Problem, canonical: &Problem) -> LiteralSides {
     }
 }
 
-/// Returns the fixed values, if every column has one and `shunter check` accepts them.
-fn find_checked_point(
-    model: &Model,
-    logic: &Logic,
-    options: &AllowanceOptions,
-) -> Option<Vec<f64>> {
-    let column_count = model.problem.column_count();
-    let mut values = (options.fixings.len() == column_count && column_count > 0)
-        .then(|| vec![0.0; column_count])?;
+/// Returns the values of the fixings, if every column has one.
+fn find_fixed_point(problem: &Problem, options: &AllowanceOptions) -> Option<Vec<f64>> {
+    let fixed_count = options.fixings.len();
+    let mut values = (fixed_count == problem.column_count() && fixed_count > 0)
+        .then(|| vec![0.0; fixed_count])?;
     for &(column, value) in &options.fixings {
         values[column] = value;
     }
-    check_solution(model, logic, &values, options.feasibility_tolerance)
-        .violations
-        .is_empty()
-        .then_some(values)
+    Some(values)
+}
+
+/// Keeps each column of `problem` from moving off its element of `values`.
+fn restrict_to_point(problem: &mut Problem, values: &[f64]) {
+    let combine = |bounds: &[f64], select: fn(f64, f64) -> f64| {
+        bounds.iter().zip(values).map(|(&bound, &value)| select(bound, value)).collect()
+    };
+    problem.column_lower = combine(&problem.column_lower, f64::max);
+    problem.column_upper = combine(&problem.column_upper, f64::min);
 }
 
 /// Makes `values` the one solution of `problem` and `logic`.

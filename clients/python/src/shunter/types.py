@@ -55,6 +55,7 @@ class JobOptions(JobUpdate, total=False):
     # One or several of "PATTERN" and "PATTERN=PENALTY".
     relax_rows: str | Sequence[str]
     change_penalty: float
+    feasibility_tolerance: float
     # The field of the HTTP API, which the Pyomo plugin sets. Only for a cluster.
     variable_keys: StrPath
 

@@ -125,10 +125,11 @@ impl Service {
         spec: &JobSpec,
         start: PreparedStart,
     ) -> Result<CheckedStart, ApiError> {
-        let PreparedStart { blob, feasible_values, problem, .. } = start;
+        let PreparedStart { blob, feasible_values, is_nearly_feasible, problem, .. } = start;
         let (blob, limit) = (self.put_blob(blob).await?, spec.options.objective_limit);
         let Some(values) = feasible_values else {
-            return Ok(CheckedStart::create_pending(blob, String::new()));
+            let message = if is_nearly_feasible { INACCURATE_START_MESSAGE } else { "" };
+            return Ok(CheckedStart::create_pending(blob, message.to_owned()));
         };
         let examine_values = move || {
             let is_within_limit =

@@ -27,6 +27,8 @@ pub struct PreparedStart {
     pub blob: Bytes,
     /// The whole point, if the start is complete and feasible.
     pub feasible_values: Option<Vec<f64>>,
+    /// Whether the start is complete, and feasible within 1e-6.
+    pub is_nearly_feasible: bool,
     /// The problem that the point refers to.
     pub problem: Problem,
     pub name_match: StartMatch,
@@ -68,9 +70,10 @@ pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> PreparedStart 
         !values[column].is_nan() && fit_value(problem, column, values[column]).is_none()
     };
     let mut violated_column_count = (0..column_count).filter(is_outside_domain).count();
-    let (is_feasible, violated_rows) = match matched.missing_columns.is_empty()
-        && violated_column_count == 0
-    {
+    let is_in_domain = matched.missing_columns.is_empty() && violated_column_count == 0;
+    let violated_rows = find_violated_rows(problem, &values);
+    let is_nearly_feasible = is_in_domain && violated_rows.is_empty();
+    let (is_feasible, violated_rows) = match is_in_domain {
         true => {
             let violations = accept_solution(problem, &mut values).err().unwrap_or_default();
             let (rows, columns): (Vec<&_>, Vec<&_>) =
@@ -78,7 +81,7 @@ pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> PreparedStart 
             violated_column_count = columns.iter().filter(|item| item.index < column_count).count();
             (violations.is_empty(), rows.iter().map(|item| item.index).collect())
         }
-        false => (false, find_violated_rows(problem, &values)),
+        false => (false, violated_rows),
     };
     let name_match = StartMatch {
         matched_count: matched.listed_values.len(),
@@ -102,6 +105,7 @@ pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> PreparedStart 
     PreparedStart {
         blob,
         feasible_values: is_feasible.then_some(values),
+        is_nearly_feasible,
         problem: problem.clone(),
         name_match,
         warnings,
