@@ -16,6 +16,7 @@ mod request;
 mod resubmit;
 mod solution;
 mod start;
+mod start_checks;
 mod status;
 mod streaming;
 mod submission;
@@ -53,6 +54,7 @@ pub struct Service {
     initial_members: Arc<[Member]>,
     cached_model: Arc<tokio::sync::Mutex<model_cache::ModelCache>>,
     cached_plans: Arc<Mutex<plan::PlanCache>>,
+    start_checks: Arc<start_checks::StartChecks>,
     /// Held from the proposal of a client's change until its reply has been read.
     change_lock: Arc<tokio::sync::Mutex<()>>,
     /// The lock of each membership request in progress, by the hash of its id.
@@ -80,6 +82,7 @@ impl Service {
             initial_members: initial_members.into(),
             cached_model: Arc::default(),
             cached_plans: Arc::default(),
+            start_checks: Arc::default(),
             change_lock: Arc::default(),
             membership_locks: Arc::default(),
             checked_inherited_job: Arc::default(),

@@ -1,6 +1,12 @@
 //! A job's best solution, with the names of its model.
 
-use std::sync::Arc;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use shunter_acceptance::accept_solution;
 use shunter_client::{ApiError, ErrorCode, JobHistory, JobSolution, JobStatus};
@@ -9,7 +15,7 @@ use shunter_ledger::{
 };
 use shunter_model::{MAX_ALLOWANCE, Problem, decode_solution, write_named_values};
 use shunter_reformulate::JobModel;
-use shunter_search::is_objective_accurate;
+use shunter_search::{CompletedStart, complete_start};
 use shunter_transport::run_blocking;
 use tokio::sync::Semaphore;
 
@@ -18,10 +24,13 @@ use super::{
     error::convert_error,
     parse_job_id,
     start::PreparedStart,
-    status::{INACCURATE_START_MESSAGE, JobMetadata, convert_state, describe_history},
+    status::{CHECK_TIMEOUT_MESSAGE, JobMetadata, convert_state, describe_history},
 };
 
+/// A submit has up to two starts, and clients wait 300 s for its reply. They repeat a change for 150 s.
+const START_CHECK_TIMEOUT: Duration = Duration::from_secs(100);
 const ACCEPTED_START_MESSAGE: &str = "feasible as given";
+const INACCURATE_START_MESSAGE: &str = "as given, it uses the feasibility tolerance";
 
 /// Bounds the memory in which solution files are built. Further requests wait.
 static SOLUTION_PERMITS: Semaphore = Semaphore::const_new(4);
@@ -119,29 +128,26 @@ impl Service {
         }))
     }
 
-    /// Stores a start of the job `spec`. One that needs a completion or a repair is left to a worker.
+    /// Stores a start of the job `spec`. One that is feasible within 1e-6 gets its completion as its
+    /// solution. Any other is left to a worker, and so is one whose completion takes too long.
     pub(super) async fn check_start(
         &self,
         spec: &JobSpec,
         start: PreparedStart,
     ) -> Result<CheckedStart, ApiError> {
-        let PreparedStart { blob, feasible_values, is_nearly_feasible, problem, .. } = start;
+        let PreparedStart { blob, feasible_values, problem, .. } = start;
         let (blob, limit) = (self.put_blob(blob).await?, spec.options.objective_limit);
-        let Some(values) = feasible_values else {
-            let message = if is_nearly_feasible { INACCURATE_START_MESSAGE } else { "" };
-            return Ok(CheckedStart::create_pending(blob, message.to_owned()));
+        let create_pending =
+            |message: &str| Ok(CheckedStart::create_pending(blob, message.to_owned()));
+        let Some(values) = feasible_values else { return create_pending("") };
+        let check = move |stop: &AtomicBool| {
+            complete_start(&problem, values, limit, &|| stop.load(Relaxed))
         };
-        let examine_values = move || {
-            let is_within_limit =
-                limit.is_none_or(|limit| problem.is_objective_within(&values, limit));
-            (is_objective_accurate(&problem, &values), is_within_limit, values)
-        };
-        match run_blocking(examine_values).await {
-            (false, ..) => {
-                Ok(CheckedStart::create_pending(blob, INACCURATE_START_MESSAGE.to_owned()))
-            }
-            (true, false, _) => Ok(CheckedStart::create_beyond_cutoff(blob)),
-            (true, true, values) => self.accept_start(spec, blob, values).await,
+        let key = (spec.model, blob, START_CHECK_TIMEOUT, limit.map(f64::to_bits));
+        match self.start_checks.run_check(key, check).await {
+            None => create_pending(CHECK_TIMEOUT_MESSAGE),
+            Some(None) => create_pending(INACCURATE_START_MESSAGE),
+            Some(Some(completed)) => self.accept_start(spec, blob, completed).await,
         }
     }
 
@@ -154,13 +160,21 @@ impl Service {
         replaced_job: JobId,
     ) -> Result<CheckedStart, ApiError> {
         let (problem, limit) = (start.problem.clone(), spec.options.objective_limit);
-        let stored_values = self.load_values(&self.read_record(replaced_job).await?).await?;
-        let select_values = move || {
-            let mut values = stored_values?;
-            is_feasible_within_limit(&problem, &mut values, limit).then_some(values)
+        let record = self.read_record(replaced_job).await?;
+        let stored_solution = record.get_objective().zip(self.load_values(&record).await?);
+        let select_solution = move || {
+            let (objective, mut values) = stored_solution?;
+            is_feasible_within_limit(&problem, &mut values, limit).then_some(CompletedStart {
+                objective,
+                values,
+                is_repaired: false,
+                is_within_limit: true,
+            })
         };
-        match run_blocking(select_values).await {
-            Some(values) => self.accept_start(spec, self.put_blob(start.blob).await?, values).await,
+        match run_blocking(select_solution).await {
+            Some(completed) => {
+                self.accept_start(spec, self.put_blob(start.blob).await?, completed).await
+            }
             None => self.check_start(spec, start).await,
         }
     }
@@ -169,13 +183,21 @@ impl Service {
         &self,
         spec: &JobSpec,
         blob: BlobHash,
-        values: Vec<f64>,
+        completed: CompletedStart,
     ) -> Result<CheckedStart, ApiError> {
-        let verdict = self.coordinator.build_incumbent(spec.model, None, None, values).await;
+        let CompletedStart { objective, values, is_repaired, is_within_limit } = completed;
+        if !is_within_limit {
+            return Ok(CheckedStart::create_beyond_cutoff(blob));
+        }
+        let verdict =
+            self.coordinator.build_incumbent(spec.model, None, Some(objective), values).await;
         let Ok(solution) = verdict.map_err(convert_error)? else {
             return Ok(CheckedStart::create_pending(blob, String::new()));
         };
-        let (outcome, message) = (StartOutcome::Accepted, ACCEPTED_START_MESSAGE.to_owned());
+        let (outcome, message) = match is_repaired {
+            true => (StartOutcome::Repaired, INACCURATE_START_MESSAGE.to_owned()),
+            false => (StartOutcome::Accepted, ACCEPTED_START_MESSAGE.to_owned()),
+        };
         Ok(CheckedStart { start: Start { blob, outcome, message }, solution: Some(solution) })
     }
 

@@ -25,10 +25,8 @@ static PREPARATION_PERMITS: Semaphore = Semaphore::const_new(4);
 pub struct PreparedStart {
     /// The encoded values, with NaN for an undecided column.
     pub blob: Bytes,
-    /// The whole point, if the start is complete and feasible.
+    /// The whole point, if the start is complete, and feasible within 1e-6.
     pub feasible_values: Option<Vec<f64>>,
-    /// Whether the start is complete, and feasible within 1e-6.
-    pub is_nearly_feasible: bool,
     /// The problem that the point refers to.
     pub problem: Problem,
     pub name_match: StartMatch,
@@ -71,18 +69,18 @@ pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> PreparedStart 
     };
     let mut violated_column_count = (0..column_count).filter(is_outside_domain).count();
     let is_in_domain = matched.missing_columns.is_empty() && violated_column_count == 0;
-    let violated_rows = find_violated_rows(problem, &values);
-    let is_nearly_feasible = is_in_domain && violated_rows.is_empty();
-    let (is_feasible, violated_rows) = match is_in_domain {
-        true => {
-            let violations = accept_solution(problem, &mut values).err().unwrap_or_default();
-            let (rows, columns): (Vec<&_>, Vec<&_>) =
-                violations.iter().partition(|item| item.kind == ViolationKind::Row);
-            violated_column_count = columns.iter().filter(|item| item.index < column_count).count();
-            (violations.is_empty(), rows.iter().map(|item| item.index).collect())
-        }
-        false => (false, violated_rows),
-    };
+    let mut violated_rows = find_violated_rows(problem, &values);
+    let mut is_feasible = is_in_domain && violated_rows.is_empty();
+    if is_in_domain {
+        let violations = accept_solution(problem, &mut values).err().unwrap_or_default();
+        let (rows, columns): (Vec<&_>, Vec<&_>) =
+            violations.iter().partition(|item| item.kind == ViolationKind::Row);
+        violated_column_count = columns.iter().filter(|item| item.index < column_count).count();
+        violated_rows = rows.iter().map(|item| item.index).collect();
+        is_feasible |= violations.iter().all(|item| {
+            (item.value - item.limit).abs() <= compute_check_tolerance(item.value.abs())
+        });
+    }
     let name_match = StartMatch {
         matched_count: matched.listed_values.len(),
         unknown_name_count: matched.unknown_names.len(),
@@ -105,7 +103,6 @@ pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> PreparedStart 
     PreparedStart {
         blob,
         feasible_values: is_feasible.then_some(values),
-        is_nearly_feasible,
         problem: problem.clone(),
         name_match,
         warnings,

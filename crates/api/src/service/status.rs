@@ -13,8 +13,9 @@ use super::estimate::estimate_completion;
 
 /// Workers report thread time in batches, so shorter means would be noisy.
 const MIN_UTILIZATION_INTERVAL_SECONDS: f64 = 2.0;
-/// The message of a start that `shunter check` accepts, and that the leader has left to a worker.
-pub const INACCURATE_START_MESSAGE: &str = "as given, it uses the feasibility tolerance";
+/// The message of a feasible start that the leader has left to a worker.
+pub const CHECK_TIMEOUT_MESSAGE: &str =
+    "its check timed out in the coordinator, and is left to a worker of the running job";
 
 /// What the API stores with a job, as JSON, and the ledger does not interpret.
 #[derive(Serialize, Deserialize)]
@@ -165,9 +166,9 @@ pub fn describe_start(
     let (outcome, message) = match start.outcome {
         ledger::StartOutcome::Pending if record.status.is_active() => (StartOutcome::Pending, ""),
         ledger::StartOutcome::Pending
-            if record.is_resumable() && start.message == INACCURATE_START_MESSAGE =>
+            if record.is_resumable() && start.message == CHECK_TIMEOUT_MESSAGE =>
         {
-            (StartOutcome::Pending, INACCURATE_START_MESSAGE)
+            (StartOutcome::Pending, CHECK_TIMEOUT_MESSAGE)
         }
         ledger::StartOutcome::Pending if start.message.is_empty() => {
             (StartOutcome::Ignored, "the job ended before its repair")

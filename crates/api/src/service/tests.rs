@@ -12,7 +12,7 @@ use tempfile::TempDir;
 
 use super::{
     Service,
-    status::{INACCURATE_START_MESSAGE, describe_start},
+    status::{CHECK_TIMEOUT_MESSAGE, describe_start},
 };
 use crate::http::memory::Reservation;
 
@@ -32,11 +32,11 @@ async fn start_service() -> (Service, TempDir) {
 }
 
 #[tokio::test]
-async fn start_stays_pending_in_a_stopped_job_only_if_it_is_feasible() {
+async fn start_stays_pending_in_a_stopped_job_only_if_its_check_timed_out() {
     let (service, _directory) = start_service().await;
     let blob = service.coordinator.put_blob("content".into()).await.unwrap();
     for (id, message, expected) in
-        [(1, INACCURATE_START_MESSAGE, StartOutcome::Pending), (2, "", StartOutcome::Ignored)]
+        [(1, CHECK_TIMEOUT_MESSAGE, StartOutcome::Pending), (2, "", StartOutcome::Ignored)]
     {
         let (name, options, metadata) = Default::default();
         let spec = JobSpec { request_id: id.to_string(), name, model: blob, options, metadata };

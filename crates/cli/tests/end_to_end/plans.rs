@@ -149,7 +149,6 @@ fn start_that_gains_from_the_tolerance_through_further_rows_is_not_the_optimum()
     for start in ["x 0.99995\ny 0.5\nz 500\nn 0\n", "x 0.999995\ny 0.95\nz 950\nn 0\n"] {
         cluster.write_file("start.sol", start);
         let job = cluster.run_json("submit chain.lp --start start.sol");
-        let job = cluster.run_json(&format!("wait {}", job["job_id"].as_str().unwrap()));
         assert_eq!(job["start"]["outcome"], "repaired");
         assert!((job["objective"].as_f64().unwrap() - 1000.0).abs() < 1e-6, "{job}");
     }

@@ -5,6 +5,7 @@
 mod accuracy;
 mod components;
 mod nearest_point;
+mod start;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +13,7 @@ use shunter_acceptance::{accept_solution, find_violations, select_objective};
 use shunter_model::{Problem, Violation, ViolationKind};
 
 pub(crate) use self::accuracy::get_negligible_gap;
+pub use self::start::{CompletedStart, complete_start};
 use self::{
     accuracy::{ErrorBudget, has_only_rounding_error, iterate_violations},
     components::{Component, iterate_components},
@@ -60,7 +62,7 @@ pub(crate) fn complete_solution(
 }
 
 /// Returns whether the objective of the accepted solution `values` needs no completion to be trusted.
-pub fn is_objective_accurate(problem: &Problem, values: &[f64]) -> bool {
+fn is_objective_accurate(problem: &Problem, values: &[f64]) -> bool {
     let (components, budget) = find_violated_components(problem, values);
     components.iter().all(|component| {
         let (part, given) = component.extract_problem(problem, values);
