@@ -242,5 +242,7 @@ fn snap_integer_side(side: f64) -> f64 {
     let nearest = side.round() + 0.0;
     let ulp = nearest.abs().next_up() - nearest.abs();
     let noise = (2.0 * ulp).clamp(INTEGER_SIDE_NOISE, EQUATION_ALLOWANCE);
-    if (nearest - side).abs() <= noise { nearest } else { side }
+    let is_near =
+        (nearest - side).abs() <= 2.0 * noise && add_decimals(nearest, -side).abs() <= noise;
+    if is_near { nearest } else { side }
 }
