@@ -137,9 +137,10 @@ impl Coordinator {
         let unix_ms = (self.shared.wall_clock)();
         if self.read_local(|ledger| ledger.may_have_unmarked_jobs) {
             let action = Action::MarkInheritedJobs;
-            drop(self.replica.propose(Command { unix_ms, clock, action }));
+            drop(self.replica.propose(Command { unix_ms, clocks: Vec::from_iter(clock), action }));
         }
-        let commit = self.replica.propose(Command { unix_ms, clock, action });
+        let commit =
+            self.replica.propose(Command { unix_ms, clocks: Vec::from_iter(clock), action });
         async move { Ok(commit.await??) }
     }
 

@@ -18,7 +18,7 @@ mod term;
 mod vectors;
 
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError, WallClock};
-pub use machine::{LedgerMachine, LedgerReplica};
+pub use machine::{LedgerMachine, LedgerReplica, StoredLedger};
 pub use shunter_protocol::Heaviness;
 pub use shunter_scheduler::{
     ClusterSummary, LiveJob, Phase, RampUp, SchedulerConfig, SchedulerMetrics, WorkerSummary,

@@ -9,8 +9,8 @@ use clap::Parser;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_ledger::{
-    Action, BlobHash, Command, JobId, JobSpec, Ledger, OpenTree, Preparation, RefinementBatch,
-    WorkerId,
+    Action, BlobHash, Command, JobId, JobSpec, Ledger, NewJob, OpenTree, Operation, Preparation,
+    RefinementBatch, WorkerId,
 };
 use shunter_tree::{Branch, LeafId, Refinement, Subtree, SubtreeNode};
 
@@ -65,8 +65,8 @@ fn main() {
         measure_call(|| ids.chunks(LEAVES_PER_ASSIGNMENT).map(count_nodes).sum::<usize>());
     println!("paths: {:.1} million nodes/s", node_count as f64 / duration.as_secs_f64() / 1e6);
 
-    let (bytes, write_duration) = measure_call(|| postcard::to_stdvec(&snapshot).unwrap());
-    let (restored, read_duration) = measure_call(|| postcard::from_bytes(&bytes).unwrap());
+    let (bytes, write_duration) = measure_call(|| snapshot.encode_snapshot());
+    let (restored, read_duration) = measure_call(|| Ledger::decode_snapshot(&bytes).unwrap());
     println!(
         "snapshot: {:.1} bytes a leaf; write {write_duration:.2?}; restore {read_duration:.2?}",
         bytes.len() as f64 / get_tree(&restored).leaf_count() as f64
@@ -83,7 +83,7 @@ impl Workload {
             options: Default::default(),
             metadata: Default::default(),
         };
-        apply_action(&mut ledger, Action::Submit { spec, starts: Vec::new(), replaced_job: None });
+        apply_action(&mut ledger, Operation::Submit(NewJob::from_spec(spec)).into());
         let preparation = Preparation::Presolved { blob, lattice: None };
         apply_action(&mut ledger, Action::Prepare(JOB, preparation));
         let leaves = vec![(get_tree(&ledger).root_id(), 50_000.0)];
@@ -131,7 +131,7 @@ impl Workload {
 }
 
 fn apply_action(ledger: &mut Ledger, action: Action) {
-    ledger.apply(Command { unix_ms: 0, clock: None, action }).expect("the job is running");
+    ledger.apply(Command { unix_ms: 0, clocks: Vec::new(), action }).expect("the job is running");
 }
 
 fn get_tree(ledger: &Ledger) -> &OpenTree {

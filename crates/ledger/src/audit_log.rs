@@ -17,6 +17,7 @@ const ARCHIVE_COUNT_PER_DOUBLING: usize = 64;
 
 /// Moves the oldest refinements of an [`AuditLog`] from memory to a blob.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct AuditArchive {
     /// The number of earlier blobs.
     pub index: usize,
@@ -26,11 +27,11 @@ pub struct AuditArchive {
 
 /// Clones share their chunks, because snapshots and exports clone the log under the ledger's lock.
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct AuditLog {
     chunks: Vec<Arc<Vec<Refinement>>>,
-    /// The refinements before those of `chunks`. [`crate::Ledger::encode_snapshot`] stores it.
-    #[serde(skip)]
-    pub(crate) archives: Vec<AuditArchive>,
+    /// The refinements before those of `chunks`.
+    archives: Vec<AuditArchive>,
 }
 
 impl AuditLog {

@@ -5,20 +5,23 @@ use shunter_policy::TaskKind;
 use shunter_tree::{LeafId, ObjectiveLattice, Refinement, Statistics};
 
 use crate::{
-    AuditArchive, BlobHash, Incumbent, JobId, JobSpec, JobStatus, JobUpgrade, Operation, Outage,
-    Request, RootPart, StartOutcome, WorkerId,
+    AuditArchive, BlobHash, Incumbent, JobId, JobStatus, JobUpgrade, Operation, Outage, Request,
+    RootPart, StartOutcome, WorkerId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Command {
     /// The leader's wall clock. It dates events and enforces deadlines; no proof depends on it.
     pub unix_ms: u64,
-    pub clock: Option<JobClock>,
+    /// One for each running job.
+    pub clocks: Vec<JobClock>,
     pub action: Action,
 }
 
-/// The totals of the running job on the leader's monotonic clock.
+/// The totals of a running job on the leader's monotonic clock.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct JobClock {
     pub job_id: JobId,
     pub running_seconds: f64,
@@ -26,22 +29,9 @@ pub struct JobClock {
     pub connected_thread_seconds: f64,
 }
 
-/// The log stores the variant's index, so a new action goes last.
-///
-/// Clients' writes are [`Self::Request`]. The first five variants are those of storage formats 2 and 3,
-/// and keep their behavior, so that stored logs replay. Their jobs have rule version 0.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub enum Action {
-    /// With `replaced_job`, stops that job and puts this one at the front of the queue.
-    Submit {
-        spec: JobSpec,
-        starts: Vec<BlobHash>,
-        replaced_job: Option<JobId>,
-    },
-    Cancel(JobId),
-    Update(JobId, JobChange),
-    Resume(JobId, JobChange),
-    Delete(JobId),
     /// Only advances the clocks, which enforces time limits and deadlines.
     Tick,
     /// The result of presolve. The first one wins.
@@ -70,6 +60,7 @@ pub enum Action {
     },
     /// As [`Self::CommitSolution`], unless the solution undercuts the bound.
     CommitInexactSolution(JobId, Incumbent),
+    /// A client's write.
     Request(Box<Request>),
     /// Applies only to the audit log of the tree of `tree_epoch`.
     ArchiveAudit {
@@ -86,24 +77,53 @@ pub enum Action {
     ReplicateBlob(BlobHash),
 }
 
-/// New limits for a job, and a starting solution to add. `None` keeps the present value.
+/// New limits for a job.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct JobChange {
+    /// `None` keeps the present value.
     pub gap: Option<f64>,
-    /// `Some(None)` removes the limit. The limit covers the running time of all runs of the job.
-    pub time_limit_seconds: Option<Option<f64>>,
-    pub deadline_unix_ms: Option<Option<u64>>,
-    pub start: Option<BlobHash>,
+    /// The limit covers the running time of all runs of the job.
+    pub time_limit_seconds: LimitChange<f64>,
+    pub deadline_unix_ms: LimitChange<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum LimitChange<T> {
+    #[default]
+    Keep,
+    /// `None` removes the limit.
+    Set(Option<T>),
+}
+
+impl<T> LimitChange<T> {
+    pub(crate) fn update_limit(self, limit: &mut Option<T>) {
+        if let Self::Set(new_limit) = self {
+            *limit = new_limit;
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub enum Preparation {
     Presolved { blob: BlobHash, lattice: Option<ObjectiveLattice> },
-    Infeasible { message: String },
+    Infeasible(Conflict),
+}
+
+/// Why a model is infeasible.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Conflict {
+    /// A sentence for the user, which names the first rows.
+    pub message: String,
+    /// The indices of rows that have no common solution, if known.
+    pub rows: Vec<usize>,
 }
 
 /// One checkpoint of one worker.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct RefinementBatch {
     pub worker: WorkerId,
     /// Consecutive from 0 for each worker and job.
@@ -140,8 +160,7 @@ pub enum Reply {
     Refined(Vec<RefinementOutcome>),
 }
 
-/// A refused command changes no job, apart from its clocks. Snapshots store the variant's index, here
-/// and in [`Reply`], so a new one goes last.
+/// A refused command changes no job, apart from its clocks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum LedgerError {
     #[error("job {0} does not exist")]
@@ -178,18 +197,13 @@ pub enum LedgerError {
 
 impl Command {
     pub fn is_deletion(&self) -> bool {
-        match &self.action {
-            Action::Request(request) => matches!(request.operation, Operation::Delete(_)),
-            action => matches!(action, Action::Delete(_)),
-        }
+        matches!(&self.action, Action::Request(request) if matches!(request.operation, Operation::Delete(_)))
     }
 
     /// Returns the blobs that a replica has to hold before it acknowledges this command.
     pub fn list_blobs(&self) -> Vec<BlobHash> {
         match &self.action {
-            Action::Submit { spec, starts, .. } => [&[spec.model], &starts[..]].concat(),
             Action::Request(request) => request.operation.list_blobs(),
-            Action::Update(_, change) | Action::Resume(_, change) => Vec::from_iter(change.start),
             Action::Prepare(_, Preparation::Presolved { blob, .. }) => vec![*blob],
             Action::CommitSolution(_, incumbent) | Action::CommitInexactSolution(_, incumbent) => {
                 incumbent.list_blobs()

@@ -6,6 +6,7 @@ const POINT_LIMIT: usize = 1024;
 const OUTAGE_LIMIT: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct HistoryPoint {
     pub unix_ms: u64,
     pub running_seconds: f64,
@@ -19,12 +20,14 @@ pub struct HistoryPoint {
 
 /// An interval in which a running job had no leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Outage {
     pub start_unix_ms: u64,
     pub end_unix_ms: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct History {
     /// In order of commit. The first point, the first solution and the latest point are always present.
     pub points: Vec<HistoryPoint>,

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{BlobHash, Job, JobRecord, JobStatus, Reply};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Inheritance {
     /// The model before [`JobUpgrade`], with which a repeated submit is compared.
     pub submitted_model: BlobHash,
@@ -23,6 +24,7 @@ pub struct Inheritance {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct InheritedResult {
     pub status: JobStatus,
     pub bound: f64,
@@ -31,6 +33,7 @@ pub struct InheritedResult {
 
 /// Moves a job whose inherited search is discarded to the current rule version.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct JobUpgrade {
     pub rule_version: u8,
     /// The stored model, normalized as by a submit.

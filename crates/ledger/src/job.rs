@@ -9,9 +9,9 @@ use shunter_tree::{
 };
 
 use crate::{
-    AuditLog, BlobHash, History, HistoryPoint, Incumbent, JobChange, JobClock, JobId, JobRecord,
-    JobSpec, JobStatus, LedgerError, OpenTree, Preparation, RefinementBatch, RefinementOutcome,
-    Reply, RootState, WorkerId,
+    AuditLog, BlobHash, Conflict, History, HistoryPoint, Incumbent, JobChange, JobClock, JobId,
+    JobRecord, JobSpec, JobStatus, LedgerError, LimitChange, OpenTree, Preparation,
+    RefinementBatch, RefinementOutcome, Reply, RootState, WorkerId,
 };
 
 /// Without a new incumbent, the history gets at most one point in this interval.
@@ -20,6 +20,7 @@ const HISTORY_INTERVAL_MS: u64 = 250;
 const PREFETCH_COUNT: usize = 64;
 
 #[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Job {
     pub record: JobRecord,
     pub history: History,
@@ -30,11 +31,8 @@ pub struct Job {
     /// For an audited job, each refinement of the current tree in order, the ledger's own prunes included.
     pub audit_log: AuditLog,
     pub connected_thread_seconds: f64,
-    /// [`crate::Ledger::encode_snapshot`] stores it.
-    #[serde(skip)]
     pub root: RootState,
     /// Identifies the submission in place of the model blob, if that depends on another job's solution.
-    #[serde(skip)]
     pub submission_hash: Option<BlobHash>,
     /// The lowest cutoff that an applied refinement has assumed.
     lowest_cutoff: f64,
@@ -122,10 +120,8 @@ impl Job {
             self.record.epoch += 1;
         }
         let options = &mut self.record.spec.options;
-        options.time_limit_seconds =
-            change.time_limit_seconds.unwrap_or(options.time_limit_seconds);
-        options.deadline_unix_ms = change.deadline_unix_ms.unwrap_or(options.deadline_unix_ms);
-        change.start.into_iter().for_each(|blob| self.add_start(blob));
+        change.time_limit_seconds.update_limit(&mut options.time_limit_seconds);
+        change.deadline_unix_ms.update_limit(&mut options.deadline_unix_ms);
         Ok(())
     }
 
@@ -138,16 +134,18 @@ impl Job {
         let JobRecord { id: job, running_seconds, .. } = self.record;
         let is_expired = |limit_seconds: f64| limit_seconds <= running_seconds;
         match change.time_limit_seconds {
-            Some(Some(limit_seconds)) if is_expired(limit_seconds) => {
+            LimitChange::Set(Some(limit_seconds)) if is_expired(limit_seconds) => {
                 return Err(LedgerError::TimeLimitExpired { job, limit_seconds, running_seconds });
             }
-            None if self.record.spec.options.time_limit_seconds.is_some_and(is_expired) => {
-                change.time_limit_seconds = Some(None);
+            LimitChange::Keep
+                if self.record.spec.options.time_limit_seconds.is_some_and(is_expired) =>
+            {
+                change.time_limit_seconds = LimitChange::Set(None);
             }
             _ => {}
         }
-        if change.deadline_unix_ms.is_none() && self.is_past_deadline(unix_ms) {
-            change.deadline_unix_ms = Some(None);
+        if change.deadline_unix_ms == LimitChange::Keep && self.is_past_deadline(unix_ms) {
+            change.deadline_unix_ms = LimitChange::Set(None);
         }
         Ok(change)
     }
@@ -155,10 +153,10 @@ impl Job {
     pub(crate) fn apply_preparation(&mut self, preparation: Preparation, unix_ms: u64) -> Reply {
         if self.record.presolved_blob.is_some() {
             // The search explains an infeasible root, which it then closes like any leaf.
-            if let (Preparation::Infeasible { message }, None) =
+            if let (Preparation::Infeasible(Conflict { message, rows }), None) =
                 (preparation, &self.record.incumbent)
             {
-                self.record.message = Some(message);
+                (self.record.message, self.record.conflict_rows) = (Some(message), rows);
             }
             return Reply::Ignored;
         }
@@ -168,14 +166,16 @@ impl Job {
                 (self.record.presolved_blob, self.record.lattice) = (Some(blob), lattice);
                 self.tree = self.get_root_id().map(OpenTree::new);
             }
-            Preparation::Infeasible { message } if self.record.incumbent.is_some() => {
+            Preparation::Infeasible(Conflict { message, .. })
+                if self.record.incumbent.is_some() =>
+            {
                 let message = format!(
                     "internal error: a model with a verified solution was presolved as infeasible: {message}"
                 );
                 self.fail_job(message, unix_ms);
             }
-            Preparation::Infeasible { message } => {
-                self.record.message = Some(message);
+            Preparation::Infeasible(Conflict { message, rows }) => {
+                (self.record.message, self.record.conflict_rows) = (Some(message), rows);
                 let is_counting = self.record.spec.options.is_counting;
                 let status = if is_counting { JobStatus::Counted } else { JobStatus::Infeasible };
                 self.finish_job(status, unix_ms);

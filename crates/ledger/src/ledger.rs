@@ -11,26 +11,32 @@ use crate::{
 
 /// The replicated state.
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Ledger {
     jobs: BTreeMap<JobId, Job>,
     /// The active jobs. The first one is running.
     queue: VecDeque<JobId>,
     jobs_by_request_id: BTreeMap<String, JobId>,
     submitted_count: u64,
-    #[serde(skip)]
     pub(crate) requests: RequestLog,
     /// The deadlines of the queued jobs, and outdated ones until they pass.
-    #[serde(skip)]
     deadlines: BTreeSet<(u64, JobId)>,
-    /// The queued jobs that the current command may have ended or given a deadline.
+    /// The queued jobs that the current command may have ended or given a deadline. Empty between commands.
     #[serde(skip)]
     changed_ids: Vec<JobId>,
     /// Whether the leader has to propose [`Action::MarkInheritedJobs`] before any other action.
-    #[serde(skip)]
     pub may_have_unmarked_jobs: bool,
 }
 
 impl Ledger {
+    pub fn encode_snapshot(&self) -> Vec<u8> {
+        shunter_encoding::encode_stored(self).expect("plain data")
+    }
+
+    pub fn decode_snapshot(bytes: &[u8]) -> std::io::Result<Self> {
+        shunter_encoding::decode_stored(bytes)
+    }
+
     pub fn get_job(&self, id: JobId) -> Result<&Job, LedgerError> {
         self.jobs.get(&id).ok_or(LedgerError::UnknownJob(id))
     }
@@ -76,10 +82,10 @@ impl Ledger {
     }
 
     pub fn apply(&mut self, command: Command) -> Result<Reply, LedgerError> {
-        if let Some(clock) = command.clock
-            && let Ok(job) = self.get_running_job_mut(clock.job_id)
-        {
-            job.advance_clock(clock);
+        for clock in command.clocks {
+            if let Ok(job) = self.get_running_job_mut(clock.job_id) {
+                job.advance_clock(clock);
+            }
         }
         let reply = self.apply_action(command.action, command.unix_ms);
         self.advance_queue(command.unix_ms);
@@ -89,14 +95,6 @@ impl Ledger {
     fn apply_action(&mut self, action: Action, unix_ms: u64) -> Result<Reply, LedgerError> {
         match action {
             Action::Request(request) => return self.apply_request(*request, unix_ms),
-            Action::Submit { spec, starts, replaced_job } => {
-                let create_start = |blob| CheckedStart::create_pending(blob, String::new());
-                let starts = starts.into_iter().map(create_start).collect();
-                let job =
-                    NewJob { rule_version: 0, starts, replaced_job, ..NewJob::from_spec(spec) };
-                self.may_have_unmarked_jobs = true;
-                return self.submit_job(job, unix_ms).map(Reply::Submitted);
-            }
             Action::Prepare(id, preparation) => {
                 return Ok(self.get_running_job_mut(id)?.apply_preparation(preparation, unix_ms));
             }
@@ -131,12 +129,6 @@ impl Ledger {
                 return Ok(self.get_running_job_mut(id)?.apply_upgrade(upgrade));
             }
             Action::RaiseBound(id, bound) => self.get_running_job_mut(id)?.raise_leaf_bounds(bound),
-            Action::Cancel(id) => self.cancel_job(id, unix_ms)?,
-            Action::Update(id, change) => {
-                self.get_job_mut(id, JobStatus::is_active)?.change_options(change)?;
-            }
-            Action::Resume(id, change) => self.resume_job(id, change)?,
-            Action::Delete(id) => _ = self.delete_job(id)?,
             Action::Tick => {}
             Action::ArchiveAudit { job, tree_epoch, archive } => {
                 let job = self.get_job_mut(job, |_| true)?;
@@ -167,22 +159,10 @@ impl Ledger {
             return result;
         }
         let result = match operation {
-            Operation::WithPreparation { operation, running_seconds } => {
-                let new_id = JobId(self.submitted_count + 1);
-                let result = self.apply_request(Request { key, operation: *operation }, unix_ms);
-                if let Some(job) = self.jobs.get_mut(&new_id) {
-                    job.record.running_seconds = running_seconds;
-                }
-                return result;
-            }
-            Operation::Replace { job, replaced_objective }
-                if self.is_replacement_outdated(&job, replaced_objective) =>
-            {
+            Operation::Submit(job) if self.is_replacement_outdated(&job) => {
                 return Ok(Reply::Ignored);
             }
-            Operation::Submit(job) | Operation::Replace { job, .. } => {
-                self.submit_job(job, unix_ms).map(Reply::Submitted)
-            }
+            Operation::Submit(job) => self.submit_job(job, unix_ms).map(Reply::Submitted),
             Operation::Change { job, kind, change, start } => {
                 self.change_job(job, kind, change, start, unix_ms).map(|()| Reply::Done)
             }
@@ -206,14 +186,15 @@ impl Ledger {
         result
     }
 
-    fn is_replacement_outdated(&self, job: &NewJob, replaced_objective: Option<f64>) -> bool {
+    fn is_replacement_outdated(&self, job: &NewJob) -> bool {
         let replaced_job = job.replaced_job.and_then(|id| self.jobs.get(&id));
         self.find_job_by_request_id(&job.spec.request_id).is_none()
-            && replaced_job.is_some_and(|job| job.record.get_objective() != replaced_objective)
+            && replaced_job
+                .is_some_and(|replaced| replaced.record.get_objective() != job.replaced_objective)
     }
 
     fn submit_job(&mut self, job: NewJob, unix_ms: u64) -> Result<JobId, LedgerError> {
-        let NewJob { spec, rule_version, submission_hash, starts, replaced_job } = job;
+        let NewJob { spec, rule_version, submission_hash, starts, replaced_job, .. } = job;
         if let Some(job) = self.find_job_by_request_id(&spec.request_id) {
             return job.match_submission(&spec, submission_hash);
         }
@@ -296,7 +277,7 @@ impl Ledger {
         job.quarantined_leaves.clear();
         job.record.quarantined_leaf_count = 0;
         (job.record.status, job.record.finished_unix_ms) = (JobStatus::Queued, None);
-        job.record.message = None;
+        (job.record.message, job.record.conflict_rows) = (None, Vec::new());
         self.queue.push_back(id);
         self.changed_ids.push(id);
         Ok(())
@@ -338,11 +319,6 @@ impl Ledger {
         if !ended_ids.is_empty() {
             self.queue.retain(|id| !ended_ids.contains(id));
         }
-    }
-
-    /// Makes the next command rebuild `deadlines`, which a snapshot does not store.
-    pub(crate) fn mark_queue_changed(&mut self) {
-        self.changed_ids.extend(&self.queue);
     }
 
     fn get_running_job_mut(&mut self, id: JobId) -> Result<&mut Job, LedgerError> {

@@ -23,13 +23,12 @@ mod record;
 mod request;
 mod request_log;
 mod root_state;
-mod snapshot;
 mod starts;
 
 pub use audit_log::{AuditArchive, AuditLog};
 pub use command::{
-    Action, Command, JobChange, JobClock, LedgerError, Preparation, RefinementBatch,
-    RefinementOutcome, Reply,
+    Action, Command, Conflict, JobChange, JobClock, LedgerError, LimitChange, Preparation,
+    RefinementBatch, RefinementOutcome, Reply,
 };
 pub use history::{History, HistoryPoint, Outage};
 pub use ids::{BlobHash, JobId, WorkerId};

@@ -10,6 +10,7 @@ use crate::{BlobHash, Inheritance, JobId};
 pub const RULE_VERSION: u8 = 1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct JobOptions {
     pub gap: f64,
     pub time_limit_seconds: Option<f64>,
@@ -23,6 +24,7 @@ pub struct JobOptions {
 
 /// What a client submits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct JobSpec {
     /// Submissions with one request id create one job.
     pub request_id: String,
@@ -57,6 +59,7 @@ impl JobStatus {
 
 /// A solution that the coordinator has verified against the original model.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Incumbent {
     pub objective: f64,
     pub column_count: usize,
@@ -78,6 +81,7 @@ pub enum StartOutcome {
 
 /// A starting solution, which may be partial or infeasible.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Start {
     pub blob: BlobHash,
     pub outcome: StartOutcome,
@@ -86,6 +90,7 @@ pub struct Start {
 
 /// A job without its tree and history: cheap to clone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct JobRecord {
     pub id: JobId,
     pub spec: JobSpec,
@@ -93,6 +98,8 @@ pub struct JobRecord {
     pub status: JobStatus,
     /// Why the job failed or is infeasible, or by how much the incumbent undercuts the bound.
     pub message: Option<String>,
+    /// See [`crate::Conflict::rows`].
+    pub conflict_rows: Vec<usize>,
     /// Rises whenever the job starts running or its gap changes. Workers then start afresh.
     pub epoch: u64,
     pub presolved_blob: Option<BlobHash>,
@@ -111,9 +118,7 @@ pub struct JobRecord {
     pub finished_unix_ms: Option<u64>,
     /// Selects the rules for cutoffs, bounds and final statuses, so that a stored log replays to the
     /// same state. It is 0 for a job that was submitted under storage format 2 or 3, until its upgrade.
-    #[serde(skip)]
     pub rule_version: u8,
-    #[serde(skip)]
     pub inheritance: Option<Inheritance>,
 }
 
@@ -125,6 +130,7 @@ impl JobRecord {
             starts: Vec::new(),
             status: JobStatus::Queued,
             message: None,
+            conflict_rows: Vec::new(),
             epoch: 0,
             presolved_blob: None,
             lattice: None,

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{BlobHash, CheckedStart, JobChange, JobId, JobSpec, LedgerError, Reply};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Request {
     /// Of the requests with one key, only the first is applied, and the others get its result.
     pub key: Option<RequestKey>,
@@ -12,6 +13,7 @@ pub struct Request {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct RequestKey {
     pub id_hash: BlobHash,
     /// Tells another attempt of a request from another request with the same id.
@@ -23,8 +25,8 @@ impl RequestKey {
     pub const UNREAD_CONTENT: BlobHash = BlobHash([0; 32]);
 }
 
-/// The log stores the variant's index, so a new operation goes last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub enum Operation {
     Submit(NewJob),
     Change {
@@ -37,25 +39,15 @@ pub enum Operation {
     Delete(JobId),
     /// Changes no job. The leader has found this result itself, and later attempts must get it too.
     RecordResult(Result<Reply, LedgerError>),
-    /// As `Submit`, if `job.replaced_job` still has `replaced_objective`. Otherwise the reply is
-    /// [`Reply::Ignored`], which is not recorded as the request's result.
-    Replace {
-        job: NewJob,
-        replaced_objective: Option<f64>,
-    },
     /// Repeats the submit of `job` with a new start. A stopped job takes it without resuming.
     Resubmit {
         job: JobId,
         start: CheckedStart,
     },
-    /// As `operation`. A job that it creates begins with this running time.
-    WithPreparation {
-        operation: Box<Operation>,
-        running_seconds: f64,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct NewJob {
     pub spec: JobSpec,
     pub rule_version: u8,
@@ -64,6 +56,9 @@ pub struct NewJob {
     pub starts: Vec<CheckedStart>,
     /// Stops that job, and puts this one at the front of the queue.
     pub replaced_job: Option<JobId>,
+    /// If `replaced_job` has another objective by now, the reply is [`Reply::Ignored`], which is not
+    /// recorded as the request's result.
+    pub replaced_objective: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,22 +75,30 @@ impl NewJob {
     /// Returns a job of the current rule version, without starts.
     pub fn from_spec(spec: JobSpec) -> Self {
         let rule_version = crate::RULE_VERSION;
-        Self { spec, rule_version, submission_hash: None, starts: Vec::new(), replaced_job: None }
+        Self {
+            spec,
+            rule_version,
+            submission_hash: None,
+            starts: Vec::new(),
+            replaced_job: None,
+            replaced_objective: None,
+        }
     }
 }
 
 impl Operation {
+    /// Returns a change without a start.
+    pub fn create_change(job: JobId, kind: ChangeKind, change: JobChange) -> Self {
+        Self::Change { job, kind, change, start: None }
+    }
+
     pub(crate) fn list_blobs(&self) -> Vec<BlobHash> {
         match self {
-            Self::Submit(NewJob { spec, starts, .. })
-            | Self::Replace { job: NewJob { spec, starts, .. }, .. } => {
+            Self::Submit(NewJob { spec, starts, .. }) => {
                 starts.iter().flat_map(CheckedStart::list_blobs).chain([spec.model]).collect()
             }
-            Self::Change { change, start, .. } => {
-                start.iter().flat_map(CheckedStart::list_blobs).chain(change.start).collect()
-            }
+            Self::Change { start, .. } => start.iter().flat_map(CheckedStart::list_blobs).collect(),
             Self::Resubmit { start, .. } => start.list_blobs(),
-            Self::WithPreparation { operation, .. } => operation.list_blobs(),
             Self::Cancel(_) | Self::Delete(_) | Self::RecordResult(_) => Vec::new(),
         }
     }

@@ -12,22 +12,21 @@ const RETENTION_MS: u64 = 7 * 24 * 3600 * 1000;
 const MIN_RETAINED_COUNT: usize = 10_000;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct RequestLog {
     /// The content hash and the result, by the hash of the id.
     results: BTreeMap<BlobHash, (BlobHash, Result<Reply, LedgerError>)>,
     /// The time and the hash of the id, in the order of the log.
     order: VecDeque<(u64, BlobHash)>,
     /// The jobs that were deleted since the oldest request, whose replies include a status.
-    #[serde(skip)]
-    pub deleted_jobs: VecDeque<DeletedJob>,
+    deleted_jobs: VecDeque<DeletedJob>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct DeletedJob {
+#[serde(deny_unknown_fields)]
+struct DeletedJob {
     deleted_unix_ms: u64,
     record: JobRecord,
-    /// The serde form of `record` lacks it.
-    rule_version: u8,
 }
 
 impl Ledger {
@@ -72,12 +71,11 @@ impl RequestLog {
         let deleted_unix_ms =
             self.order.iter().map(|&(recorded_ms, _)| recorded_ms).fold(unix_ms, u64::max);
         record.incumbent.iter_mut().for_each(|solution| solution.difference = Default::default());
-        let rule_version = record.rule_version;
-        self.deleted_jobs.push_back(DeletedJob { deleted_unix_ms, record, rule_version });
+        self.deleted_jobs.push_back(DeletedJob { deleted_unix_ms, record });
     }
 
     pub fn find_deleted_record(&self, id: JobId) -> Option<JobRecord> {
         let job = self.deleted_jobs.iter().find(|job| job.record.id == id)?;
-        Some(JobRecord { rule_version: job.rule_version, ..job.record.clone() })
+        Some(job.record.clone())
     }
 }

@@ -7,6 +7,7 @@ use crate::BlobHash;
 
 /// The state of one kind of task, such as cuts and an iterate. Its content is opaque.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct RootPart {
     /// Consecutive from 1.
     pub version: u64,
@@ -16,7 +17,9 @@ pub struct RootPart {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct RootState {
+    #[serde(with = "shunter_policy::by_kind")]
     pub parts: ByKind<Option<RootPart>>,
     /// The restarts of the tree so far. It is part of every leaf id.
     pub tree_epoch: u64,

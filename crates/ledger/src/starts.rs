@@ -8,6 +8,7 @@ const BEYOND_CUTOFF_MESSAGE: &str = "its objective is worse than the cutoff";
 
 /// A start after the coordinator's verification.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct CheckedStart {
     /// With `solution`, the outcome holds only if the job's cutoff and bound admit that solution.
     pub start: Start,
@@ -31,13 +32,6 @@ impl CheckedStart {
 }
 
 impl Job {
-    pub(crate) fn add_start(&mut self, blob: BlobHash) {
-        if self.record.starts.iter().all(|start| start.blob != blob) {
-            let outcome = StartOutcome::Pending;
-            self.record.starts.push(Start { blob, outcome, message: String::new() });
-        }
-    }
-
     /// Commits the solution of `checked`, and makes it the latest start.
     pub(crate) fn add_checked_start(&mut self, checked: CheckedStart, unix_ms: u64) {
         let CheckedStart { mut start, solution } = checked;

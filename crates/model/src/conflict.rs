@@ -1,8 +1,6 @@
-//! The message of an infeasible job: a sentence for the user, then the indices of all its rows.
+//! The message of an infeasible job.
 
 const MAX_NAMED_ROWS: usize = 20;
-/// No name contains a line break.
-const INDEX_MARKER: &str = "\nrow indices:";
 
 /// `method` is what proved that `rows` have no solution.
 pub fn describe_conflict(method: &str, row_names: &[String], rows: &[usize]) -> String {
@@ -15,13 +13,5 @@ pub fn describe_conflict(method: &str, row_names: &[String], rows: &[usize]) -> 
         0 => String::new(),
         count => format!(" and {count} more"),
     };
-    let (names, indices) = (names.join(", "), rows.iter().map(|row| format!(" {row}")));
-    let indices = String::from_iter(indices);
-    format!("{method} proved infeasibility from the rows {names}{rest}{INDEX_MARKER}{indices}")
-}
-
-/// Returns the text for the user in any job's `message`, and the rows that follow it.
-pub fn split_conflict(message: &str) -> (&str, impl Iterator<Item = usize>) {
-    let (text, indices) = message.split_once(INDEX_MARKER).unwrap_or((message, ""));
-    (text, indices.split(' ').filter_map(|index| index.parse().ok()))
+    format!("{method} proved infeasibility from the rows {}{rest}", names.join(", "))
 }

@@ -32,7 +32,7 @@ pub use blob::{
     add_optional_lists, decode_attachment, decode_row_blocks, decode_unfixed_bounds,
     decode_variable_keys,
 };
-pub use conflict::{describe_conflict, split_conflict};
+pub use conflict::describe_conflict;
 pub use decimal::{
     Decimal, add_decimals, add_decimals_exactly, compute_decimal_residual,
     compute_shortest_residual,

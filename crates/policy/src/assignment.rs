@@ -3,7 +3,6 @@
 use enum_map::{Enum, EnumMap};
 use serde::{Deserialize, Serialize};
 
-/// The ledger stores the variant's index, so a new kind goes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Enum, Serialize, Deserialize)]
 pub enum TaskKind {
     /// The simplex root, and the leaves of the tree with their heuristics.
@@ -20,7 +19,7 @@ pub enum TaskKind {
     Improve,
 }
 
-/// One value for each [`TaskKind`].
+/// One value for each [`TaskKind`]. [`crate::by_kind`] encodes it.
 pub type ByKind<T> = EnumMap<TaskKind, T>;
 
 /// The position and the roles of one process. They change as processes come and go.
@@ -33,8 +32,10 @@ pub struct Assignment {
     pub cluster_thread_count: usize,
     /// The kinds whose results this process combines for all, and whose state it publishes. During a
     /// fault, no process or two can hold a role.
+    #[serde(with = "crate::by_kind")]
     pub is_combiner: ByKind<bool>,
     /// The relative share of the threads for each kind that has a demand.
+    #[serde(with = "crate::by_kind")]
     pub weights: ByKind<f32>,
     /// Whether some process has finished its root, so that the others can expect to finish theirs.
     pub has_tree: bool,

@@ -8,6 +8,7 @@
 
 mod allocator;
 mod assignment;
+pub mod by_kind;
 mod gains;
 mod memory;
 mod policy;

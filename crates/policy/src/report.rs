@@ -36,6 +36,7 @@ impl Default for Usage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub thread_count: usize,
+    #[serde(with = "crate::by_kind")]
     pub usage: ByKind<Usage>,
     /// The processor time that the process got for the `thread_seconds` of `usage`.
     pub cpu_seconds: f32,
@@ -46,6 +47,7 @@ pub struct Report {
     /// The nodes of the engine that stands in for a simplex root. `node_count` excludes them.
     pub window_node_count: u64,
     /// The roles that the process holds, which a new leader confirms.
+    #[serde(with = "crate::by_kind")]
     pub is_combiner: ByKind<bool>,
     /// Whether its root has chosen an engine for the tree.
     pub has_tree: bool,

@@ -1,7 +1,7 @@
 //! The messages that open a connection.
 
 use serde::{Deserialize, Serialize};
-use shunter_ledger::{BlobHash, JobId, WorkerId};
+use shunter_ledger::{BlobHash, Conflict, JobId, WorkerId};
 use shunter_policy::{ByKind, TaskKind};
 use shunter_tree::{LeafId, ObjectiveLattice};
 
@@ -30,6 +30,7 @@ pub struct AssumedState {
     /// The worker's id, and the sequence number of its last acknowledged checkpoint.
     pub last_checkpoint: Option<(WorkerId, u64)>,
     /// The latest version of each root state, or 0.
+    #[serde(with = "shunter_policy::by_kind")]
     pub root_versions: ByKind<u64>,
 }
 
@@ -102,5 +103,5 @@ pub struct Resumption {
     /// The leaves that the worker holds after `checkpoints`.
     pub held_leaves: Vec<LeafId>,
     /// Why the root is infeasible. It has to commit before the checkpoint that ends the job.
-    pub conflict: Option<String>,
+    pub conflict: Option<Conflict>,
 }

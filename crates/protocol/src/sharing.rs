@@ -56,6 +56,7 @@ pub struct Team {
     pub assignment: Assignment,
     /// The highest [`MemberStatus::root_bound`].
     pub root_bound: f64,
+    #[serde(with = "shunter_policy::by_kind")]
     pub root_parts: ByKind<Option<RootPart>>,
     pub is_audited: bool,
 }

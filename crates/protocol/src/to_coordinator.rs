@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shunter_ledger::{BlobHash, JobId, RefinementBatch, StartOutcome};
+use shunter_ledger::{BlobHash, Conflict, JobId, RefinementBatch, StartOutcome};
 use shunter_tree::LeafId;
 
 use crate::{RunId, SharingReport};
@@ -36,7 +36,7 @@ pub enum ToCoordinator {
     },
     PresolveInfeasible {
         run_id: RunId,
-        message: String,
+        conflict: Conflict,
     },
     /// The worker has lost its search state, as in a crash. The leader closes the connection.
     SearchFailed {

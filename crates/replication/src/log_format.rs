@@ -10,16 +10,18 @@
 
 use std::io;
 
-use serde::Serialize;
-use shunter_transport::{ClusterId, ReplicaId, decode_message};
+use serde::{Serialize, de::DeserializeOwned};
+use shunter_encoding::{append_stored, decode_stored, is_tagged};
+use shunter_legacy::{convert_admissions, convert_log_end, convert_log_image, convert_records};
+use shunter_transport::{ClusterId, ReplicaId};
 
 use crate::admission::Admissions;
 use crate::log_image::{LogImage, Record};
 use crate::types::LogId;
 
 /// The version of everything in a data directory, the commands and the state included.
-pub const STORAGE_FORMAT_VERSION: u32 = 4;
-/// Its records and commands are a subset of the current ones. A replica rewrites its log at each start.
+pub const STORAGE_FORMAT_VERSION: u32 = 5;
+/// `shunter_legacy` reads the earlier formats. A replica rewrites its log at each start.
 const OLDEST_STORAGE_FORMAT_VERSION: u32 = 2;
 pub(crate) const LOG_FILE_NAME: &str = "log";
 pub(crate) const LOG_END_FILE_NAME: &str = "log-end";
@@ -84,7 +86,7 @@ pub(crate) fn is_earlier_format(file: &[u8]) -> bool {
 
 pub(crate) fn encode_frame(value: &impl Serialize) -> Vec<u8> {
     let mut frame = vec![0; FRAME_HEADER_BYTES];
-    postcard::to_io(value, &mut frame).expect("log records are serializable");
+    append_stored(value, &mut frame).expect("log records are serializable");
     let (header, payload) = frame.split_at_mut(FRAME_HEADER_BYTES);
     let (length, checksum) = (payload.len() as u64, crc32fast::hash(payload));
     header.copy_from_slice(&append_checksum(
@@ -101,6 +103,14 @@ fn split_frame(data: &[u8]) -> Option<(&[u8], &[u8])> {
     (crc32fast::hash(payload).to_le_bytes() == checksum).then_some((payload, rest))
 }
 
+/// `convert` reads a payload of an earlier format. After a crash, the files of a directory can differ in theirs.
+fn decode_payload<T: DeserializeOwned>(
+    payload: &[u8],
+    convert: impl FnOnce(&[u8]) -> io::Result<T>,
+) -> io::Result<T> {
+    if is_tagged(payload) { decode_stored(payload) } else { convert(payload) }
+}
+
 pub(crate) fn encode_log(identity: Identity, image: &LogImage) -> Vec<u8> {
     [encode_header(STORAGE_FORMAT_VERSION, identity), encode_frame(image)].concat()
 }
@@ -109,14 +119,16 @@ pub(crate) fn encode_log(identity: Identity, image: &LogImage) -> Vec<u8> {
 pub(crate) fn decode_log_end(mut file: &[u8]) -> io::Result<Option<Option<LogId>>> {
     let mut log_id = None;
     while let Some((payload, rest)) = split_frame(file) {
-        (log_id, file) = (Some(decode_message(payload)?), rest);
+        (log_id, file) = (Some(decode_payload(payload, convert_log_end)?), rest);
     }
     Ok(log_id)
 }
 
 /// Returns no admissions if `file` is damaged.
 pub(crate) fn decode_admissions(file: &[u8]) -> io::Result<Admissions> {
-    split_frame(file).map_or(Ok(Admissions::default()), |(payload, _)| decode_message(payload))
+    split_frame(file).map_or(Ok(Admissions::default()), |(payload, _)| {
+        decode_payload(payload, convert_admissions)
+    })
 }
 
 /// Fails only for an intact file of another format, or a text file.
@@ -144,12 +156,10 @@ pub(crate) fn decode_log(file: &[u8]) -> io::Result<DecodedLog> {
     let Some((payload, mut rest)) = split_frame(&file[FILE_HEADER_BYTES..]) else {
         return Ok(DecodedLog { identity, is_damaged: true, ..DecodedLog::default() });
     };
-    let mut image = match version {
-        2 | 3 => LogImage::decode_without_history(payload)?,
-        _ => decode_message(payload)?,
-    };
+    let mut image: LogImage =
+        decode_payload(payload, |payload| convert_log_image(version, payload))?;
     while let Some((payload, next)) = split_frame(rest) {
-        let records: Vec<Record> = decode_message(payload)?;
+        let records: Vec<Record> = decode_payload(payload, convert_records)?;
         records.into_iter().for_each(|record| image.apply_record(record));
         rest = next;
     }

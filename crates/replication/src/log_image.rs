@@ -1,11 +1,10 @@
 //! Everything that a replica must remember, as a value: vote, snapshot and log.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::io;
 
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
-use shunter_transport::{Member, ReplicaId, decode_message};
+use shunter_transport::{Member, ReplicaId};
 
 use crate::admission::Admissions;
 use crate::blob_store::{BlobId, BlobReference, BlobStore};
@@ -23,6 +22,7 @@ pub(crate) enum Record {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct LogImage {
     pub vote: Option<Vote>,
     /// A lower bound on the commit point.
@@ -37,16 +37,6 @@ pub(crate) struct LogImage {
 }
 
 impl LogImage {
-    /// Decodes the image of formats 2 and 3, which ends after `entries`.
-    pub fn decode_without_history(payload: &[u8]) -> io::Result<Self> {
-        let (vote, committed, snapshot, entries): (_, _, Option<Snapshot>, Vec<Entry>) =
-            decode_message(payload)?;
-        let mut image = Self { vote, committed, ..Self::default() };
-        snapshot.into_iter().for_each(|snapshot| image.set_snapshot(snapshot));
-        entries.into_iter().for_each(|entry| image.append_entry(entry));
-        Ok(image)
-    }
-
     pub fn append_entry(&mut self, entry: Entry) {
         if let EntryPayload::Membership(membership) = &entry.payload {
             self.known_member_ids.extend(membership.nodes().map(|(id, _)| *id));

@@ -11,7 +11,8 @@ use openraft::errors::ClientWriteError;
 use openraft::raft::linearizable_read::LinearizerOption;
 use parking_lot::RwLock;
 use shunter_defects::{Defect, is_enabled};
-use shunter_transport::{Connection, Endpoint, Member, ReplicaId, encode_message};
+use shunter_encoding::encode_stored;
+use shunter_transport::{Connection, Endpoint, Member, ReplicaId};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::time::timeout;
 
@@ -175,7 +176,7 @@ impl<M: StateMachine> Replica<M> {
     ) -> Result<u64, ReplicaError> {
         let (_, term) = self.check_leading()?;
         let reject = ReplicaError::Rejected;
-        let encoded = encode_message(command).map_err(|error| reject(error.to_string()))?;
+        let encoded = encode_stored(command).map_err(|error| reject(error.to_string()))?;
         if encoded.len() > MAX_COMMAND_BYTES {
             return Err(reject(format!(
                 "command of {} bytes exceeds the limit of {MAX_COMMAND_BYTES} bytes",

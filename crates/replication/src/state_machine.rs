@@ -12,7 +12,8 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use shunter_transport::{decode_message, encode_message, run_blocking};
+use shunter_encoding::{decode_stored, encode_stored, is_tagged};
+use shunter_transport::run_blocking;
 use tokio::sync::watch;
 
 use crate::blob_store::{BlobId, BlobReference, BlobStore};
@@ -28,6 +29,11 @@ pub trait StateMachine: Clone + Send + Sync + Serialize + DeserializeOwned + 'st
     type Reply: Send + Sync + 'static;
 
     fn apply(&mut self, command: Self::Command) -> Self::Reply;
+
+    /// Applies a command of storage formats 2 to 4. In a log, those precede all other commands.
+    fn apply_legacy_command(&mut self, _command: &[u8]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 
     /// Returns the blobs that every replica must hold before it acknowledges `command`.
     fn list_command_blobs(command: &Self::Command) -> Vec<BlobId>;
@@ -52,11 +58,11 @@ pub trait StateMachine: Clone + Send + Sync + Serialize + DeserializeOwned + 'st
     }
 
     fn encode_snapshot(&self) -> io::Result<Vec<u8>> {
-        encode_message(self)
+        encode_stored(self)
     }
 
     fn decode_snapshot(data: &[u8]) -> io::Result<Self> {
-        decode_message(data)
+        decode_stored(data)
     }
 }
 
@@ -83,7 +89,11 @@ pub(crate) trait ErasedState: Send + Sync {
 
 impl<M: StateMachine> ErasedState for RwLock<M> {
     fn apply_command(&self, command: &[u8]) -> io::Result<(Box<dyn Any + Send + Sync>, bool)> {
-        let command = decode_message(command)?;
+        if !is_tagged(command) {
+            self.write().apply_legacy_command(command)?;
+            return Ok((Box::new(()), false));
+        }
+        let command = decode_stored(command)?;
         let releases_blobs = M::releases_blobs(&command);
         let reply = self.write().apply(command);
         let is_refused = M::is_refusal(&reply);
@@ -122,7 +132,10 @@ pub(crate) fn replay_log<M: StateMachine>(
     let mut state = snapshot.map_or(Ok(initial_state), M::decode_snapshot)?;
     for entry in &log.entries {
         if let EntryPayload::Normal(proposal) = &entry.payload {
-            state.apply(decode_message(&proposal.command)?);
+            match is_tagged(&proposal.command) {
+                true => _ = state.apply(decode_stored(&proposal.command)?),
+                false => state.apply_legacy_command(&proposal.command)?,
+            }
         }
     }
     Ok(state)

@@ -41,6 +41,7 @@ pub(crate) struct ErasedReply {
 
 /// The payload of an ordinary log entry.
 #[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Proposal {
     pub command: Bytes,
     pub blobs: Vec<BlobReference>,
@@ -60,6 +61,7 @@ impl fmt::Display for Proposal {
 
 /// Describes a snapshot. The serialized state is itself a blob, so it needs no transfer of its own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(crate) struct Snapshot {
     pub meta: SnapshotMeta,
     pub state: BlobReference,

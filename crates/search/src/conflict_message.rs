@@ -13,10 +13,14 @@ use shunter_relax::{Limits, LpStatus, Simplex};
 /// After this long, a conflict keeps its remaining redundant constraints.
 const FILTER_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Returns the message of an infeasible job. `method` proved that `rows` of its linear model conflict.
-pub fn explain_conflict(method: &str, model_blob: Array<u8>, rows: &[usize]) -> String {
+/// Returns the message and the rows of an infeasible job. `method` proved that `rows` of its linear model conflict.
+pub fn explain_conflict(
+    method: &str,
+    model_blob: Array<u8>,
+    rows: &[usize],
+) -> (String, Vec<usize>) {
     let Ok(model) = JobModel::decode_blob(model_blob) else {
-        return describe_conflict(method, &[], rows);
+        return (describe_conflict(method, &[], rows), Vec::new());
     };
     let deadline = Instant::now() + FILTER_TIMEOUT;
     let should_stop = || Instant::now() > deadline;
@@ -25,7 +29,7 @@ pub fn explain_conflict(method: &str, model_blob: Array<u8>, rows: &[usize]) -> 
             || solve_for_ray(problem, &should_stop).is_some()
     };
     let rows = model.translate_conflict(rows, is_infeasible, should_stop);
-    describe_conflict(method, &model.linear.row_names, &rows)
+    (describe_conflict(method, &model.linear.row_names, &rows), rows)
 }
 
 /// Returns a certified Farkas ray of `problem`, with one multiplier for each row.

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use shunter_encoding::decode_stored;
 use shunter_replication::{BlobId, Replica, ReplicaError, StateMachine};
-use shunter_transport::decode_message;
 
 use crate::cluster::Cluster;
 use crate::context::Context;
@@ -107,7 +107,7 @@ impl LogWorkload {
     }
 
     fn record_commit(&self, command: &[u8]) {
-        let command: Append = decode_message(command).expect("clients propose only appends");
+        let command: Append = decode_stored(command).expect("clients propose only appends");
         let (value, history) = (command.0, &mut *self.history.lock());
         let mut list = history.versions[history.versions.len() - 1].clone();
         let is_new = history.positions.insert(value, list.apply(command)).is_none();

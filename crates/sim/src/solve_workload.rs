@@ -9,12 +9,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shunter_coordinator::{Coordinator, CoordinatorConfig, RampUp, SchedulerConfig};
 use shunter_emulate::EmulatedBackend;
+use shunter_encoding::decode_stored;
 use shunter_ledger::{
     Action, ChangeKind, Command, JobChange, JobOptions, JobRecord, JobSpec, JobStatus, Ledger,
     NewJob, Operation, Reply,
 };
 use shunter_policy::TaskKind;
-use shunter_transport::{Role, decode_message};
+use shunter_transport::Role;
 use shunter_worker::{WorkerConfig, run_worker};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -152,7 +153,7 @@ impl SolveWorkload {
     async fn run_coordinator(self, boot: Boot) {
         let (context, history) = (self.context.clone(), self.history.clone());
         let check_commit = move |command: &[u8]| {
-            let command: Command = decode_message(command).expect("the log holds ledger commands");
+            let command: Command = decode_stored(command).expect("the log holds ledger commands");
             tracing::trace!(?command);
             context.count_event("ledger command checked");
             match command.action {

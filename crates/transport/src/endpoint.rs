@@ -1,6 +1,7 @@
 //! A node's identity on a network: it opens and accepts verified connections.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio_rustls::LazyConfigAcceptor;
 
-use crate::handshake::exchange_greetings;
+use crate::handshake::{Greeting, PROTOCOL_VERSIONS, exchange_greetings};
 use crate::tls::{NodeTls, get_role_host_name};
 use crate::{
     BoxStream, ClusterConfig, ClusterId, ConfigError, FrameReader, FrameWriter, Listener, Network,
@@ -26,6 +27,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A connection whose peer is a verified node of this cluster.
 pub struct Connection {
     pub peer_role: Role,
+    /// The highest version that both sides support. Neither may send a variant of a later one.
+    pub protocol_version: u32,
     pub peer_address: String,
     pub reader: FrameReader,
     pub writer: FrameWriter,
@@ -43,6 +46,7 @@ pub struct Endpoint {
     network: Arc<dyn Network>,
     cluster_id: ClusterId,
     role: Role,
+    versions: RangeInclusive<u32>,
     tls: Option<NodeTls>,
     api: Option<(Arc<ServerConfig>, mpsc::Sender<ApiClient>)>,
 }
@@ -55,6 +59,7 @@ impl Endpoint {
             network: Arc::new(TcpNetwork),
             cluster_id: config.cluster_id,
             role,
+            versions: PROTOCOL_VERSIONS,
             tls,
             api: None,
         })
@@ -62,7 +67,7 @@ impl Endpoint {
 
     /// Creates an endpoint without TLS, for a `network` that does not leave the process.
     pub fn new_in_process(network: Arc<dyn Network>, cluster_id: ClusterId, role: Role) -> Self {
-        Self { network, cluster_id, role, tls: None, api: None }
+        Self { network, cluster_id, role, versions: PROTOCOL_VERSIONS, tls: None, api: None }
     }
 
     /// Makes later listeners also serve TLS clients that do not ask for a node's server name, with
@@ -71,6 +76,15 @@ impl Endpoint {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_API_CLIENTS);
         self.api = Some((Arc::new(config), sender));
         receiver
+    }
+
+    /// Replaces [`PROTOCOL_VERSIONS`], so that one build can test a cluster of several releases.
+    pub fn with_protocol_versions(self, versions: RangeInclusive<u32>) -> Self {
+        Self { versions, ..self }
+    }
+
+    pub fn get_protocol_versions(&self) -> RangeInclusive<u32> {
+        self.versions.clone()
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {
@@ -163,14 +177,21 @@ impl Endpoint {
         peer_address: String,
         expected_role: Option<Role>,
     ) -> io::Result<Connection> {
-        let peer_role = exchange_greetings(&mut stream, self.cluster_id, self.role).await?;
+        let own = Greeting {
+            cluster_id: self.cluster_id,
+            role: self.role,
+            versions: self.versions.clone(),
+        };
+        let Greeting { role: peer_role, versions, .. } =
+            exchange_greetings(&mut stream, own).await?;
+        let protocol_version = *versions.end().min(self.versions.end());
         if let Some(expected_role) = expected_role.filter(|role| *role != peer_role) {
             let message = format!("the peer claims role {peer_role:?}, expected {expected_role:?}");
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
         }
         let (reader, writer) = tokio::io::split(stream);
         let (reader, writer) = (FrameReader::new(reader), FrameWriter::new(writer));
-        Ok(Connection { peer_role, peer_address, reader, writer })
+        Ok(Connection { peer_role, protocol_version, peer_address, reader, writer })
     }
 }
 

@@ -1,10 +1,11 @@
-//! Frames: a little-endian `u32` length, then one postcard message.
+//! Frames: a little-endian `u32` length, then one encoded message.
 
 use std::io;
 
 use bytes::{Buf, Bytes, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use shunter_encoding::{append_message, create_invalid_data_error, decode_message};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// The largest payload of a frame. Larger data travels as a blob, in chunks.
@@ -15,26 +16,6 @@ const MIN_READ_BYTES: usize = 4 << 10;
 const MAX_READ_BYTES: usize = 1 << 20;
 /// A writer releases a buffer above this size after a flush.
 const RETAINED_WRITE_BYTES: usize = 2 << 20;
-
-pub fn encode_message<T: Serialize + ?Sized>(message: &T) -> io::Result<Vec<u8>> {
-    postcard::to_stdvec(message).map_err(create_invalid_data_error)
-}
-
-/// Decodes `payload`, which must hold exactly one message.
-pub fn decode_message<T: DeserializeOwned>(payload: &[u8]) -> io::Result<T> {
-    match postcard::take_from_bytes(payload).map_err(create_invalid_data_error)? {
-        (message, []) => Ok(message),
-        (_, rest) => Err(create_invalid_data_error(format!(
-            "{} bytes follow the message in a payload of {} bytes",
-            rest.len(),
-            payload.len()
-        ))),
-    }
-}
-
-pub(crate) fn create_invalid_data_error(cause: impl ToString) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, cause.to_string())
-}
 
 fn check_frame_length(length: usize) -> io::Result<()> {
     if length > MAX_FRAME_BYTES {
@@ -134,11 +115,9 @@ impl FrameWriter {
     pub fn enqueue<T: Serialize + ?Sized>(&mut self, message: &T) -> io::Result<()> {
         let start = self.buffer.len();
         self.buffer.extend([0; HEADER_BYTES]);
-        let encoded = postcard::to_io(message, &mut self.buffer).map(drop);
+        let encoded = append_message(message, &mut self.buffer);
         let length = self.buffer.len() - start - HEADER_BYTES;
-        if let Err(error) =
-            encoded.map_err(create_invalid_data_error).and_then(|()| check_frame_length(length))
-        {
+        if let Err(error) = encoded.and_then(|()| check_frame_length(length)) {
             self.buffer.truncate(start);
             return Err(error);
         }

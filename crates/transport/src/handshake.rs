@@ -1,17 +1,18 @@
 //! The greeting that opens every connection.
 //!
-//! Layout: 4 bytes of magic, the version (`u32`, little-endian), 16 bytes of cluster id, the role.
-//! The first 8 bytes keep their meaning in every version.
+//! Layout: 4 bytes of magic, the highest protocol version, 16 bytes of cluster id, the role, the lowest
+//! protocol version. A version is a little-endian `u32`. Up to version 3 the greeting ends after the role.
 
-use std::io;
+use std::{io, ops::RangeInclusive};
 
+use shunter_encoding::create_invalid_data_error;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::frame::create_invalid_data_error;
 use crate::{BoxStream, ClusterId};
 
-/// The version of every message between nodes.
-pub const PROTOCOL_VERSION: u32 = 3;
+/// The versions of messages and commands that this build supports. A release that adds a version keeps
+/// the previous one, so that the nodes of a cluster can be replaced one at a time.
+pub const PROTOCOL_VERSIONS: RangeInclusive<u32> = 4..=4;
 const MAGIC: [u8; 4] = *b"SHNT";
 
 /// What a node is, and so what it may do.
@@ -30,35 +31,54 @@ impl Role {
     }
 }
 
-/// Sends this node's greeting, checks the peer's, and returns the role that the peer claims.
+/// What a node states about itself.
+pub(crate) struct Greeting {
+    pub cluster_id: ClusterId,
+    pub role: Role,
+    pub versions: RangeInclusive<u32>,
+}
+
+/// Sends `own`, and returns the peer's greeting if it has the same cluster id and a common version.
 pub(crate) async fn exchange_greetings(
     stream: &mut BoxStream,
-    cluster_id: ClusterId,
-    role: Role,
-) -> io::Result<Role> {
-    let greeting =
-        [&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &cluster_id.0.to_le_bytes(), &[role as u8]];
-    stream.write_all(&greeting.concat()).await?;
+    own: Greeting,
+) -> io::Result<Greeting> {
+    let (min_version, max_version) = own.versions.into_inner();
+    let fields = [
+        &MAGIC[..],
+        &max_version.to_le_bytes(),
+        &own.cluster_id.0.to_le_bytes(),
+        &[own.role as u8],
+        &min_version.to_le_bytes(),
+    ];
+    stream.write_all(&fields.concat()).await?;
     stream.flush().await?;
 
     if stream.read_u32_le().await?.to_le_bytes() != MAGIC {
         return Err(create_invalid_data_error("the peer is not a Shunter node"));
     }
-    let peer_version = stream.read_u32_le().await?;
-    if peer_version != PROTOCOL_VERSION {
+    let peer_max_version = stream.read_u32_le().await?;
+    if peer_max_version < min_version {
         return Err(create_invalid_data_error(format!(
-            "the peer uses protocol version {peer_version}, expected {PROTOCOL_VERSION}"
+            "the peer uses protocol version {peer_max_version}, expected at least {min_version}; upgrade the peer"
         )));
     }
-    let peer_cluster_id = ClusterId(stream.read_u128_le().await?);
-    if peer_cluster_id != cluster_id {
+    let cluster_id = ClusterId(stream.read_u128_le().await?);
+    let (role_code, peer_min_version) = (stream.read_u8().await?, stream.read_u32_le().await?);
+    if peer_min_version > max_version {
         return Err(create_invalid_data_error(format!(
-            "the peer belongs to cluster {peer_cluster_id}, expected {cluster_id}"
+            "the peer needs protocol version {peer_min_version}, expected at most {max_version}; upgrade this node"
         )));
     }
-    let role_code = stream.read_u8().await?;
-    [Role::Coordinator, Role::Worker]
+    if cluster_id != own.cluster_id {
+        return Err(create_invalid_data_error(format!(
+            "the peer belongs to cluster {cluster_id}, expected {}",
+            own.cluster_id
+        )));
+    }
+    let role = [Role::Coordinator, Role::Worker]
         .into_iter()
         .find(|role| *role as u8 == role_code)
-        .ok_or_else(|| create_invalid_data_error(format!("unknown role code {role_code}")))
+        .ok_or_else(|| create_invalid_data_error(format!("unknown role code {role_code}")))?;
+    Ok(Greeting { cluster_id, role, versions: peer_min_version..=peer_max_version })
 }

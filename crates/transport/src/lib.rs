@@ -1,7 +1,7 @@
 //! Authenticated, framed connections between nodes, and the cluster configuration.
 //!
 //! Invariants:
-//! - A [`Connection`] exists only after both sides agreed on [`PROTOCOL_VERSION`] and the
+//! - A [`Connection`] exists only after both sides agreed on one of [`PROTOCOL_VERSIONS`] and the
 //!   [`ClusterId`]. Over TCP, both sides have also proved their [`Role`] with a certificate.
 //! - A frame has at most [`MAX_FRAME_BYTES`], and a reader allocates only for bytes that arrived.
 //! - Cluster code opens sockets through a [`Network`] and blocks only in [`run_blocking`], so the
@@ -21,7 +21,8 @@ pub use blocking::{run_blocking, set_inline_blocking};
 pub use config::{ClusterConfig, ClusterId, ConfigError, Member, ReplicaId, split_address};
 pub use credentials::Credentials;
 pub use endpoint::{Acceptor, ApiClient, Connection, Endpoint, is_refusal};
-pub use frame::{FrameReader, FrameWriter, Input, MAX_FRAME_BYTES, decode_message, encode_message};
-pub use handshake::{PROTOCOL_VERSION, Role};
+pub use frame::{FrameReader, FrameWriter, Input, MAX_FRAME_BYTES};
+pub use handshake::{PROTOCOL_VERSIONS, Role};
 pub use memory::MemoryNetwork;
 pub use network::{BoxStream, Listener, Network, Stream, TcpNetwork};
+pub use shunter_encoding::{decode_message, encode_message};

@@ -3,7 +3,7 @@
 use std::sync::{Arc, atomic::AtomicBool};
 
 use bytes::Bytes;
-use shunter_ledger::StartOutcome;
+use shunter_ledger::{Conflict, StartOutcome};
 use shunter_protocol::{MemberStatus, SingleThreadRun, Team};
 use shunter_task::{Job, JobEvent};
 use shunter_tree::{Branch, CutoffRule, Decision, Frontier, ObjectiveLattice, Statistics};
@@ -28,7 +28,7 @@ pub enum SearchEvent {
     GapReached,
     UnboundedRay,
     /// Names the rows that make the problem infeasible. It precedes the closing of the root.
-    Conflict(String),
+    Conflict(Conflict),
     StartProcessed(StartOutcome),
     /// The search has stopped, and its frontier is not to be trusted.
     Failed(String),
@@ -37,7 +37,7 @@ pub enum SearchEvent {
 #[derive(Clone, Debug)]
 pub enum PreparedJob {
     Presolved { blob: Bytes, lattice: Option<ObjectiveLattice> },
-    Infeasible { message: String },
+    Infeasible(Conflict),
 }
 
 #[derive(Clone, Debug)]

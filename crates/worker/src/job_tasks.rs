@@ -48,8 +48,8 @@ pub(crate) async fn presolve_job(
     let stop = StopOnDrop(Arc::new(AtomicBool::new(is_minimal)));
     match backend.prepare_job(model, job.cutoff_rule.is_counting, stop.0.clone()).await {
         Err(message) => Some(ToCoordinator::PresolveFailed { job_id, message }),
-        Ok(PreparedJob::Infeasible { message }) => {
-            Some(ToCoordinator::PresolveInfeasible { run_id: job.run_id, message })
+        Ok(PreparedJob::Infeasible(conflict)) => {
+            Some(ToCoordinator::PresolveInfeasible { run_id: job.run_id, conflict })
         }
         Ok(PreparedJob::Presolved { blob, lattice }) => {
             let (hash, blob) = run_blocking(move || (BlobHash::hash_bytes(&blob), blob)).await;

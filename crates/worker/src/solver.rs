@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use shunter_ledger::StartOutcome;
+use shunter_ledger::{Conflict, StartOutcome};
 use shunter_model::{Array, DecodeError, Problem, decode_solution};
 use shunter_protocol::{MemberStatus, SingleThreadRun, Team};
 use shunter_search::{
@@ -54,7 +54,8 @@ impl SearchBackend for SolverBackend {
                 prepare_with_blocks(&original, &row_blocks, &PrepareOptions { is_counting }, &stop);
             Ok(match prepared.find_conflicting_rows(&stop) {
                 Some(rows) => {
-                    PreparedJob::Infeasible { message: explain_conflict("presolve", model, &rows) }
+                    let (message, rows) = explain_conflict("presolve", model, &rows);
+                    PreparedJob::Infeasible(Conflict { message, rows })
                 }
                 None => PreparedJob::Presolved {
                     blob: prepared.encode().into(),
@@ -227,7 +228,8 @@ fn convert_event(event: shunter_search::SearchEvent, model: &Array<u8>) -> Searc
         Event::RootBoundRaised => SearchEvent::RootBoundRaised,
         Event::ImprovingRay | Event::Unbounded { .. } => SearchEvent::UnboundedRay,
         Event::Conflict { rows } => {
-            SearchEvent::Conflict(explain_conflict("the LP relaxation", model.clone(), &rows))
+            let (message, rows) = explain_conflict("the LP relaxation", model.clone(), &rows);
+            SearchEvent::Conflict(Conflict { message, rows })
         }
         Event::StartSolutionProcessed { outcome } => SearchEvent::StartProcessed(match outcome {
             Outcome::Accepted => StartOutcome::Accepted,

@@ -2,7 +2,7 @@
 
 use jiff::Timestamp;
 use shunter_client::{ApiError, JobStatus, JobUpdate, StartMatch, Upload};
-use shunter_ledger::{BlobHash, ChangeKind, JobChange, JobId, JobRecord, Operation};
+use shunter_ledger::{BlobHash, ChangeKind, JobChange, JobId, JobRecord, LimitChange, Operation};
 
 use super::{
     Service, parse_job_id,
@@ -91,7 +91,6 @@ impl Service {
                 update.deadline.map(convert_deadline),
                 update.remove_deadline,
             )?,
-            start: None,
         };
         let start_file = update.take_start_file()?;
         let fields = serde_json::to_vec(&(kind, id, &update)).map_err(ApiError::failed)?;
@@ -156,12 +155,11 @@ pub fn convert_deadline(deadline: Timestamp) -> u64 {
     deadline.as_millisecond().max(0) as u64
 }
 
-/// Returns `None` to keep a limit, and `Some(None)` to remove it.
-fn merge_limit<T>(new_limit: Option<T>, is_removed: bool) -> Result<Option<Option<T>>, ApiError> {
+fn merge_limit<T>(new_limit: Option<T>, is_removed: bool) -> Result<LimitChange<T>, ApiError> {
     match (new_limit, is_removed) {
         (Some(_), true) => Err(ApiError::bad_input("an update cannot both set and remove a limit")),
-        (None, false) => Ok(None),
-        (new_limit, _) => Ok(Some(new_limit)),
+        (None, false) => Ok(LimitChange::Keep),
+        (new_limit, _) => Ok(LimitChange::Set(new_limit)),
     }
 }
 

@@ -23,8 +23,6 @@ pub struct BuiltJob {
     pub starts: Vec<PreparedStart>,
     /// Without those of `starts`.
     pub warnings: Vec<String>,
-    /// The time for relaxing rows, whose default penalty takes LP solves.
-    pub penalty_seconds: Option<f64>,
 }
 
 /// `job_solution` is the solution of `start_job`. The default penalty is that of `earlier_model`.
@@ -72,12 +70,9 @@ pub fn build_job(
             .map_err(ApiError::bad_file)
     };
     let mut row_blocks = submission.decomposition.map(parse_blocks).transpose()?;
-    let started_at = tokio::time::Instant::now();
     let mut model =
         reformulate_until_stopped(model, &logic, &options, &|| cancellation.is_cancelled())
             .map_err(ApiError::bad_input)?;
-    let penalty_seconds =
-        (!options.relaxed_rows.is_empty()).then(|| started_at.elapsed().as_secs_f64());
     model.linear.problem = model.linear.problem.normalize_integer_parts();
     check_integer_magnitudes(&model.linear)?;
     row_blocks.iter_mut().for_each(|blocks| blocks.resize(model.linear.problem.row_count(), None));
@@ -99,7 +94,6 @@ pub fn build_job(
     let row_blocks = row_blocks.unwrap_or_default();
     let model_blob = model.encode_blob_with_blocks(&row_blocks);
     Ok(BuiltJob {
-        penalty_seconds,
         model_blob: add_optional_lists(model_blob, &row_blocks, &unfixed_bounds, &keys).into(),
         summary,
         warnings,

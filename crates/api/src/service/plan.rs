@@ -6,7 +6,6 @@ use shunter_client::{
     ApiError, ErrorCode, JobConflict, JobState, JobStatus, JobViolations, PlanSummary, ViolatedRow,
 };
 use shunter_ledger::{JobId, JobRecord};
-use shunter_model::split_conflict;
 use shunter_reformulate::{JobModel, RowViolation};
 use shunter_transport::run_blocking;
 
@@ -85,8 +84,8 @@ impl Service {
         }
         let model = self.load_model(&record).await?;
         let names = &model.linear.row_names;
-        let (_, indices) = split_conflict(record.message.as_deref().unwrap_or_default());
-        let rows = Vec::from_iter(indices.filter_map(|row| names.get(row).cloned()));
+        let rows =
+            Vec::from_iter(record.conflict_rows.iter().filter_map(|&row| names.get(row).cloned()));
         let is_reduced = !rows.is_empty();
         let list_all = || model.list_constraints().iter().map(|&row| names[row].clone()).collect();
         Ok(JobConflict { rows: if is_reduced { rows } else { list_all() }, is_reduced })

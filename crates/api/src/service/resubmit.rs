@@ -19,11 +19,10 @@ fn changes_start_job(options: &JobOptions, earlier_options: &JobOptions) -> bool
 /// Returns the last start of `operation`, if that is a submit for the model of `record`.
 fn find_start(operation: &Operation, record: &JobRecord) -> Option<CheckedStart> {
     match operation {
-        Operation::Submit(job) | Operation::Replace { job, .. } => {
+        Operation::Submit(job) => {
             job.starts.last().filter(|_| job.spec.model == record.spec.model).cloned()
         }
         Operation::Resubmit { job, start } => (*job == record.id).then(|| start.clone()),
-        Operation::WithPreparation { operation, .. } => find_start(operation, record),
         _ => None,
     }
 }

@@ -7,7 +7,7 @@ use shunter_client::{
     StartMatch, StartOutcome, StartReport, UtilizationPoint,
 };
 use shunter_ledger::{self as ledger, History, Inheritance, JobRecord};
-use shunter_model::{Sense, split_conflict};
+use shunter_model::Sense;
 
 use super::estimate::estimate_completion;
 
@@ -100,7 +100,7 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         is_bound_inherited: record.is_bound_inherited(),
         phase: if status.is_finished() { "finished".to_owned() } else { status.to_string() },
         waiting_reason: None,
-        detail: record.message.as_deref().map(|message| split_conflict(message).0.to_owned()),
+        detail: record.message.clone(),
         last_improvement_at: record.last_improvement_unix_ms.map(convert_time),
         uncertified_bound_count: record.statistics.uncertified_bound_count,
         quarantined_leaf_count: record.quarantined_leaf_count,

@@ -171,7 +171,7 @@ impl Service {
             None => None,
         };
         let kept_job = kept_job.filter(|_| job_solution.is_some());
-        let BuiltJob { model_blob, mut summary, mut starts, mut warnings, penalty_seconds } =
+        let BuiltJob { model_blob, mut summary, mut starts, mut warnings } =
             run_preparation(|stop| build_job(submission, job_solution, earlier_model, stop))
                 .await?;
         if kept_job.is_some() {
@@ -207,16 +207,7 @@ impl Service {
             job.starts.push(checked);
         }
         // The solution lock covers neither the commits of another leader nor those of abandoned requests.
-        let operation = match options.replace {
-            true => Operation::Replace { job, replaced_objective: start_objective },
-            false => Operation::Submit(job),
-        };
-        Ok(match penalty_seconds {
-            Some(running_seconds) => {
-                Operation::WithPreparation { operation: operation.into(), running_seconds }
-            }
-            None => operation,
-        })
+        Ok(Operation::Submit(NewJob { replaced_objective: start_objective, ..job }))
     }
 
     /// Returns the objective and the solution of job `id`. A replacement must run even without one.

@@ -115,7 +115,7 @@ async fn write_statuses(
                 open_node_count: record.open_node_count,
                 solution_count: record.solution_count as u64,
                 running_seconds: record.running_seconds,
-                snapshot_bytes: if is_active { 0 } else { postcard::to_stdvec(ledger).ok()?.len() },
+                snapshot_bytes: if is_active { 0 } else { ledger.encode_snapshot().len() },
             })
         };
         let Ok(job) = coordinator.read(read_job).await else { continue };

@@ -2,7 +2,10 @@
 
 use shunter_coordinator::{SchedulerConfig, SolutionOutcome};
 use shunter_emulate::TreeParameters;
-use shunter_ledger::{Action, JobChange, JobOptions, JobStatus, StartOutcome};
+use shunter_ledger::{
+    ChangeKind, CheckedStart, JobChange, JobOptions, JobStatus, LimitChange, Operation,
+    StartOutcome,
+};
 use shunter_model::encode_solution;
 
 use crate::fixture::{
@@ -65,8 +68,13 @@ async fn time_limit_keeps_the_tree_for_a_resume() {
     assert!(seconds.search > 4.0 * 2.3 && (seconds.get_total() - 10.0).abs() < 0.1, "{seconds:?}");
 
     sleep_seconds(30.0).await;
-    let change = JobChange { time_limit_seconds: Some(None), ..JobChange::default() };
-    cluster.find_leader().await.propose(Action::Resume(job_id, change)).await.unwrap();
+    let change = JobChange { time_limit_seconds: LimitChange::Set(None), ..JobChange::default() };
+    cluster
+        .find_leader()
+        .await
+        .propose(Operation::create_change(job_id, ChangeKind::Resume, change).into())
+        .await
+        .unwrap();
     let record = cluster.wait_for_end(job_id).await;
     assert_eq!(record.solution_count, tree.parameters.point_count.into());
     assert!(record.running_seconds < 7.0, "{}", record.running_seconds);
@@ -96,7 +104,15 @@ async fn start_solution_is_committed_before_its_outcome() {
     let start =
         Some(leader.put_blob(encode_solution(&[point as f64, f64::NAN]).into()).await.unwrap());
     leader
-        .propose(Action::Update(job_id, JobChange { start, ..JobChange::default() }))
+        .propose(
+            Operation::Change {
+                job: job_id,
+                kind: ChangeKind::Update,
+                change: JobChange::default(),
+                start: start.map(|blob| CheckedStart::create_pending(blob, String::new())),
+            }
+            .into(),
+        )
         .await
         .unwrap();
     let get_processed = async || {
@@ -122,7 +138,7 @@ async fn solution_lock_blocks_only_its_job_while_that_is_active() {
     assert!(tokio::time::timeout(timeout, &mut blocked).await.is_err());
     let other = tokio::time::timeout(timeout, leader.commit_solution(second_id, vec![0.0, 7.0]));
     assert_eq!(other.await.unwrap(), Ok(SolutionOutcome::Improved { objective: 7.0 }));
-    leader.propose(Action::Cancel(first_id)).await.unwrap();
+    leader.propose(Operation::Cancel(first_id).into()).await.unwrap();
     assert!(tokio::time::timeout(timeout, blocked).await.unwrap().is_err());
 }
 

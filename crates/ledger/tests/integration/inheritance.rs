@@ -9,7 +9,7 @@ const STORED_BOUND: f64 = 100.0;
 /// Each command passes through a snapshot.
 fn apply_action(ledger: &mut Ledger, action: impl Into<Action>) -> Reply {
     *ledger = Ledger::decode_snapshot(&ledger.encode_snapshot()).unwrap();
-    ledger.apply(Command { unix_ms: 0, clock: None, action: action.into() }).unwrap()
+    ledger.apply(Command { unix_ms: 0, clocks: Vec::new(), action: action.into() }).unwrap()
 }
 
 fn get_record(ledger: &Ledger) -> &JobRecord {
@@ -44,7 +44,10 @@ fn create_upgrade() -> Action {
 
 fn create_stored_job(options: JobOptions) -> Ledger {
     let (mut ledger, spec) = (Ledger::default(), create_spec(options));
-    apply_action(&mut ledger, Action::Submit { spec, starts: Vec::new(), replaced_job: None });
+    apply_action(
+        &mut ledger,
+        Operation::Submit(NewJob { rule_version: 0, ..NewJob::from_spec(spec) }),
+    );
     apply_action(&mut ledger, create_presolve());
     apply_action(&mut ledger, Action::RaiseBound(JOB, STORED_BOUND));
     ledger
@@ -107,11 +110,14 @@ fn each_kind_of_proof_is_repeated_after_the_mark_and_replayed_before_it() {
 #[test]
 fn stopped_job_reports_its_stored_bound_and_resumes_with_its_tree() {
     let mut ledger = create_stored_job(JobOptions::default());
-    apply_action(&mut ledger, Action::Cancel(JOB));
+    apply_action(&mut ledger, Operation::Cancel(JOB));
     apply_action(&mut ledger, Action::MarkInheritedJobs);
     assert_eq!(get_record(&ledger).get_reported_bound(), STORED_BOUND);
     let root_id = ledger.get_job(JOB).unwrap().get_root_id();
-    apply_action(&mut ledger, Action::Resume(JOB, JobChange::default()));
+    apply_action(
+        &mut ledger,
+        Operation::create_change(JOB, ChangeKind::Resume, JobChange::default()),
+    );
     assert_eq!(get_record(&ledger).get_reported_bound(), STORED_BOUND);
     let job = ledger.get_job(JOB).unwrap();
     assert_eq!((job.get_root_id(), job.record.bound), (root_id, STORED_BOUND));
@@ -121,7 +127,7 @@ fn stopped_job_reports_its_stored_bound_and_resumes_with_its_tree() {
 fn start_that_refutes_the_stored_result_leaves_a_search_to_run() {
     for (last_action, expected_status) in [
         (Action::Tick, JobStatus::Running),
-        (Action::Cancel(JOB), JobStatus::Cancelled),
+        (Operation::Cancel(JOB).into(), JobStatus::Cancelled),
         (Action::CommitSolution(JOB, create_solution(STORED_BOUND)), JobStatus::Failed),
         (Action::RaiseBound(JOB, f64::INFINITY), JobStatus::Failed),
     ] {

@@ -35,7 +35,7 @@ impl Fixture {
     /// Each command passes through a snapshot, so that each script also tests recovery.
     fn apply(&mut self, action: Action) -> Result<Reply, LedgerError> {
         self.0 = Ledger::decode_snapshot(&self.0.encode_snapshot()).unwrap();
-        self.0.apply(Command { unix_ms: 0, clock: None, action })
+        self.0.apply(Command { unix_ms: 0, clocks: Vec::new(), action })
     }
 
     fn get_record(&self) -> &JobRecord {
@@ -146,7 +146,10 @@ fn a_tree_pruned_by_the_gap_is_not_optimal() {
     fixture.refine_best_leaf(&[SPLIT, CLOSED, Open { bound: 50.0 }], cutoff);
     let change = JobChange { gap: Some(0.0), ..Default::default() };
     let refusal = LedgerError::GapAlreadyPruned { job: JOB, gap: 0.0 };
-    assert_eq!(fixture.apply(Action::Update(JOB, change)), Err(refusal));
+    assert_eq!(
+        fixture.apply(Operation::create_change(JOB, ChangeKind::Update, change).into()),
+        Err(refusal)
+    );
     fixture.refine_best_leaf(&[CLOSED], cutoff);
     assert_eq!(
         (fixture.get_record().status, fixture.get_record().bound),
@@ -191,7 +194,9 @@ fn a_replaced_job_keeps_its_tree_and_resumes() {
         assert_eq!(reply, Ok(Reply::Submitted(JobId(3))));
     }
     assert_eq!(fixture.get_record().status, JobStatus::Cancelled);
-    fixture.apply(Action::Resume(JOB, JobChange::default())).unwrap();
+    fixture
+        .apply(Operation::create_change(JOB, ChangeKind::Resume, JobChange::default()).into())
+        .unwrap();
     let queue: Vec<_> = fixture.0.iter_queue().map(|job| job.record.id.0).collect();
     assert_eq!((queue, fixture.get_record().open_node_count), (vec![3, 2, 1], 2));
 }
@@ -209,8 +214,10 @@ fn a_root_state_is_replaced_only_by_its_successor_and_outlives_a_cancel() {
             == Ok(Reply::Done)
     });
     assert_eq!(is_taken, [false, true, false, false, true]);
-    fixture.apply(Action::Cancel(JOB)).unwrap();
-    fixture.apply(Action::Resume(JOB, JobChange::default())).unwrap();
+    fixture.apply(Operation::Cancel(JOB).into()).unwrap();
+    fixture
+        .apply(Operation::create_change(JOB, ChangeKind::Resume, JobChange::default()).into())
+        .unwrap();
     let (current, blobs) = (create_part((2, 12.0)), fixture.0.list_blobs());
     assert_eq!(fixture.0.get_job(JOB).unwrap().root.parts[TaskKind::Relax], Some(current));
     assert!(blobs.contains(&current.blob) && !blobs.contains(&create_part((1, 10.0)).blob));
@@ -318,7 +325,7 @@ fn audit_archive_is_kept_with_its_tree_and_applies_to_no_other() {
     let (archive, _) = get_log(&fixture).encode_archive();
     fixture.apply(Action::RaiseBound(JOB, 2.0)).unwrap();
     let action = Action::ArchiveAudit { job: JOB, tree_epoch: 0, archive };
-    let command = Command { unix_ms: 0, clock: None, action: action.clone() };
+    let command = Command { unix_ms: 0, clocks: Vec::new(), action: action.clone() };
     assert_eq!(command.list_blobs(), [archive.blob]);
     assert_eq!(fixture.apply(action.clone()), Ok(Reply::Done));
     assert_eq!(fixture.apply(action.clone()), Ok(Reply::Ignored));

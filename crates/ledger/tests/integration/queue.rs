@@ -13,7 +13,7 @@ fn create_job(index: u64, deadline_unix_ms: Option<u64>) -> Operation {
 }
 
 fn apply_operation(ledger: &mut Ledger, operation: Operation, unix_ms: u64) {
-    ledger.apply(Command { unix_ms, clock: None, action: operation.into() }).ok();
+    ledger.apply(Command { unix_ms, clocks: Vec::new(), action: operation.into() }).ok();
 }
 
 proptest::proptest! {
@@ -26,7 +26,7 @@ proptest::proptest! {
         for (index, (kind, id, delay_ms, offset_ms)) in (0..).zip(steps) {
             let (job, unix_ms) = (JobId(id), index + offset_ms);
             let deadline = (delay_ms < 30).then_some(unix_ms + delay_ms);
-            let change = JobChange { deadline_unix_ms: Some(deadline), ..JobChange::default() };
+            let change = JobChange { deadline_unix_ms: LimitChange::Set(deadline), ..JobChange::default() };
             let operation = match kind {
                 0 => Operation::Change { job, kind: ChangeKind::Update, change, start: None },
                 1 => Operation::Change { job, kind: ChangeKind::Resume, change, start: None },

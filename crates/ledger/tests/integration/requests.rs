@@ -37,7 +37,8 @@ fn create_change(kind: ChangeKind, change: JobChange, start: Option<CheckedStart
 }
 
 fn set_time_limit(kind: ChangeKind, seconds: f64) -> Operation {
-    let change = JobChange { time_limit_seconds: Some(Some(seconds)), ..JobChange::default() };
+    let change =
+        JobChange { time_limit_seconds: LimitChange::Set(Some(seconds)), ..JobChange::default() };
     create_change(kind, change, None)
 }
 
@@ -69,8 +70,8 @@ impl Fixture {
 
     fn apply_directly(&mut self, action: Action) -> Result<Reply, LedgerError> {
         let running_seconds = self.running_seconds;
-        let clock = Some(JobClock { job_id: JOB, running_seconds, connected_thread_seconds: 0.0 });
-        self.ledger.apply(Command { unix_ms: self.unix_ms, clock, action })
+        let clocks = vec![JobClock { job_id: JOB, running_seconds, connected_thread_seconds: 0.0 }];
+        self.ledger.apply(Command { unix_ms: self.unix_ms, clocks, action })
     }
 
     fn send_request(&mut self, id: &str, operation: Operation) -> Result<Reply, LedgerError> {
@@ -302,7 +303,7 @@ fn replacement_applies_only_with_the_last_objective_of_the_replaced_job() {
         (job.spec.request_id, job.replaced_job) = ("second".to_owned(), Some(JOB));
         let hash = BlobHash::hash_bytes(b"second");
         let key = Some(RequestKey { id_hash: hash, content_hash: hash });
-        let operation = Operation::Replace { job, replaced_objective };
+        let operation = Operation::Submit(NewJob { replaced_objective, ..job });
         Action::Request(Box::new(Request { key, operation }))
     };
     let mut fixture = Fixture::start_job(JobOptions::default(), vec![create_start(150.0)]);

@@ -90,8 +90,8 @@ impl Run {
         context: &mut Context,
     ) {
         self.reconciliation.extend_reclaim_period(context.now);
-        if let Some(message) = resumption.conflict {
-            let preparation = Preparation::Infeasible { message };
+        if let Some(conflict) = resumption.conflict {
+            let preparation = Preparation::Infeasible(conflict);
             context.outbox.propose_action(Action::Prepare(self.id.job_id, preparation));
         }
         let has_checkpoints = !resumption.checkpoints.is_empty();

@@ -142,8 +142,8 @@ impl Scheduler {
             ToCoordinator::PresolveFailed { job_id: id, message } if Some(id) == job_id => {
                 self.handle_presolve_failure(connection, message, ledger);
             }
-            ToCoordinator::PresolveInfeasible { run_id: id, message } if Some(id) == run_id => {
-                let preparation = Preparation::Infeasible { message };
+            ToCoordinator::PresolveInfeasible { run_id: id, conflict } if Some(id) == run_id => {
+                let preparation = Preparation::Infeasible(conflict);
                 self.outbox.propose_action(Action::Prepare(id.job_id, preparation));
             }
             ToCoordinator::SearchFailed { run_id: id, message } if Some(id) == run_id => {

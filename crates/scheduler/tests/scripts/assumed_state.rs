@@ -1,8 +1,8 @@
 //! The state of a returning worker against ledgers from earlier times and of other jobs.
 
 use shunter_ledger::{
-    Action, BlobHash, Incumbent, JobChange, JobOptions, JobSpec, Ledger, NewJob, Operation,
-    Preparation, RootPart, WorkerId,
+    Action, BlobHash, ChangeKind, Incumbent, JobChange, JobOptions, JobSpec, Ledger, LimitChange,
+    NewJob, Operation, Preparation, RootPart, WorkerId,
 };
 use shunter_policy::{ByKind, TaskKind};
 use shunter_protocol::{AssumedState, ToWorker};
@@ -85,8 +85,12 @@ fn state_is_invalid_for_another_run_with_its_job_id_and_epoch() {
         let preparation = Preparation::Presolved { blob, lattice: None };
         apply_action(&mut ledger, Action::Prepare(RUN.job_id, preparation));
         // A new limit leaves the run as it is.
-        let change = JobChange { time_limit_seconds: Some(Some(9.0)), ..JobChange::default() };
-        apply_action(&mut ledger, Action::Update(RUN.job_id, change));
+        let change =
+            JobChange { time_limit_seconds: LimitChange::Set(Some(9.0)), ..JobChange::default() };
+        apply_action(
+            &mut ledger,
+            Operation::create_change(RUN.job_id, ChangeKind::Update, change).into(),
+        );
         assert_eq!(is_valid(&assumed, &ledger), expected);
     }
 }

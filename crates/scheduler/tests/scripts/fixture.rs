@@ -35,7 +35,7 @@ pub struct Fixture {
 }
 
 pub fn apply_action(ledger: &mut Ledger, action: Action) -> Option<Reply> {
-    ledger.apply(Command { unix_ms: 0, clock: None, action }).ok()
+    ledger.apply(Command { unix_ms: 0, clocks: Vec::new(), action }).ok()
 }
 
 pub fn get_model_hash() -> BlobHash {
@@ -130,7 +130,11 @@ impl Fixture {
                 Output::Propose(_) if self.is_disk_stalled => {}
                 Output::Propose(action) => {
                     let clock = self.scheduler.get_job_clock();
-                    _ = self.ledger.apply(Command { unix_ms: 0, clock, action });
+                    _ = self.ledger.apply(Command {
+                        unix_ms: 0,
+                        clocks: Vec::from_iter(clock),
+                        action,
+                    });
                 }
                 Output::Refine(run_id, batches) => {
                     let reply =

@@ -157,14 +157,18 @@ fn finished_transfer_adds_a_source_and_a_failed_source_is_dropped() {
 fn conflict_of_a_returning_worker_commits_before_its_checkpoint_ends_the_job() {
     let mut fixture = Fixture::new();
     let checkpoints = vec![create_report(1, 0, fixture.root, Subtree::closed(0))];
-    let conflict = Some("demand contradicts capacity".to_owned());
+    let conflict = shunter_ledger::Conflict {
+        message: "demand contradicts capacity".into(),
+        rows: vec![0, 2],
+    };
     let resumption = Resumption {
         run_id: RUN,
         checkpoints,
         held_leaves: Vec::new(),
-        conflict: conflict.clone(),
+        conflict: Some(conflict.clone()),
     };
     fixture.register_worker(1, 1, Some(resumption));
     let record = &fixture.ledger.get_job(RUN.job_id).unwrap().record;
-    assert_eq!((record.status.is_active(), &record.message), (false, &conflict));
+    assert_eq!((record.status.is_active(), &record.message), (false, &Some(conflict.message)));
+    assert_eq!(record.conflict_rows, conflict.rows);
 }

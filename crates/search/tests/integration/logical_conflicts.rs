@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicBool;
 
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_model::{ParsedModel, parse_model, split_conflict};
+use shunter_model::{ParsedModel, parse_model};
 use shunter_reformulate::{Options, reformulate_model};
 use shunter_search::explain_conflict;
 
@@ -126,8 +126,8 @@ fn find_conflict(text: &str, is_translated: bool) -> Option<Vec<String>> {
     )
     .err()?
     .rows;
-    let message = explain_conflict("presolve", job.encode_blob().into(), &rows);
-    let rows = if is_translated { split_conflict(&message).1.collect() } else { rows };
+    let (_, rows) = explain_conflict("presolve", job.encode_blob().into(), &rows);
+    let rows = if is_translated { rows.into_iter().collect() } else { rows };
     Some(rows.into_iter().map(|row| job.linear.row_names[row].clone()).collect())
 }
 

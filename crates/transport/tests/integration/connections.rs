@@ -76,17 +76,42 @@ async fn other_cluster_id_is_refused_by_name() {
 }
 
 #[tokio::test]
-async fn other_protocol_version_is_refused_by_name() {
+async fn earlier_protocol_version_is_refused_by_name() {
     let network = Arc::new(MemoryNetwork::default());
     let mut listener = network.listen("server:1").await.unwrap();
     let client = Endpoint::new_in_process(network, ClusterId(1), Role::Worker);
     let serve = async {
         let (mut stream, _) = listener.accept().await.unwrap();
-        stream.write_all(b"SHNT\x63\0\0\0").await.unwrap();
+        stream.write_all(b"SHNT\x03\0\0\0").await.unwrap();
         stream
     };
     let (result, _stream) = tokio::join!(fetch_role(&client, "server:1"), serve);
-    assert!(result.unwrap_err().to_string().contains("protocol version 99, expected 3"));
+    assert!(result.unwrap_err().to_string().contains("protocol version 3, expected at least 4"));
+}
+
+#[tokio::test]
+async fn peers_agree_on_the_highest_common_protocol_version() {
+    let network = Arc::new(MemoryNetwork::default());
+    let endpoint = Endpoint::new_in_process(network, ClusterId(1), Role::Coordinator);
+    let server = endpoint.clone().with_protocol_versions(5..=6);
+    let mut acceptor = server.listen("server:1").await.unwrap();
+    for (versions, expected) in [
+        (4..=4, Err("needs protocol version 5, expected at most 4; upgrade this node")),
+        (4..=5, Ok(5)),
+        (4..=7, Ok(6)),
+        (6..=7, Ok(6)),
+        (7..=99, Err("uses protocol version 6, expected at least 7; upgrade the peer")),
+    ] {
+        let client = endpoint.clone().with_protocol_versions(versions);
+        let result = client.connect("server:1", Role::Coordinator).await;
+        match expected {
+            Ok(version) => {
+                assert_eq!(result.as_ref().unwrap().protocol_version, version);
+                assert_eq!(acceptor.accept().await.protocol_version, version);
+            }
+            Err(message) => assert!(result.err().unwrap().to_string().ends_with(message)),
+        }
+    }
 }
 
 #[test]

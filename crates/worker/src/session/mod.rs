@@ -10,7 +10,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_ledger::{BlobHash, WorkerId};
+use shunter_ledger::{BlobHash, Conflict, WorkerId};
 use shunter_protocol::{
     CheckpointReport, Heaviness, JobDescription, Pacing, Resumption, SharingReport, TaskMessage,
     ToCoordinator, ToWorker,
@@ -58,7 +58,7 @@ pub(crate) struct Session<S> {
     is_connected: bool,
     findings: Findings,
     /// Why the root is infeasible. Each new leader gets it.
-    conflict: Option<String>,
+    conflict: Option<Conflict>,
     /// The assignment count at which the frontier was last seen drained.
     drained_assignment_count: Option<u32>,
     sharing: SharingState,
@@ -313,10 +313,10 @@ impl<S: Search> Session<S> {
             }
             SearchEvent::RootBoundRaised | SearchEvent::Task(JobEvent::PublishState { .. }) => {}
             SearchEvent::UnboundedRay => self.findings.set_unbounded_ray(),
-            SearchEvent::Conflict(message) => {
-                self.conflict = Some(message.clone());
+            SearchEvent::Conflict(conflict) => {
+                self.conflict = Some(conflict.clone());
                 let run_id = self.job.run_id;
-                self.messages.push_back(ToCoordinator::PresolveInfeasible { run_id, message });
+                self.messages.push_back(ToCoordinator::PresolveInfeasible { run_id, conflict });
             }
             SearchEvent::StartProcessed(outcome) => self.findings.finish_start(outcome),
             SearchEvent::Failed(message) => return Err(message),

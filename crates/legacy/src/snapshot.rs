@@ -1,6 +1,6 @@
 //! The stored form of the ledger.
 //!
-//! postcard has no field names or defaults, so the serde form of a stored type never changes. A snapshot is:
+//! A snapshot is:
 //! 1. The serde form of the ledger. Storage format 2 ends here.
 //! 2. The root state of each job. Storage format 3 ends here.
 //! 3. Sections by name. Each holds one `#[serde(skip)]` field, which keeps its default if the section is absent.
@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Job, Ledger, RootState};
+use crate::{Ledger, job::Job, root_state::RootState};
 
 #[derive(Default)]
 struct Sections(BTreeMap<String, Bytes>);
@@ -46,6 +46,7 @@ impl Sections {
 }
 
 impl Ledger {
+    /// Writes format 4, for a replica that may have further commands of that format to apply.
     pub fn encode_snapshot(&self) -> Vec<u8> {
         let roots = Vec::from_iter(self.iter_jobs().map(|job| &job.root));
         let mut sections = Sections::default();
@@ -72,8 +73,6 @@ impl Ledger {
         ledger.requests = sections.take_value("requests")?;
         ledger.requests.deleted_jobs = sections.take_value("deleted_jobs")?;
         ledger.mark_queue_changed();
-        let has_version_0_job = ledger.iter_jobs().any(|job| job.record.rule_version == 0);
-        ledger.may_have_unmarked_jobs = has_version_0_job;
         if sections.0.is_empty() {
             Ok(ledger)
         } else {
