@@ -1,6 +1,7 @@
 """Options and fixtures of the regression tests. README.md describes them."""
 
 import os
+from itertools import zip_longest
 from pathlib import Path
 
 import pytest
@@ -23,7 +24,16 @@ def pytest_configure(config):
         os.environ["SHUNTER_TEST_CONTROL"] = "1"
 
 
+def move_slow_tests_first(items):
+    """Alternates slow and quick tests, because each process starts with two consecutive ones."""
+    names = Path(__file__).with_name("slow_tests.txt").read_text().split()
+    slow = [item for name in names for item in items if item.path.stem == name]
+    quick = [item for item in items if item.path.stem not in names]
+    items[:] = [item for pair in zip_longest(slow, quick) for item in pair if item]
+
+
 def pytest_collection_modifyitems(items):
+    move_slow_tests_first(items)
     if "SHUNTER_TEST_CONTROL" in os.environ:
         for item in items:
             item.own_markers = [mark for mark in item.own_markers if mark.name != "xfail"]
