@@ -32,7 +32,7 @@ pub use blob::{
     BlobReader, BlobWriter, DecodeError, VariableKeys, add_attachment, add_optional_lists,
     decode_attachment, decode_literal_sides, decode_row_blocks, decode_variable_keys,
 };
-pub use conflict::{describe_conflict, split_conflict};
+pub use conflict::describe_conflict;
 pub use decimal::{
     Decimal, EXACT_INTEGER_LIMIT, add_decimals, add_decimals_exactly, compute_decimal_residual,
     compute_shortest_residual, is_integer,
