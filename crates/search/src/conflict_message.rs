@@ -5,13 +5,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use shunter_model::{Array, Problem, describe_conflict};
+use shunter_model::{
+    AllowanceOptions, Array, Logic, MAX_ALLOWANCE, Problem, apply_allowances, describe_conflict,
+};
 use shunter_presolve::{Mode, Options, presolve};
 use shunter_reformulate::JobModel;
 use shunter_relax::{Limits, LpStatus, Simplex};
 
 /// After this long, a conflict keeps its remaining redundant constraints.
 const FILTER_TIMEOUT: Duration = Duration::from_secs(10);
+const SMALL_CONFLICT_NOTE: &str = "; they conflict by at most 1e-6 each, so a larger --feasibility-tolerance may admit a solution";
 
 /// Returns the message and the rows of an infeasible job. `method` proved that `rows` of its linear model conflict.
 pub fn explain_conflict(
@@ -28,8 +31,25 @@ pub fn explain_conflict(
         presolve(problem, &Options::new(Mode::Full), &AtomicBool::new(false)).is_err()
             || solve_for_ray(problem, &should_stop).is_some()
     };
-    let rows = model.translate_conflict(rows, is_infeasible, should_stop);
-    (describe_conflict(method, &model.linear.row_names, &rows), rows)
+    let (linear_rows, rows) = (rows, model.translate_conflict(rows, is_infeasible, should_stop));
+    let is_small = !should_stop()
+        && is_conflict_small(&model.linear.problem, linear_rows, is_infeasible)
+        && !should_stop();
+    let note = if is_small { SMALL_CONFLICT_NOTE } else { "" };
+    (describe_conflict(method, &model.linear.row_names, &rows) + note, rows)
+}
+
+/// Returns whether the proof that `rows` conflict fails once each of them gets a further 1e-6.
+fn is_conflict_small(
+    problem: &Problem,
+    rows: &[usize],
+    is_infeasible: impl Fn(&Problem) -> bool,
+) -> bool {
+    let subsystem = problem.extract_subsystem(rows, &problem.column_lower, &problem.column_upper);
+    let options =
+        AllowanceOptions { feasibility_tolerance: Some(MAX_ALLOWANCE), fixings: Vec::new() };
+    !is_infeasible(&apply_allowances(&subsystem, &Logic::default(), &options).0)
+        && is_infeasible(&subsystem)
 }
 
 /// Returns a certified Farkas ray of `problem`, with one multiplier for each row.

@@ -9,7 +9,7 @@ use shunter_client::{
 use shunter_ledger::{self as ledger, History, Inheritance, JobRecord};
 use shunter_model::Sense;
 
-use super::estimate::estimate_completion;
+use super::{detail::build_detail, estimate::estimate_completion};
 
 /// Workers report thread time in batches, so shorter means would be noisy.
 const MIN_UTILIZATION_INTERVAL_SECONDS: f64 = 2.0;
@@ -81,6 +81,12 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
     let thread_seconds = record.statistics.thread_seconds;
     let total_seconds = thread_seconds.get_total();
     let status = convert_state(record.status);
+    let detail = build_detail(
+        record.message.as_deref(),
+        status,
+        !record.conflict_rows.is_empty(),
+        &metadata,
+    );
     let options = JobOptions {
         gap: record.spec.options.gap,
         time_limit: record.spec.options.time_limit_seconds,
@@ -100,7 +106,7 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         is_bound_inherited: record.is_bound_inherited(),
         phase: if status.is_finished() { "finished".to_owned() } else { status.to_string() },
         waiting_reason: None,
-        detail: record.message.clone(),
+        detail,
         last_improvement_at: record.last_improvement_unix_ms.map(convert_time),
         uncertified_bound_count: record.statistics.uncertified_bound_count,
         quarantined_leaf_count: record.quarantined_leaf_count,
