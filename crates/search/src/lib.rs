@@ -37,7 +37,7 @@ mod sum_columns;
 mod task_context;
 mod witness;
 
-pub use completion::is_objective_accurate;
+pub use completion::{CompletedStart, complete_start};
 pub use conflict_message::explain_conflict;
 pub use pool::{PoolConfig, SearchEvent, StartOutcome};
 pub use prepare::{PrepareOptions, Prepared, prepare, prepare_with_blocks};
