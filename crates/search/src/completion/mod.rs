@@ -62,7 +62,7 @@ pub(crate) fn complete_solution(
 }
 
 /// Returns whether the objective of the accepted solution `values` needs no completion to be trusted.
-fn is_objective_accurate(problem: &Problem, values: &[f64]) -> bool {
+pub(crate) fn is_objective_accurate(problem: &Problem, values: &[f64]) -> bool {
     let (components, budget) = find_violated_components(problem, values);
     components.iter().all(|component| {
         let (part, given) = component.extract_problem(problem, values);
