@@ -25,7 +25,7 @@ static PREPARATION_PERMITS: Semaphore = Semaphore::const_new(4);
 pub struct PreparedStart {
     /// The encoded values, with NaN for an undecided column.
     pub blob: Bytes,
-    /// The whole point, if the start is complete and feasible.
+    /// The whole point, if the start is complete, and feasible within 1e-6.
     pub feasible_values: Option<Vec<f64>>,
     /// The problem that the point refers to.
     pub problem: Problem,
@@ -68,18 +68,19 @@ pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> PreparedStart 
         !values[column].is_nan() && fit_value(problem, column, values[column]).is_none()
     };
     let mut violated_column_count = (0..column_count).filter(is_outside_domain).count();
-    let (is_feasible, violated_rows) = match matched.missing_columns.is_empty()
-        && violated_column_count == 0
-    {
-        true => {
-            let violations = accept_solution(problem, &mut values).err().unwrap_or_default();
-            let (rows, columns): (Vec<&_>, Vec<&_>) =
-                violations.iter().partition(|item| item.kind == ViolationKind::Row);
-            violated_column_count = columns.iter().filter(|item| item.index < column_count).count();
-            (violations.is_empty(), rows.iter().map(|item| item.index).collect())
-        }
-        false => (false, find_violated_rows(problem, &values)),
-    };
+    let is_in_domain = matched.missing_columns.is_empty() && violated_column_count == 0;
+    let mut violated_rows = find_violated_rows(problem, &values);
+    let mut is_feasible = is_in_domain && violated_rows.is_empty();
+    if is_in_domain {
+        let violations = accept_solution(problem, &mut values).err().unwrap_or_default();
+        let (rows, columns): (Vec<&_>, Vec<&_>) =
+            violations.iter().partition(|item| item.kind == ViolationKind::Row);
+        violated_column_count = columns.iter().filter(|item| item.index < column_count).count();
+        violated_rows = rows.iter().map(|item| item.index).collect();
+        is_feasible |= violations.iter().all(|item| {
+            (item.value - item.limit).abs() <= compute_check_tolerance(item.value.abs())
+        });
+    }
     let name_match = StartMatch {
         matched_count: matched.listed_values.len(),
         unknown_name_count: matched.unknown_names.len(),
@@ -190,7 +191,7 @@ fn warn_about_names(option: &str, matched: &MatchedSolution) -> Vec<String> {
     warnings
 }
 
-fn select_examples<'a>(names: impl IntoIterator<Item = &'a String>) -> Vec<String> {
+pub fn select_examples<'a>(names: impl IntoIterator<Item = &'a String>) -> Vec<String> {
     let shorten_name = |name: &String| match name.len() > MAX_EXAMPLE_BYTES {
         true => format!("{}...", &name[..name.floor_char_boundary(MAX_EXAMPLE_BYTES - 3)]),
         false => name.clone(),
@@ -198,7 +199,7 @@ fn select_examples<'a>(names: impl IntoIterator<Item = &'a String>) -> Vec<Strin
     names.into_iter().take(MAX_EXAMPLE_COUNT).map(shorten_name).collect()
 }
 
-fn list_examples(names: &[String], total_count: usize) -> String {
+pub fn list_examples(names: &[String], total_count: usize) -> String {
     let shown = select_examples(names);
     match total_count {
         0 => String::new(),

@@ -7,15 +7,15 @@ use shunter_client::{
     StartMatch, StartOutcome, StartReport, UtilizationPoint,
 };
 use shunter_ledger::{self as ledger, History, Inheritance, JobRecord};
-use shunter_model::{Sense, split_conflict};
+use shunter_model::Sense;
 
-use super::estimate::estimate_completion;
+use super::{detail::build_detail, estimate::estimate_completion};
 
 /// Workers report thread time in batches, so shorter means would be noisy.
 const MIN_UTILIZATION_INTERVAL_SECONDS: f64 = 2.0;
 /// The message of a feasible start that the leader has left to a worker.
-pub const INACCURATE_START_MESSAGE: &str =
-    "as given, the rounding of its values may change its objective";
+pub const CHECK_TIMEOUT_MESSAGE: &str =
+    "its check timed out in the coordinator, and is left to a worker of the running job";
 
 /// What the API stores with a job, as JSON, and the ledger does not interpret.
 #[derive(Serialize, Deserialize)]
@@ -81,6 +81,12 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
     let thread_seconds = record.statistics.thread_seconds;
     let total_seconds = thread_seconds.get_total();
     let status = convert_state(record.status);
+    let detail = build_detail(
+        record.message.as_deref(),
+        status,
+        !record.conflict_rows.is_empty(),
+        &metadata,
+    );
     let options = JobOptions {
         gap: record.spec.options.gap,
         time_limit: record.spec.options.time_limit_seconds,
@@ -100,7 +106,7 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         is_bound_inherited: record.is_bound_inherited(),
         phase: if status.is_finished() { "finished".to_owned() } else { status.to_string() },
         waiting_reason: None,
-        detail: record.message.as_deref().map(|message| split_conflict(message).0.to_owned()),
+        detail,
         last_improvement_at: record.last_improvement_unix_ms.map(convert_time),
         uncertified_bound_count: record.statistics.uncertified_bound_count,
         quarantined_leaf_count: record.quarantined_leaf_count,
@@ -166,9 +172,9 @@ pub fn describe_start(
     let (outcome, message) = match start.outcome {
         ledger::StartOutcome::Pending if record.status.is_active() => (StartOutcome::Pending, ""),
         ledger::StartOutcome::Pending
-            if record.is_resumable() && start.message == INACCURATE_START_MESSAGE =>
+            if record.is_resumable() && start.message == CHECK_TIMEOUT_MESSAGE =>
         {
-            (StartOutcome::Pending, INACCURATE_START_MESSAGE)
+            (StartOutcome::Pending, CHECK_TIMEOUT_MESSAGE)
         }
         ledger::StartOutcome::Pending if start.message.is_empty() => {
             (StartOutcome::Ignored, "the job ended before its repair")
