@@ -44,6 +44,6 @@ def test_audit_refutes_extreme_coefficients(directory, is_control, name):
     coefficient = control_coefficient if is_control else coefficient
     model_path = directory / "model.lp"
     model_path.write_text(text.format(coefficient) + "General\n z\nEnd\n")
-    job, export_path = export_audit(directory, model_path)
+    job, export_path = export_audit(directory, model_path, "--feasibility-tolerance", 0)
     require(job["objective"] == pytest.approx(compute_optimum(coefficient)), f"wrong result: {job}")
     assert run_audit_checker(export_path) == (0, "")
