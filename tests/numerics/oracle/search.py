@@ -27,6 +27,7 @@ class Result:
     objective: Rational | None = None
     values: Values = field(default_factory=dict)
     solution_count: int | None = None
+    total_violation: Rational = 0  # Of the rows that are relaxed without a penalty.
 
 
 def tighten_sides(model: Model, row: Row) -> Interval:

@@ -55,6 +55,8 @@ def solve_before_deadline(model: Model, options: Options, deadline: float) -> Re
         if unpriced_names:
             relaxed_model = limit_violation(relaxed_model, unpriced_names, deadline)
         result = Search(relaxed_model, deadline).find_optimum()
+        violations = [result.values.get(name, 0) for name in unpriced_names]
+        result = replace(result, total_violation=sum(violations))
     if options.cutoff is None or result.objective is None:
         return result
     return result if model.sign * (result.objective - options.cutoff) <= 0 else Result("cutoff")

@@ -1,0 +1,1 @@
+"""Compares the answers of the `shunter` binary with those of the oracle."""

@@ -1,0 +1,46 @@
+"""Runs all trials of one seed."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from differential.commands import Reply
+from differential.trials import Mismatch, Trial, run_trial
+from differential.variants import list_variants
+from generators.kinds import generate_model, get_kind
+from oracle.model import Values
+from oracle.solve import solve_model
+
+
+@dataclass(frozen=True)
+class Failure:
+    seed: int
+    variant: str
+    trial: Trial
+    mismatch: Mismatch
+
+    def __str__(self) -> str:
+        category, description = self.mismatch.args
+        return f"seed {self.seed} | {get_kind(self.seed)} | {self.variant} | {category} | {description}"
+
+
+def check_seed(seed: int) -> tuple[int, list[Failure]]:
+    """Returns the number of trials and the failed ones. A failed plain solve is the only trial."""
+    plain, failures = Trial(generate_model(seed)), list[Failure]()
+    plain_result = solve_model(plain.model, plain.options)
+
+    def check_trial(variant: str, trial: Trial) -> tuple[Reply, Values]:
+        is_neutral = trial.options == plain.options
+        expected = plain_result if is_neutral else solve_model(trial.model, trial.options)
+        with TemporaryDirectory() as directory:
+            try:
+                return run_trial(Path(directory), trial, expected)
+            except Mismatch as mismatch:
+                failures.append(Failure(seed, variant, trial, mismatch))
+                return {}, {}
+
+    job, solution = check_trial("plain", plain)
+    variants = [] if failures else list_variants(seed, plain, job, solution)
+    for variant, trial in variants:
+        check_trial(variant, trial)
+    return 1 + len(variants), failures

@@ -1,0 +1,49 @@
+"""Maps a seed to a model of one of the kinds."""
+
+from collections.abc import Callable
+
+from generators import planning, planted, rounded
+from generators.builder import Builder
+from oracle.model import Model
+from oracle.mps import parse_mps
+
+
+def build_rounded(builder: Builder) -> None:
+    model = rounded.generate_model(builder.random.getrandbits(32), is_intended=False)
+    builder.model = parse_mps(rounded.format_mps(model))
+
+
+# A kind with several families has several entries.
+BUILD_FUNCTIONS: list[Callable[[Builder], None]] = [
+    *[build_rounded] * 5,
+    *[planted.build_edge] * 3,
+    planted.build_integer_edge,
+    planted.build_mixed_magnitudes,
+    planted.build_rays,
+    planted.build_large_integers,
+    planted.build_logic,
+    planted.build_rounded_lp,
+    planning.build_transport,
+    planning.build_blend,
+    planning.build_facility,
+    planning.build_markov,
+    planning.build_regression,
+    planning.build_lot_sizing,
+    planning.build_power_flow,
+    planning.build_big_m_schedule,
+    planning.build_share_quantities,
+    planning.build_task_chain,
+    planning.build_amplified_link,
+]
+
+
+def get_kind(seed: int) -> str:
+    return BUILD_FUNCTIONS[seed % len(BUILD_FUNCTIONS)].__name__.removeprefix("build_")
+
+
+def generate_model(seed: int) -> Model:
+    builder = Builder(seed)
+    BUILD_FUNCTIONS[seed % len(BUILD_FUNCTIONS)](builder)
+    builder.model.sign = builder.random.choice([1, 1, -1])
+    builder.model.constant = builder.round_number(builder.random.choice([0, 0, 0, 7, -1234.56]))
+    return builder.model
