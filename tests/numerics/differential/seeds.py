@@ -20,8 +20,8 @@ class Failure:
     mismatch: Mismatch
 
     def __str__(self) -> str:
-        category, description = self.mismatch.args
-        return f"seed {self.seed} | {get_kind(self.seed)} | {self.variant} | {category} | {description}"
+        fields = [f"seed {self.seed}", get_kind(self.seed), self.variant, *self.mismatch.args]
+        return " | ".join(fields)
 
 
 def check_seed(seed: int) -> tuple[int, list[Failure]]:

@@ -98,7 +98,7 @@ def check_answer(trial: Trial, expected: Result, job: Reply) -> None:
     if sign * job["bound"] > sign * job["objective"]:
         raise Mismatch("bound passes the objective", description)
     if sign * (mpq(job["bound"]) - expected.objective) > math.ulp(
-        abs(value) + abs(trial.model.constant)
+        abs(expected.objective) + abs(trial.model.constant)
     ):
         raise Mismatch("bound passes the optimum", description)
 

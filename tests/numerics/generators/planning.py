@@ -201,7 +201,8 @@ def build_amplified_link(builder: Builder) -> None:
     flows = []
     for _ in range(random.randint(1, 3)):
         source = builder.add_binary(random.randint(20, 900))
-        for factor in [1, *random.choice([[1e4], [1e7], [1e9], [3600, 1000], [1e4 / 3, 1e3]])]:
+        factors = random.choice([[1e4], [1e7], [1e9], [3600.0, 1e3], [1e4 / 3, 1e3]])
+        for factor in [1, *factors]:
             target = builder.add_column(random.choice([0, 0, 1.5]))
             builder.add_row({target: 1, source: -factor}, "<=", 0)
             source = target
