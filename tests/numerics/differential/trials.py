@@ -134,6 +134,8 @@ def check_solution(directory: Path, trial: Trial, expected: Result, job: Reply) 
     verdict = run_shunter(directory, "check", "model.lp", "result.sol")
     if not verdict.get("feasible"):
         raise Mismatch("check refuses the solution", str(verdict))
+    if options == Options() and not verdict["satisfies_canonical_model"]:
+        raise Mismatch("check finds a violation of the canonical model", str(verdict))
     return values
 
 

@@ -102,6 +102,7 @@ def get_cost(job):
 def assert_verdict(directory, case, solution, feasible=True, **expected):
     verdict = run_shunter(directory, "check", case.model, solution)
     assert verdict["feasible"] == feasible, verdict
+    verdict["canonical_violations"] = [entry["name"] for entry in verdict["canonical_violations"]]
     assert {name: verdict[name] for name in expected} == expected
 
 
