@@ -12,7 +12,7 @@ Reply: TypeAlias = dict[str, Any]
 DEFAULT_BINARY = Path(__file__).resolve().parents[3] / "target/debug/shunter"
 BINARY = Path(os.environ.get("SHUNTER_BINARY", DEFAULT_BINARY)).resolve()
 # Ends a process that neither finishes nor computes.
-IDLE_TIMEOUT_SECONDS = 900
+WALL_SECONDS_PER_CPU_SECOND = 10
 
 
 def run_shunter(directory: Path, *arguments: object, cpu_seconds: int = 50) -> Reply:
@@ -25,7 +25,9 @@ def run_shunter(directory: Path, *arguments: object, cpu_seconds: int = 50) -> R
     ) as process:
         try:
             resource.prlimit(process.pid, resource.RLIMIT_CPU, (cpu_seconds, cpu_seconds))
-            output, errors = process.communicate(timeout=IDLE_TIMEOUT_SECONDS)
+            output, errors = process.communicate(timeout=WALL_SECONDS_PER_CPU_SECOND * cpu_seconds)
+        except subprocess.TimeoutExpired as error:
+            return {"status": "idle", "detail": f"no result after timeout={error.timeout} s"}
         finally:
             process.kill()
     if "panicked" in errors:

@@ -95,10 +95,6 @@ def get_sign(job):
     return -1 if job["model"]["is_maximization"] else 1
 
 
-def get_cost(job):
-    return job["plan"]["true_cost"] if job["plan"] else job["objective"]
-
-
 def assert_verdict(directory, case, solution, feasible=True, **expected):
     verdict = run_shunter(directory, "check", case.model, solution)
     assert verdict["feasible"] == feasible, verdict
@@ -136,7 +132,8 @@ def write_own_integers(directory, case, values):
 def assert_same_answer(directory, case, first_job, options):
     job = solve_case(directory, case, f"{case.options} {options}")
     assert job["status"] == first_job["status"], (options, job)
-    assert get_cost(job) == approximate_objective(case, get_cost(first_job)), options
+    cost = job["plan"]["true_cost"] if "--relax-rows" in options else job["objective"]
+    assert cost == approximate_objective(case, first_job["objective"]), options
     assert case.max_node_count is None or job["node_count"] <= case.max_node_count
     assert "--start=own.sol" not in options or job["start"]["outcome"] != "ignored"
 
