@@ -30,9 +30,6 @@ class Model:
     def add_row(self, name, terms, relation, side):
         self.rows[name] = (terms, relation, side)
 
-    def count_nonzeros(self):
-        return sum(len(terms) for terms, _, _ in self.rows.values())
-
     def write_lp(self, path):
         def format_terms(terms):
             texts = [(str(value), name) for name, value in terms.items()]
@@ -81,22 +78,6 @@ class Model:
             ) - Fraction(side)
             violations.append({"<=": excess, ">=": -excess, "=": abs(excess)}[relation])
         return max(violations)
-
-
-def add_assignment_block(model, size):
-    """Adds an independent assignment problem with 2 * size^2 nonzeros. Returns its optimum, of cost 0."""
-    for crew, duty in itertools.product(range(size), repeat=2):
-        model.add_binary(
-            f"assign_{crew}_{duty}", 0 if crew == duty else 1 + (7 * crew + 3 * duty) % 9
-        )
-    for index in range(size):
-        model.add_row(
-            f"crew_{index}", {f"assign_{index}_{duty}": 1 for duty in range(size)}, "=", 1
-        )
-        model.add_row(
-            f"duty_{index}", {f"assign_{crew}_{index}": 1 for crew in range(size)}, "=", 1
-        )
-    return {f"assign_{index}_{index}": 1 for index in range(size)}
 
 
 def run_command(*arguments, timeout=120):
@@ -151,11 +132,3 @@ def describe_status(status):
     if "error" in status:
         return f"error {status['error']}: {status['message']}"
     return f"{status['status']}, objective {status['objective']}, bound {status['bound']}"
-
-
-def excludes_objective(status, objective):
-    """Returns whether `status` claims that no point with this objective exists."""
-    if status.get("status") in ("infeasible", "cutoff"):
-        return True
-    bound = status.get("bound")
-    return bound is not None and bound > objective + 2 * get_optimality_tolerance(objective)

@@ -1,6 +1,7 @@
 """docs/known-issues.md names exactly the tests that are expected to fail."""
 
 import re
+import tomllib
 
 from support.base import SOURCE_DIRECTORY
 
@@ -16,6 +17,9 @@ def list_expected_failures():
     ]:
         for path in SOURCE_DIRECTORY.glob(glob):
             yield from pattern.findall(path.read_text())
+    for path in SOURCE_DIRECTORY.glob("tests/numerics/cases/*.toml"):
+        cases = tomllib.loads(path.read_text())
+        yield from (name for name, fields in cases.items() if "known_issue" in fields)
 
 
 def test_known_issues_name_each_expected_failure():
