@@ -1,6 +1,5 @@
 """Models with exact evaluation, and checks of a solve against them."""
 
-import itertools
 import json
 import subprocess
 import tempfile
