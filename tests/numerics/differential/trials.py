@@ -12,7 +12,7 @@ from oracle.allowances import build_canonical_model
 from oracle.feasibility import RELATIVE_ROUNDING_ERROR, find_violations
 from oracle.model import Model, Rational, Values, parse_number
 from oracle.mps import parse_values
-from oracle.relaxation import match_penalties
+from oracle.relaxation import match_penalties, relax_rows
 from oracle.search import Result
 from oracle.solve import Options, is_checked_complete_fixing
 
@@ -21,6 +21,10 @@ CPU_SECONDS = 10
 
 class Mismatch(Exception):
     """Its arguments are a category without numbers, and a description."""
+
+
+def format_option(name: str, number: Rational | None) -> list[str]:
+    return [] if number is None else [f"--{name}={format_number(number)}"]
 
 
 @dataclass(frozen=True)
@@ -47,18 +51,16 @@ class Trial:
             if values:
                 (directory / f"{name}.sol").write_text(format_values(values))
                 arguments.append(f"--{name}={name}.sol")
-        for name, number in [
-            ("feasibility-tolerance", options.feasibility_tolerance),
-            ("cutoff", options.cutoff),
-            ("cutoff", self.neutral_cutoff),
-        ]:
-            arguments += [] if number is None else [f"--{name}={format_number(number)}"]
+        arguments += format_option("feasibility-tolerance", options.feasibility_tolerance)
+        arguments += format_option("cutoff", options.cutoff)
+        arguments += format_option("cutoff", self.neutral_cutoff)
         arguments += [f"--relax-rows={pattern}" for pattern in options.relaxed_rows]
         return arguments + ["--count"] * options.is_counting
 
 
-def compute_optimality_tolerance(model: Model, objective: Rational) -> Rational:
+def compute_optimality_tolerance(trial: Trial, objective: Rational) -> Rational:
     """Includes the error of printing `objective` in binary64."""
+    model, _ = relax_rows(trial.model, trial.options.relaxed_rows)
     columns = [column for column in model.columns.values() if column.cost]
     is_integral = all(column.is_integer and column.cost % 1 == 0 for column in columns)
     if (
@@ -84,10 +86,7 @@ def check_answer(trial: Trial, expected: Result, job: Reply) -> None:
         raise Mismatch("wrong count", description)
     if expected.objective is None:
         return
-    sign, tolerance = (
-        trial.model.sign,
-        compute_optimality_tolerance(trial.model, expected.objective),
-    )
+    sign, tolerance = trial.model.sign, compute_optimality_tolerance(trial, expected.objective)
     excess = sign * (parse_number(job["objective"]) - expected.objective)
     if excess > tolerance:
         raise Mismatch("objective worse than the optimum", description)
@@ -131,10 +130,11 @@ def check_solution(directory: Path, trial: Trial, expected: Result, job: Reply) 
     if abs(objective - mpq(job["objective"])) > mpq("1e-9") + RELATIVE_ROUNDING_ERROR * magnitude:
         description = f"expected {float(objective)}; actual {job['objective']}"
         raise Mismatch("objective differs from that of the solution", description)
-    verdict = run_shunter(directory, "check", "model.lp", "result.sol")
+    check_options = format_option("feasibility-tolerance", options.feasibility_tolerance)
+    verdict = run_shunter(directory, "check", "model.lp", "result.sol", *check_options)
     if not verdict.get("feasible"):
         raise Mismatch("check refuses the solution", str(verdict))
-    if options == Options() and not verdict["satisfies_canonical_model"]:
+    if not options.fixings and not verdict["satisfies_canonical_model"]:
         raise Mismatch("check finds a violation of the canonical model", str(verdict))
     return values
 

@@ -14,6 +14,7 @@ from differential.lp_format import format_values
 from oracle.mps import parse_mps, parse_values
 
 CASE_DIRECTORY = Path(__file__).parents[1] / "cases"
+EXPECTED_FAILURE = pytest.mark.xfail.with_args(raises=AssertionError)
 # The options that each step adds to those of the first solve.
 STEP_OPTIONS = {
     "cutoff_at_optimum": "--cutoff={objective!r}",
@@ -61,7 +62,7 @@ def load_cases():
             for index, variant in enumerate(variants):
                 case = Case(**fields | variant)
                 issue = case.known_issue
-                marks = [pytest.mark.xfail(raises=AssertionError, **issue)] if issue else []
+                marks = [EXPECTED_FAILURE(**issue)] if issue else []
                 yield pytest.param(case, id=f"{name}-{index}" if variant else name, marks=marks)
 
 
