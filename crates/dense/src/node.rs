@@ -340,6 +340,9 @@ impl NodeSolver {
                     let has_solution = self.submit_candidate(frame, model, context);
                     if bound.get_value() > context.get_threshold() {
                         return NodeOutcome::PRUNED;
+                    } else if has_solution && model.columns.iter().any(|local| !local.is_integer) {
+                        // The completion has a worse objective, so single precision misjudges this node.
+                        return NodeOutcome::Failed(bound);
                     } else if has_solution {
                         break;
                     }

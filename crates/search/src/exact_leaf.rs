@@ -25,11 +25,9 @@ pub(crate) fn solve_leaf(context: &mut ThreadContext, presolved_values: Vec<f64>
         let is_single_point = !presolved.is_integer.contains(&false);
         return shared.submit_original_solution(values) != Submission::Rejected && is_single_point;
     }
-    if !submit_best_completion(shared, values) {
-        return false;
-    }
-    if shared.settings.keeps_every_point {
-        return true;
+    let result = optimize_completion(&shared.original, values, &|| shared.is_finished());
+    if shared.settings.keeps_every_point || !matches!(result, AccurateResult::Infeasible) {
+        return submit_result(shared, result);
     }
     // Presolve rounds outward, and its dual reductions may have dropped solutions in favour of a point
     // that only the rounding admits.
@@ -46,9 +44,9 @@ fn is_pruned(shared: &Shared, bound: CertifiedBound) -> bool {
     bound.get_value() > shared.signals.threshold.load() || shared.is_beyond_limit(bound)
 }
 
-/// Returns whether the integer columns of `original_values` have no point of interest afterwards.
-fn submit_best_completion(shared: &Shared, original_values: Vec<f64>) -> bool {
-    match optimize_completion(&shared.original, original_values, &|| shared.is_finished()) {
+/// Returns whether the integer values behind `result` have no point of interest afterwards.
+fn submit_result(shared: &Shared, result: AccurateResult) -> bool {
+    match result {
         AccurateResult::Optimal(vertex) => {
             let (bound, is_optimal) =
                 (vertex.certify_bound(&shared.original), vertex.duality_gap == 0.0);
@@ -73,8 +71,11 @@ fn exhaust_unreduced_model(context: &mut ThreadContext) -> bool {
     let threshold = shared.signals.threshold.load();
     let sub_mip = SubMip { threshold, ..SubMip::new(&shared.original, UNREDUCED_WORK_LIMIT) };
     let search = SubMipSearch { is_general_proof: true, keeps_every_point: true, ..sub_mip.into() };
-    let submit_solution =
-        move |values: &[f64]| _ = submit_best_completion(&parent, values.to_vec());
+    let submit_solution = move |values: &[f64]| {
+        let result =
+            optimize_completion(&parent.original, values.to_vec(), &|| parent.is_finished());
+        submit_result(&parent, result);
+    };
     let is_exhausted = is_pruned(shared, search.run_search(context, submit_solution).bound);
     if is_exhausted {
         shared.raise_root_bound(CertifiedBound::INFEASIBLE);
