@@ -12,6 +12,8 @@ use shunter_presolve::{Mode, Options, presolve};
 use shunter_reformulate::JobModel;
 use shunter_relax::{Limits, LpStatus, Simplex};
 
+use crate::relaxation::PRIMAL_TOLERANCE_FACTOR;
+
 /// After this long, a conflict keeps its remaining redundant constraints.
 const FILTER_TIMEOUT: Duration = Duration::from_secs(10);
 const SMALL_CONFLICT_NOTE: &str = "; they conflict by at most 1e-6 each, so a larger --feasibility-tolerance may admit a solution";
@@ -56,7 +58,12 @@ fn is_conflict_small(
 pub(crate) fn solve_for_ray(problem: &Problem, should_stop: &dyn Fn() -> bool) -> Option<Vec<f64>> {
     let mut simplex = Simplex::new(problem);
     let limits = Limits { should_stop: Some(should_stop), ..Limits::default() };
-    let is_certified = simplex.solve(&limits) == LpStatus::Infeasible
+    let mut status = simplex.solve(&limits);
+    if status == LpStatus::Optimal {
+        simplex.scale_primal_tolerances(PRIMAL_TOLERANCE_FACTOR);
+        status = simplex.solve(&limits);
+    }
+    let is_certified = status == LpStatus::Infeasible
         && simplex.certify(f64::INFINITY).bound.reaches(f64::INFINITY);
     is_certified.then(|| simplex.get_farkas_ray().to_vec())
 }

@@ -22,7 +22,7 @@ const CYCLES_PER_MICROSECOND: f64 = 3000.0;
 pub(crate) const INTEGRALITY_TOLERANCE: f64 = 1e-6;
 
 /// Brings the primal tolerance below the smallest allowance of a row, which is 1e-8.
-const PRIMAL_TOLERANCE_FACTOR: f64 = 3e-3;
+pub(crate) const PRIMAL_TOLERANCE_FACTOR: f64 = 3e-3;
 
 /// An integer column with a fractional LP value.
 #[derive(Clone, Copy, Debug)]

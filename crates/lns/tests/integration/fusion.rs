@@ -62,7 +62,9 @@ fn any_target_keeps_general_rows_feasible_and_the_cost_from_rising() {
             let activity: f64 = entries.iter().map(|&(column, value)| value * start[column]).sum();
             let [below, above] =
                 [0; 2].map(|_| [0.0, 0.1, 0.5, INFINITY][random.random_range(0..4)]);
-            builder.add_row(activity - below, activity + above, entries);
+            let [lower, upper] =
+                [activity - below, activity + above].map(|side| (10.0 * side).round() / 10.0);
+            builder.add_row(lower, upper, entries);
         }
         let problem = builder.build();
         let (values, gain) = fuse_points(&problem, &start, &target, seed);

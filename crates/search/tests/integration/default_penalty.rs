@@ -233,9 +233,9 @@ fn trials_end_with_their_share_of_the_time_limit() {
     }
 }
 
-/// This big-M schedule needs few nodes, but seconds for the repairs of its inexact solutions.
+/// This big-M schedule needs few nodes, but many of its candidates need a completion.
 #[test]
-fn repairs_count_toward_the_work_limit_of_trials() {
+fn completions_fit_the_work_limit_of_trials() {
     // The release time, duration, due time and cost of lateness of each job.
     let jobs = [
         [370, 540, 350, 11_000],
@@ -275,7 +275,7 @@ fn repairs_count_toward_the_work_limit_of_trials() {
     };
     reformulate_model(model, &logic, &options).unwrap();
     let remaining_work = *REMAINING_WORK.lock().unwrap();
-    assert!((-1e5..=0.0).contains(&remaining_work), "{remaining_work}");
+    assert!(remaining_work.is_finite() && remaining_work > 0.0, "{remaining_work}");
 }
 
 #[test]

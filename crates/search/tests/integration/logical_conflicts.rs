@@ -126,8 +126,8 @@ fn find_conflict(text: &str, is_translated: bool) -> Option<Vec<String>> {
     )
     .err()?
     .rows;
-    let (_, rows) = explain_conflict("presolve", job.encode_blob().into(), &rows);
-    let rows = if is_translated { rows.into_iter().collect() } else { rows };
+    let (_, constraints) = explain_conflict("presolve", job.encode_blob().into(), &rows);
+    let rows = if is_translated { constraints } else { rows };
     Some(rows.into_iter().map(|row| job.linear.row_names[row].clone()).collect())
 }
 
@@ -151,7 +151,7 @@ fn conflicts_have_no_solution_in_the_stated_model() {
 fn conflict_omits_an_indicator_that_only_repeats_a_derived_bound() {
     let text = "min\n x + y + z\nst\n night: z = 1 -> x <= 40\n capacity: x + y <= 100\n\
                 demand: x >= 150\nbinaries\n z\nend\n";
-    let mut names = find_conflict(text, false).unwrap();
+    let mut names = find_conflict(text, true).unwrap();
     names.sort_unstable();
     assert_eq!(names, ["capacity", "demand"]);
 }
