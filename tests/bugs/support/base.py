@@ -104,13 +104,13 @@ def rerun_with_unshare(request, flags):
 
 
 def find_free_ports(count):
-    """Returns ports below the ephemeral range, so that a stopped node can bind its port again.
+    """Returns ports below those of `up` and the ephemeral ones, so that a stopped node keeps its port.
 
     An abstract Unix socket reserves each port against concurrent tests until `release_ports`.
     """
     ports = []
     while len(ports) < count:
-        port = random.SystemRandom().randrange(10000, 32000)
+        port = random.SystemRandom().randrange(3000, 10000)
         reservation = socket.socket(socket.AF_UNIX)
         _port_reservations.append(reservation)
         with socket.socket() as probe, contextlib.suppress(OSError):

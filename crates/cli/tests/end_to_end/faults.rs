@@ -8,10 +8,10 @@ use crate::{
     process::{Sandbox, assert_contains, send_signal, wait_until},
 };
 
-/// Returns an address that is free, and outside the ranges of `up` and of outgoing connections.
+/// Returns an address that is free, and outside the ranges of `up`, `tests/bugs` and outgoing connections.
 fn find_free_address() -> String {
     let addresses =
-        std::iter::repeat_with(|| format!("127.0.0.1:{}", rand::random_range(2000..10_000)));
+        std::iter::repeat_with(|| format!("127.0.0.1:{}", rand::random_range(2000..3000)));
     addresses.take(1000).find(|address| std::net::TcpListener::bind(address).is_ok()).unwrap()
 }
 
