@@ -94,7 +94,11 @@ pub struct Coordinator {
 
 impl Coordinator {
     /// Starts the replica, and accepts workers on its listener.
-    pub async fn start(config: CoordinatorConfig) -> io::Result<Self> {
+    pub async fn start(mut config: CoordinatorConfig) -> io::Result<Self> {
+        if config.replica.is_standalone {
+            // No other worker can join.
+            config.scheduler.failure_timeout = Duration::ZERO;
+        }
         let boot_id = config.replica.seed;
         let replica = Replica::start(config.replica, LedgerMachine::default()).await?;
         let shared = Shared {

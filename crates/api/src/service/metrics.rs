@@ -1,7 +1,7 @@
 //! The Prometheus metrics of one replica. They are local readings, not linearizable answers.
 
 use prometheus_client::{
-    metrics::{counter::ConstCounter, gauge::ConstGauge},
+    metrics::{counter::ConstCounter, family::Family, gauge::{ConstGauge, Gauge}},
     registry::Registry,
 };
 use shunter_client::{ApiError, JobStatus};
@@ -87,7 +87,9 @@ fn register_scheduler(registry: &mut Registry, summary: &ClusterSummary) {
         ),
     ];
     register_gauges(registry, gauges);
+    register_failing_workers(registry, summary);
     for (name, help, count) in [
+        ("worker_failures", "Errors, wrong results and crashes", metrics.worker_failure_count),
         ("worker_messages", "Messages from workers", metrics.message_count),
         ("checkpoints", "Checkpoints from workers", metrics.checkpoint_count),
         ("checkpoint_bytes", "Estimated size of the checkpoints", metrics.checkpoint_bytes),
@@ -100,6 +102,16 @@ fn register_scheduler(registry: &mut Registry, summary: &ClusterSummary) {
     ] {
         registry.register(name, help, ConstCounter::new(count));
     }
+}
+
+fn register_failing_workers(registry: &mut Registry, summary: &ClusterSummary) {
+    let count = summary.failing_workers.len() as f64;
+    register_gauges(registry, [("failing_workers", "Excluded workers that have not recovered", count)]);
+    let counts = Family::<[(&str, String); 1], Gauge>::default();
+    for worker in &summary.failing_workers {
+        counts.get_or_create(&[("name", worker.name.clone())]).inc();
+    }
+    registry.register("machine_failing_workers", "The failing workers of one name", counts);
 }
 
 fn register_job(registry: &mut Registry, job: &JobStatus) {
