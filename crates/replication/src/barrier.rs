@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use shunter_transport::{Member, ReplicaId};
 
 use crate::admission::Admissions;
+use crate::disk_monitor::SyncTimes;
 use crate::history::{History, HistoryId};
 use crate::history_selection::select_newest_log;
 use crate::types::{LogId, Vote};
@@ -45,6 +46,8 @@ pub(crate) struct Report {
     pub is_leader: bool,
     pub is_disk_stalled: bool,
     pub is_disk_full: bool,
+    #[serde(default)]
+    pub sync_times: SyncTimes,
     /// This report answers a fence: the replica does not run Raft, and has discarded every plan.
     pub is_fenced: bool,
     /// The history and the last log id of each replica that this boot's override told to restart.

@@ -1,4 +1,5 @@
-//! Detects a disk whose operations do not return. Heartbeats need no disk, so Raft cannot.
+//! Detects a disk whose operations do not return, and times its syncs. Heartbeats need no disk, so Raft
+//! sees neither.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::disk::{AppendMode, Disk};
 
@@ -18,12 +19,18 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Checks are counted instead of time, so that a paused process does not blame its disk.
 const STALL_CHECK_COUNT: u32 = 20;
 pub(crate) const STALL_TIMEOUT: Duration = CHECK_INTERVAL.saturating_mul(STALL_CHECK_COUNT);
+/// The duration of a larger write measures the bandwidth.
+const MAX_TIMED_BYTES: usize = 1 << 20;
+
+/// The durations of the latest small, synced writes.
+pub(crate) type SyncTimes = [Duration; 3];
 
 pub(crate) struct MonitoredDisk {
     disk: Arc<dyn Disk>,
     operation_count: AtomicU64,
     /// The numbers of the operations in progress.
     pending: Mutex<BTreeSet<u64>>,
+    pub sync_times: Mutex<SyncTimes>,
     /// One operation has been in progress for [`STALL_TIMEOUT`].
     pub is_stalled: watch::Sender<bool>,
 }
@@ -38,8 +45,8 @@ impl Drop for PendingOperation<'_> {
 
 impl MonitoredDisk {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        let (operation_count, pending, is_stalled) = Default::default();
-        Self { disk, operation_count, pending, is_stalled }
+        let (operation_count, pending, sync_times, is_stalled) = Default::default();
+        Self { disk, operation_count, pending, sync_times, is_stalled }
     }
 
     /// Keeps `is_stalled` current. Never returns.
@@ -82,7 +89,18 @@ impl Disk for MonitoredDisk {
         data: Bytes,
         mode: AppendMode,
     ) -> BoxFuture<'_, io::Result<()>> {
-        self.track_operation(self.disk.append_to_file(name, data, mode))
+        let is_timed = mode.is_synced && data.len() <= MAX_TIMED_BYTES;
+        let operation = self.track_operation(self.disk.append_to_file(name, data, mode));
+        Box::pin(async move {
+            let start = Instant::now();
+            operation.await?;
+            if is_timed {
+                let mut times = self.sync_times.lock();
+                times.rotate_right(1);
+                times[0] = start.elapsed();
+            }
+            Ok(())
+        })
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> BoxFuture<'_, io::Result<()>> {

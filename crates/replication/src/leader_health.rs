@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, ServerState};
 use shunter_transport::ReplicaId;
@@ -11,7 +12,8 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::barrier::is_majority;
 use crate::disk_monitor::STALL_TIMEOUT;
 use crate::health::{compute_contact_timeout, has_heard_from_quorum, list_peers};
-use crate::membership::{hand_over, list_running_voters};
+use crate::membership::{hand_over, list_running_voters, poll_member};
+use crate::messages::Request;
 use crate::node::Node;
 use crate::proposals::MAX_ACKNOWLEDGEMENT_AGE;
 use crate::types::Raft;
@@ -23,6 +25,10 @@ const SLOW_QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 /// An acknowledgement this old says that the quorum is gone, not slow. It then elects by itself.
 const SILENT_QUORUM_AGE: Duration = Duration::from_secs(4);
 const RELEASE_DELAY: Duration = Duration::from_secs(1);
+const SYNC_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A faster disk costs less than a handover.
+const MIN_SLOW_SYNC_TIME: Duration = Duration::from_millis(500);
+const SLOW_SYNC_FACTOR: u32 = 8;
 
 /// Why a replica cannot write although it runs Raft.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -68,6 +74,35 @@ pub(crate) async fn watch_impairments(node: &Arc<Node>, raft: &Raft) {
         if let Some(cause) = cause.filter(|_| is_leader) {
             hand_over_if_dispensable(node, raft, cause).await;
             sleep(CHECK_INTERVAL).await;
+        }
+    }
+}
+
+/// Hands over while this replica leads, and each of its latest syncs was much slower than all those of
+/// a quorum. The leader stores each blob before the others, so its disk delays them all. Never returns.
+pub(crate) async fn watch_sync_times(node: &Arc<Node>, raft: &Raft) {
+    loop {
+        sleep(SYNC_CHECK_INTERVAL).await;
+        let own_time = node.disk.sync_times.lock().iter().copied().min().unwrap_or_default();
+        if own_time < MIN_SLOW_SYNC_TIME || !node.leadership.borrow().is_leader {
+            continue;
+        }
+        let Some(metrics) = node.get_metrics() else { continue };
+        let mut voters = list_peers(node, &metrics);
+        voters.retain(|peer| peer.is_voter && peer.is_reachable && peer.member.id != node.id);
+        let polls = voters.iter().map(async |peer| {
+            let report = poll_member(node, &peer.member, &Request::Poll).await.ok()?;
+            let is_fast = |time: &Duration| SLOW_SYNC_FACTOR * *time <= own_time;
+            (!report.is_disk_stalled && report.sync_times.iter().all(is_fast))
+                .then_some(peer.member.id)
+        });
+        let ids = Vec::from_iter(join_all(polls).await.into_iter().flatten());
+        let voter_sets = metrics.membership_config.membership().get_joint_config();
+        if voter_sets.iter().all(|voters| is_majority(&ids, voters)) {
+            tracing::warn!(
+                "a sync takes {own_time:?}, and replicas {ids:?} are much faster; handing the leadership over"
+            );
+            hand_over(node, raft, &ids.into_iter().collect()).await;
         }
     }
 }

@@ -128,7 +128,7 @@ fn check_empty(id: ReplicaId, report: &Report) -> Result<(), ReplicaError> {
     Ok(())
 }
 
-async fn poll_member(
+pub(crate) async fn poll_member(
     node: &Arc<Node>,
     member: &Member,
     request: &Request,

@@ -15,7 +15,7 @@ use crate::elections::{ELECTION_DELAY_MS, run_elections};
 use crate::full_disks::{reclaim_space_after_shortages, watch_disk_space};
 use crate::health::derive_leadership;
 use crate::identity::detect_duplicate;
-use crate::leader_health::{release_followers, watch_impairments};
+use crate::leader_health::{release_followers, watch_impairments, watch_sync_times};
 use crate::membership::{complete_membership_change, resolve_learners};
 use crate::node::Node;
 use crate::peer_client::PeerClientFactory;
@@ -108,6 +108,7 @@ async fn run_replica(node: &Arc<Node>, compaction_bytes: u64) -> io::Result<()> 
         () = complete_membership_change(node, &raft) => Ok(()),
         () = resolve_learners(node, &raft) => Ok(()),
         () = watch_impairments(node, &raft) => Ok(()),
+        () = watch_sync_times(node, &raft) => Ok(()),
         () = watch_own_address(node, &raft) => Ok(()),
         () = watch_api_tokens(node, &raft) => Ok(()),
         () = release_followers(node, &raft) => Ok(()),

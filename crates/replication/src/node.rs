@@ -394,6 +394,7 @@ impl Node {
             is_bootstrapping,
             has_passed_barrier,
             is_leader,
+            sync_times: *self.disk.sync_times.lock(),
             is_disk_stalled: *self.disk.is_stalled.borrow(),
             is_disk_full: self.is_disk_full(),
             is_fenced: false,

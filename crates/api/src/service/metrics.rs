@@ -1,7 +1,11 @@
 //! The Prometheus metrics of one replica. They are local readings, not linearizable answers.
 
 use prometheus_client::{
-    metrics::{counter::ConstCounter, family::Family, gauge::{ConstGauge, Gauge}},
+    metrics::{
+        counter::ConstCounter,
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+    },
     registry::Registry,
 };
 use shunter_client::{ApiError, JobStatus};
@@ -106,7 +110,10 @@ fn register_scheduler(registry: &mut Registry, summary: &ClusterSummary) {
 
 fn register_failing_workers(registry: &mut Registry, summary: &ClusterSummary) {
     let count = summary.failing_workers.len() as f64;
-    register_gauges(registry, [("failing_workers", "Excluded workers that have not recovered", count)]);
+    register_gauges(
+        registry,
+        [("failing_workers", "Excluded workers that have not recovered", count)],
+    );
     let counts = Family::<[(&str, String); 1], Gauge>::default();
     for worker in &summary.failing_workers {
         counts.get_or_create(&[("name", worker.name.clone())]).inc();

@@ -181,6 +181,22 @@ async fn leader_with_a_stalled_disk_hands_over_and_rejoins() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn leader_with_slow_syncs_hands_over_only_to_a_faster_quorum() {
+    for slow_count in 1..=3 {
+        let (cluster, leader) = create_cluster().await;
+        let slow_ids = (0..slow_count).map(|offset| (leader.get_id() + offset - 1) % 3 + 1);
+        cluster.faults.lock().write_delays =
+            slow_ids.map(|id| (id, Duration::from_millis(600))).collect();
+        for value in 2..20 {
+            retry_proposal(&cluster, value).await;
+            sleep(Duration::from_secs(1)).await;
+        }
+        let has_handed_over = cluster.wait_for_leader().await.get_id() != leader.get_id();
+        assert_eq!(has_handed_over, slow_count == 1, "{slow_count} slow disks");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn single_replica_waits_for_its_slow_disk() {
     let cluster = Cluster::new().bootstrap_replicas(1).await;
     cluster.faults.lock().write_delays.insert(1, Duration::from_secs(15));
