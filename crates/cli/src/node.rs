@@ -17,7 +17,7 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use serde_json::json;
 use shunter_api::{ApiServer, Service};
 use shunter_client::{ApiError, ErrorCode};
-use shunter_coordinator::{Coordinator, CoordinatorConfig};
+use shunter_coordinator::{Coordinator, CoordinatorConfig, derive_mark_key};
 use shunter_ledger::BlobHash;
 use shunter_replication::{FileDisk, ReplicaOptions};
 use shunter_transport::{ClusterConfig, Endpoint, Role, split_address};
@@ -61,7 +61,10 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
     let mut replica = ReplicaOptions::new(id, &listen_address, endpoint, disk);
     replica.configured_members = config.replicas.clone();
     replica.api_token_hash = Some(BlobHash::hash_bytes(server.get_token().as_bytes()).0);
-    let coordinator = Coordinator::start(CoordinatorConfig::new(replica));
+    let coordinator = Coordinator::start(CoordinatorConfig {
+        mark_key: Some(derive_mark_key(&config)?),
+        ..CoordinatorConfig::new(replica)
+    });
     let coordinator = coordinator.await.map_err(explain_startup_error)?;
     let mut members = config.replicas;
     members

@@ -11,12 +11,14 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
-use reqwest::{Body, Method, RequestBuilder};
+use reqwest::{Body, Method, RequestBuilder, header::HeaderMap};
 use shunter_transport::{ClusterConfig, Credentials, Member, run_blocking};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
-    ApiError, ErrorCode, MEMBERS_HEADER, NO_FORWARD_HEADER, format_error_chain, send_with_timeout,
+    ApiError, COMMIT_MARK_HEADER, ErrorCode, MEMBERS_HEADER, NO_FORWARD_HEADER,
+    commit_marks::MarkStore,
+    format_error_chain, send_with_timeout,
     timeouts::{MAX_SHORT_BODY_BYTES, report_progress},
 };
 
@@ -133,22 +135,18 @@ fn is_certificate_error(error: &(dyn Error + 'static)) -> bool {
 
 /// Sends `request` once, and returns the body of a successful response.
 pub(crate) async fn send_request(request: RequestBuilder) -> Result<Bytes, ApiError> {
-    send_and_report_members(request, |_| ()).await
+    send_and_report_headers(request, |_| ()).await
 }
 
-/// Calls `on_members` with the base URLs of the replicas, if the response lists them.
-async fn send_and_report_members(
+async fn send_and_report_headers(
     request: RequestBuilder,
-    on_members: impl FnOnce(Vec<String>),
+    on_headers: impl FnOnce(&HeaderMap),
 ) -> Result<Bytes, ApiError> {
     // A streamed body cannot be cloned, and has an unknown size.
     let body_bytes = (request.try_clone().and_then(|request| request.build().ok()))
         .map(|request| request.body().and_then(Body::as_bytes).map_or(0, <[u8]>::len) as u64);
     let response = send_with_timeout(request, body_bytes, REQUEST_TIMEOUT).await?;
-    let members = response.headers().get(MEMBERS_HEADER).and_then(|value| value.to_str().ok());
-    if let Some(members) = members.filter(|members| !members.is_empty()) {
-        on_members(members.split(',').map(|address| format!("https://{address}")).collect());
-    }
+    on_headers(response.headers());
     let status = response.status();
     let body = (response.into_body().collect().await)
         .map_err(|error| ApiError::new(ErrorCode::OutcomeUnknown, format_error_chain(&*error)))?
@@ -170,6 +168,7 @@ pub(crate) struct LeaderRouter {
     member_urls: Mutex<Vec<String>>,
     cluster_file: PathBuf,
     last_leader_url: Mutex<Option<String>>,
+    marks: Arc<MarkStore>,
 }
 
 impl LeaderRouter {
@@ -180,6 +179,7 @@ impl LeaderRouter {
             member_urls: Mutex::default(),
             cluster_file: config.get_path().to_owned(),
             last_leader_url: Mutex::new(None),
+            marks: Arc::new(MarkStore::new(config.cluster_id)),
         }
     }
 
@@ -279,11 +279,33 @@ impl LeaderRouter {
         };
         let abandoned = || Err(ApiError::new(ErrorCode::OutcomeUnknown, "the leader was lost"));
         let result = tokio::select! {
-            result = send_and_report_members(request, |urls| *self.member_urls.lock() = urls) => result,
+            result = self.exchange_headers(request) => result,
             () = leader_loss => abandoned(),
             () = expiry => abandoned(),
         };
         *deadline = *shared_deadline.lock();
+        result
+    }
+
+    /// Sends `request` with the commit marks, and keeps the members and the mark of its response.
+    async fn exchange_headers(&self, request: RequestBuilder) -> Result<Bytes, ApiError> {
+        let (marks, mut new_mark) = (self.marks.clone(), None);
+        let sent_marks = run_blocking(move || marks.load_marks()).await;
+        let request = request.header(COMMIT_MARK_HEADER, sent_marks.join(","));
+        let result = send_and_report_headers(request, |headers| {
+            let get_header =
+                |name| headers.get(name)?.to_str().ok().filter(|text| !text.is_empty());
+            if let Some(members) = get_header(MEMBERS_HEADER) {
+                *self.member_urls.lock() =
+                    members.split(',').map(|address| format!("https://{address}")).collect();
+            }
+            new_mark = get_header(COMMIT_MARK_HEADER).map(String::from);
+        })
+        .await;
+        if let Some(mark) = new_mark {
+            let marks = self.marks.clone();
+            run_blocking(move || marks.save_mark(&mark, &sent_marks)).await;
+        }
         result
     }
 

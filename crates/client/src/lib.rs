@@ -8,6 +8,7 @@
 
 mod client;
 mod cluster;
+mod commit_marks;
 mod error;
 mod failover;
 mod format;
@@ -45,6 +46,9 @@ pub const REQUEST_ID_HEADER: &str = "shunter-request-id";
 /// A request with this header is refused if the job id in its first word belongs to a job with
 /// another [`format_job_identity`].
 pub const JOB_IDENTITY_HEADER: &str = "shunter-job-identity";
+
+/// A reply has the mark of the latest commit. A request returns earlier ones, separated by commas.
+pub const COMMIT_MARK_HEADER: &str = "shunter-commit-mark";
 
 /// This response header lists the addresses of all replicas, separated by commas.
 pub const MEMBERS_HEADER: &str = "shunter-members";

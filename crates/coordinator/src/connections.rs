@@ -31,6 +31,8 @@ const MAX_QUEUED_MESSAGES: usize = 4096;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A worker's heartbeats wait behind a long upload, so this many bytes count as one.
 const BYTES_PER_HEARTBEAT: usize = 16 << 10;
+/// A commit mark accompanies another message, at most this often.
+const MARK_INTERVAL: Duration = Duration::from_millis(400);
 const MAX_INLINE_BLOB_BYTES: usize = 64 << 10;
 
 pub(crate) async fn accept_workers(coordinator: Coordinator) {
@@ -52,7 +54,7 @@ pub(crate) async fn accept_workers(coordinator: Coordinator) {
 
 async fn serve_connection(coordinator: Coordinator, mut connection: Connection) -> io::Result<()> {
     match timeout(REQUEST_TIMEOUT, connection.reader.receive()).await?? {
-        Request::Join { avoided_address, assumed_state } => {
+        Request::Join { avoided_address, assumed_state, commit_mark } => {
             let term = wait_for_leader(&coordinator, avoided_address).await;
             let leader = coordinator.get_replica().watch_leadership().borrow().leader.clone();
             let mut admission = Admission {
@@ -65,6 +67,10 @@ async fn serve_connection(coordinator: Coordinator, mut connection: Connection) 
             let Some((term, history_id)) = term.zip(history_id.map(|id| id.0)) else {
                 return connection.writer.send(&admission).await;
             };
+            if let Some(mark) = commit_mark {
+                let check = coordinator.check_commit_mark(&mark, "a worker");
+                Box::pin(check).await.map_err(io::Error::other)?;
+            }
             let boot_id = coordinator.shared.boot_id;
             admission.leader_identity = Some(LeaderIdentity { history_id, boot_id });
             if let Some(assumed_state) = assumed_state {
@@ -217,6 +223,7 @@ async fn serve_worker(
     let relay = async {
         // It reads during a write, so that a long download does not make the worker appear silent.
         let (mut upload, mut flush_deadline) = (UploadMonitor::default(), None);
+        let (mut sent_mark, mut mark_due_at) = (None, Instant::now());
         loop {
             tokio::select! {
                 biased;
@@ -253,6 +260,14 @@ async fn serve_worker(
                             continue;
                         }
                     }
+                }
+            }
+            if Instant::now() >= mark_due_at {
+                mark_due_at = Instant::now() + MARK_INTERVAL;
+                if let Some(mark) = coordinator.create_commit_mark()
+                    && sent_mark.replace(mark.clone()).as_ref() != Some(&mark)
+                {
+                    writer.enqueue(&ToWorker::SetCommitMark(mark))?;
                 }
             }
             flush_deadline.get_or_insert_with(|| Instant::now() + WRITE_TIMEOUT);

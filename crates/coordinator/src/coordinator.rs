@@ -21,8 +21,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    LedgerMachine, LedgerReplica, audit_archives, blob_cells::BlobCells, connections, lost_blobs,
-    served_blobs::ServedBlobs, term,
+    LedgerMachine, LedgerReplica, MarkKey, audit_archives, blob_cells::BlobCells, connections,
+    lost_blobs, served_blobs::ServedBlobs, term,
 };
 
 /// The model, the presolved model, a solution base and a starting solution.
@@ -39,13 +39,20 @@ pub struct CoordinatorConfig {
     pub replica: ReplicaOptions,
     pub scheduler: SchedulerConfig,
     pub wall_clock: WallClock,
+    /// Signs the commit marks. Without it, the coordinator issues and checks none.
+    pub mark_key: Option<MarkKey>,
 }
 
 impl CoordinatorConfig {
     /// Uses the default scheduler settings and the system's clock.
     pub fn new(replica: ReplicaOptions) -> Self {
         let read_clock = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        Self { replica, scheduler: SchedulerConfig::default(), wall_clock: Arc::new(read_clock) }
+        Self {
+            replica,
+            scheduler: SchedulerConfig::default(),
+            wall_clock: Arc::new(read_clock),
+            mark_key: None,
+        }
     }
 }
 
@@ -57,6 +64,13 @@ pub enum CoordinatorError {
     Ledger(#[from] LedgerError),
     #[error("{0}")]
     InvalidBlob(String),
+    #[error(
+        "the cluster is paused, because a majority of its disks was rolled back: {0}, which they \
+         lack. If a more recent disk exists, restore it. To continue without the lost jobs and \
+         solutions, stop all coordinators, run `shunter recover --data-dir DIR --force` on one, \
+         and start them"
+    )]
+    RolledBack(String),
 }
 
 impl From<DecodeError> for CoordinatorError {
@@ -67,6 +81,7 @@ impl From<DecodeError> for CoordinatorError {
 
 pub(crate) struct Shared {
     pub boot_id: u64,
+    pub mark_key: Option<MarkKey>,
     pub scheduler_config: SchedulerConfig,
     pub wall_clock: WallClock,
     /// The inputs of the scheduler, while this replica leads.
@@ -103,6 +118,7 @@ impl Coordinator {
         let replica = Replica::start(config.replica, LedgerMachine::default()).await?;
         let shared = Shared {
             boot_id,
+            mark_key: config.mark_key,
             scheduler_config: config.scheduler,
             wall_clock: config.wall_clock,
             term: watch::Sender::new(None),
@@ -143,9 +159,14 @@ impl Coordinator {
             let action = Action::MarkInheritedJobs;
             drop(self.replica.propose(Command { unix_ms, clocks: Vec::from_iter(clock), action }));
         }
-        let commit =
-            self.replica.propose(Command { unix_ms, clocks: Vec::from_iter(clock), action });
-        async move { Ok(commit.await??) }
+        let append = |action| {
+            self.replica.propose(Command { unix_ms, clocks: Vec::from_iter(clock), action })
+        };
+        let commit = self.check_rollback().map(|()| {
+            drop(self.find_term_action().map(append));
+            append(action)
+        });
+        async move { Ok(commit?.await??) }
     }
 
     /// Whoever commits a solution of `job_id` holds this lock shared, so an exclusive holder sees no
@@ -165,6 +186,7 @@ impl Coordinator {
         if self.replica.read(|machine| machine.0.has_expired_deadline(overdue_ms)).await? {
             self.propose(Action::Tick).await.map_err(|_| ReplicaError::NoQuorum)?;
         }
+        self.check_rollback()?;
         Ok(self.read_local(read))
     }
 

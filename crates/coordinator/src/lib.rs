@@ -4,10 +4,12 @@
 //! - A solution is proposed only after it passed the verifier against the original model.
 //! - A scheduler lives for one term. When leadership ends or a proposal fails, it is discarded and
 //!   every worker connection is closed, so workers hear only from a leader that has a quorum.
+//! - A history that lacks the command of a valid commit mark answers nothing, and commits nothing.
 //! - Every queue between a connection and the scheduler is bounded.
 
 mod audit_archives;
 mod blob_cells;
+mod commit_marks;
 mod connections;
 mod coordinator;
 mod lost_blobs;
@@ -17,6 +19,7 @@ mod solutions;
 mod term;
 mod vectors;
 
+pub use commit_marks::{MarkKey, derive_mark_key};
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError, WallClock};
 pub use machine::{LedgerMachine, LedgerReplica, StoredLedger};
 pub use shunter_protocol::Heaviness;

@@ -75,6 +75,10 @@ pub(crate) async fn run_terms(coordinator: Coordinator) {
         coordinator.shared.term.send_replace(None);
         *coordinator.shared.job_clock.lock() = None;
         *coordinator.shared.summary.lock() = Arc::default();
+        // The pause lasts as long as the history, and so as this boot.
+        if let Err(error) = coordinator.check_rollback() {
+            return tracing::error!("{error}");
+        }
         if let Some(error) = error {
             tracing::warn!(term, %error, "a proposal failed; restarting the scheduler");
             sleep(RESTART_DELAY).await;
@@ -103,6 +107,7 @@ impl<'a> Term<'a> {
         let (event_sender, mut events) = mpsc::channel(MAX_QUEUED_EVENTS);
         let (offer_sender, mut offers) = mpsc::channel(MAX_QUEUED_EVENTS);
         let mut applied_index = coordinator.get_replica().watch_applied_index();
+        coordinator.check_rollback()?;
         let mut term = Self::new(coordinator);
         let handle = TermHandle {
             events: event_sender,
@@ -118,6 +123,7 @@ impl<'a> Term<'a> {
                 );
             }
             applied_index.mark_unchanged();
+            coordinator.check_rollback()?;
             term.run_step()?;
             let wake_at = term.started_at + term.scheduler.poll_timeout();
             tokio::select! {

@@ -6,7 +6,7 @@ use shunter_tree::{LeafId, ObjectiveLattice, Refinement, Statistics};
 
 use crate::{
     AuditArchive, BlobHash, Incumbent, JobId, JobStatus, JobUpgrade, Operation, Outage, Request,
-    RootPart, StartOutcome, WorkerId,
+    Rollback, RootPart, StartOutcome, WorkerId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,6 +75,10 @@ pub enum Action {
     UpgradeJob(JobId, JobUpgrade),
     /// Changes no job. It copies a blob that an override had found on no replica to all of them.
     ReplicateBlob(BlobHash),
+    /// Precedes the other commands of a leader's term, with the random id of that term.
+    BeginTerm(u64),
+    /// Changes no job. The coordinators pause while they run in the history of the rollback.
+    RecordRollback(Rollback),
 }
 
 /// New limits for a job.

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, BlobHash, ChangeKind, CheckedStart, Command, Job, JobChange, JobId, JobRecord,
-    JobStatus, LedgerError, NewJob, Operation, Reply, Request, request_log::RequestLog,
+    Action, BlobHash, ChangeKind, CheckedStart, Command, CommitLog, Job, JobChange, JobId,
+    JobRecord, JobStatus, LedgerError, NewJob, Operation, Reply, Request, request_log::RequestLog,
 };
 
 /// The replicated state.
@@ -18,6 +18,8 @@ pub struct Ledger {
     queue: VecDeque<JobId>,
     jobs_by_request_id: BTreeMap<String, JobId>,
     submitted_count: u64,
+    #[serde(default)]
+    pub commits: CommitLog,
     pub(crate) requests: RequestLog,
     /// The deadlines of the queued jobs, and outdated ones until they pass.
     deadlines: BTreeSet<(u64, JobId)>,
@@ -89,6 +91,7 @@ impl Ledger {
         }
         let reply = self.apply_action(command.action, command.unix_ms);
         self.advance_queue(command.unix_ms);
+        self.commits.count_command();
         reply
     }
 
@@ -130,6 +133,8 @@ impl Ledger {
             }
             Action::RaiseBound(id, bound) => self.get_running_job_mut(id)?.raise_leaf_bounds(bound),
             Action::Tick => {}
+            Action::BeginTerm(term_id) => self.commits.begin_term(term_id),
+            Action::RecordRollback(rollback) => self.commits.rollback = Some(rollback),
             Action::ArchiveAudit { job, tree_epoch, archive } => {
                 let job = self.get_job_mut(job, |_| true)?;
                 let is_taken =

@@ -13,6 +13,7 @@
 
 mod audit_log;
 mod command;
+mod commit_log;
 mod history;
 mod ids;
 mod inheritance;
@@ -30,6 +31,7 @@ pub use command::{
     Action, Command, Conflict, JobChange, JobClock, LedgerError, LimitChange, Preparation,
     RefinementBatch, RefinementOutcome, Reply,
 };
+pub use commit_log::{CommitId, CommitLog, Rollback};
 pub use history::{History, HistoryPoint, Outage};
 pub use ids::{BlobHash, JobId, WorkerId};
 pub use inheritance::{Inheritance, InheritedResult, JobUpgrade};

@@ -12,7 +12,12 @@ use crate::{CheckpointReport, JobDescription, Pacing, RunId};
 pub enum Request {
     /// Opens a control connection. The reply is an [`Admission`], which a follower delays while it
     /// knows no leader other than the one at `avoided_address`.
-    Join { avoided_address: Option<String>, assumed_state: Option<Box<AssumedState>> },
+    Join {
+        avoided_address: Option<String>,
+        assumed_state: Option<Box<AssumedState>>,
+        #[serde(default)]
+        commit_mark: Option<String>,
+    },
     /// The reply is the blob, or the end of the stream.
     FetchBlob(BlobHash),
     /// Followed by the presolved problem as a blob. The reply is `()`, once it is committed.

@@ -60,6 +60,8 @@ pub enum ToWorker {
     BlobSource(BlobHash, BlobSource),
     /// The addresses of all replicas, after a change of the membership.
     SetMembers(Vec<String>),
+    /// The worker shows its latest one to the next leader.
+    SetCommitMark(String),
 }
 
 /// Open leaves of the ledger, with their common paths stored once.

@@ -57,6 +57,11 @@ impl History {
         self.forks.last().map_or(self.bootstrap_id, |fork| fork.id)
     }
 
+    /// Returns the id of this history, and then those of its ancestors.
+    pub fn list_ids(&self) -> Vec<HistoryId> {
+        self.forks.iter().rev().map(|fork| fork.id).chain([self.bootstrap_id]).collect()
+    }
+
     /// Returns the last entry that the override of this history kept. A bootstrap has none.
     pub fn get_fork_log_id(&self) -> Option<LogId> {
         self.forks.last()?.last_log_id

@@ -123,6 +123,14 @@ impl<M: StateMachine> Replica<M> {
         self.node.raft.get().map(|_| self.node.get_history_id())
     }
 
+    /// Returns [`Self::get_history_id`], followed by the ids of that history's ancestors.
+    pub fn list_history_ids(&self) -> Option<Vec<HistoryId>> {
+        self.node
+            .raft
+            .get()
+            .map(|_| self.node.storage.log.with_image(|image| image.history.list_ids()))
+    }
+
     /// Returns whether the replica has stopped to pass the barrier again, as after an override. The caller must
     /// discard everything that it derived from the state, and start the replica again.
     pub fn is_restart_required(&self) -> bool {

@@ -71,6 +71,8 @@ struct History {
     checker: LedgerChecker,
     acknowledged: BTreeMap<String, Progress>,
     is_finishing: bool,
+    /// The commit marks that replicas have issued, in the order of that time.
+    commit_marks: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -162,6 +164,9 @@ impl SolveWorkload {
                 }
                 Action::CommitRoot(..) => context.count_event("root state proposed"),
                 Action::RaiseBound(..) => context.count_event("root bound proposed"),
+                Action::RecordRollback(ref rollback) => {
+                    context.report_violation(format!("a false pause: {}", rollback.evidence))
+                }
                 Action::RestartTree { .. } => context.count_event("restart proposed"),
                 _ => {}
             }
@@ -175,6 +180,7 @@ impl SolveWorkload {
             replica: self.cluster.create_options(&boot, Arc::new(check_commit)),
             scheduler: self.scheduler_config.clone(),
             wall_clock: Arc::new(move || start_ms + start.elapsed().as_millis() as u64),
+            mark_key: Some([7; 32]),
         };
         let coordinator = match Coordinator::start(config).await {
             Ok(coordinator) => coordinator,
@@ -240,7 +246,23 @@ impl SolveWorkload {
             sleep(Duration::from_millis(self.context.draw_number(1..400))).await;
             let job = self.context.draw_item(&*self.jobs).expect("at least one job is planned");
             // Each request may fail; the checks concern what is answered.
+            self.exchange_commit_marks(&coordinator).await;
             self.poll_job(&coordinator, job).await;
+        }
+    }
+
+    /// Shows the latest mark of any replica, and an earlier one. Neither may pause the cluster.
+    async fn exchange_commit_marks(&self, coordinator: &Coordinator) {
+        let marks = {
+            let marks = &mut self.history.lock().commit_marks;
+            let known_marks = [marks.last().cloned(), self.context.draw_item(&*marks).cloned()];
+            marks.extend(coordinator.create_commit_mark());
+            known_marks
+        };
+        for mark in marks.into_iter().flatten() {
+            if coordinator.check_commit_mark(&mark, "a client").await.is_err() {
+                self.context.count_event("commit mark ahead of a replica");
+            }
         }
     }
 

@@ -29,6 +29,7 @@ fn solve_scenario_has_no_violation() {
         "probed fixings proposed",
         "restart proposed",
         "status with a failing worker",
+        "commit mark ahead of a replica",
     ] {
         assert!(events.contains(expected), "no seed has the event {expected:?}");
     }

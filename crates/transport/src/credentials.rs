@@ -59,6 +59,12 @@ impl Credentials {
         }
     }
 
+    /// Returns a secret that only coordinators hold: the private key of the authority.
+    pub fn read_coordinator_secret(&self) -> Result<Vec<u8>, ConfigError> {
+        let pem = self.read_file(AUTHORITY_KEY_FILE)?;
+        self.attribute_error(AUTHORITY_KEY_FILE, || Ok(KeyPair::from_pem(&pem)?.serialize_der()))
+    }
+
     /// Returns a client configuration that trusts only this cluster's API servers.
     pub fn create_api_client_config(&self) -> Result<ClientConfig, ConfigError> {
         let roots = self.load_roots()?;

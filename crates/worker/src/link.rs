@@ -103,6 +103,7 @@ pub(crate) struct LeaderSearch {
     pub endpoint: Endpoint,
     pub members: Members,
     pub assumed_state: Option<Box<AssumedState>>,
+    pub commit_mark: Option<String>,
     pub previous_leader: Option<String>,
     /// Whether the connection to `previous_leader` is still open, but silent.
     pub is_probe: bool,
@@ -179,7 +180,7 @@ impl LeaderSearch {
                     if let Some(address) = address {
                         dialed.insert(address.clone());
                         let (endpoint, assumed_state) = (&self.endpoint, self.assumed_state.clone());
-                        let request = Request::Join { avoided_address: avoided.clone(), assumed_state };
+                        let request = Request::Join { avoided_address: avoided.clone(), assumed_state, commit_mark: self.commit_mark.clone() };
                         attempts.push(async move {
                             let result = request_admission(endpoint, &address, &request).await;
                             (address, result)

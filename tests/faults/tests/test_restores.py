@@ -3,7 +3,7 @@
 | Procedure | Disks | History |
 |---|---|---|
 | `restore` | One earlier disk with the override, and the others empty | A descendant |
-| `rollback` | All earlier disks, without the override | The same |
+| `rollback` | All earlier disks. A commit mark pauses the cluster until an override | The same, then a descendant |
 | `bootstrap` | All empty, with a second bootstrap | An unrelated one |
 """
 
@@ -50,13 +50,21 @@ def back_up_replicas(cluster):
 def restore_replicas(cluster, procedure, source=None):
     """`source` is the replica whose backup a `restore` uses."""
     source = source or cluster.replicas[0]
+    command = [cluster.binary, "recover", "--data-dir", source.data_directory, "--force"]
     with keep_replicas_stopped(cluster):
         for replica in cluster.replicas:
             replica.empty_disk()
             if procedure == "rollback" or (procedure == "restore" and replica is source):
                 shutil.copytree(get_backup_directory(replica), replica.data_directory)
         if procedure == "restore":
-            command = [cluster.binary, "recover", "--data-dir", source.data_directory, "--force"]
+            subprocess.run(command, check=True, capture_output=True)
+    if procedure == "rollback":
+        status_command = [cluster.binary, "status", "--cluster", cluster.cluster_file]
+        wait_until(
+            lambda: b"rolled back" in subprocess.run(status_command, capture_output=True).stderr
+        )
+        assert not cluster.find_leader()
+        with keep_replicas_stopped(cluster):
             subprocess.run(command, check=True, capture_output=True)
     if procedure == "bootstrap":
         bootstrap_cluster(cluster)

@@ -18,6 +18,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
+from .commit_marks import MarkStore
 from .connection import ReplicaConnection
 from .errors import NoQuorumError, OutcomeUnknownError, ShunterError, create_error
 from .types import read_file
@@ -67,13 +68,15 @@ def run_in_background(function: Callable[[], T]) -> Future[T]:
     return future
 
 
-def read_addresses(cluster_file: Path) -> list[str]:
+def read_cluster_file(cluster_file: Path) -> tuple[int, list[str]]:
+    """Return the cluster id and the addresses of the replicas."""
     try:
         config = tomllib.loads(read_file(cluster_file).decode("utf-8-sig"))
         if (version := config["format_version"]) != CONFIG_FORMAT_VERSION:
             raise ValueError(f"format_version is {version}, expected {CONFIG_FORMAT_VERSION}")
-        return [replica["address"] for replica in config["replicas"]]
-    except (KeyError, ValueError) as error:
+        addresses = [replica["address"] for replica in config["replicas"]]
+        return int(config["cluster_id"], 16), addresses
+    except (KeyError, TypeError, ValueError) as error:
         message = f"{cluster_file} is not a cluster.toml of this version: {error}"
         raise ShunterError("bad_input", message) from error
 
@@ -84,7 +87,8 @@ class LeaderRouter:
     def __init__(self, cluster_file: Path) -> None:
         self._cluster_file = cluster_file.absolute()
         # The configured replicas, and those that a response or the file has named since.
-        self._addresses = read_addresses(cluster_file)
+        cluster_id, self._addresses = read_cluster_file(cluster_file)
+        self._marks = MarkStore(cluster_id)
         # From the latest response. Only a fallback, since the file may prescribe other routes.
         self._member_addresses: list[str] = []
         credentials = cluster_file.parent / "credentials"
@@ -219,7 +223,7 @@ class LeaderRouter:
                 self._add_addresses(self._member_addresses)
                 # A file that has become unreadable adds no replica.
                 with contextlib.suppress(ShunterError):
-                    self._add_addresses(read_addresses(self._cluster_file))
+                    self._add_addresses(read_cluster_file(self._cluster_file)[1])
             for address in set(self._addresses) - causes.keys():
                 causes[address] = "no response"
                 start_probe(address, 0)
@@ -274,9 +278,11 @@ class LeaderRouter:
 
         `timeout` limits the time without progress.
         """
+        sent_marks = self._marks.load_marks()
         headers: dict[str, str | bytes] = {
             "Authorization": f"Bearer {self._token}",
             "Shunter-No-Forward": "1",
+            "Shunter-Commit-Mark": ",".join(sent_marks),
             "Content-Type": request.content_type,
             "Content-Length": str(sum(map(len, request.body_chunks))),
         }
@@ -301,6 +307,8 @@ class LeaderRouter:
             raise OutcomeUnknownError("outcome_unknown", str(error)) from error
         if members := response.getheader("Shunter-Members"):
             self._member_addresses = members.split(",")
+        if mark := response.getheader("Shunter-Commit-Mark"):
+            self._marks.save_mark(mark, sent_marks)
         if response.status < http.HTTPStatus.MULTIPLE_CHOICES:
             return body
         error_body = json.loads(body)

@@ -7,7 +7,8 @@ use axum::{
     response::Response,
 };
 use shunter_client::{
-    ApiError, ErrorCode, JOB_IDENTITY_HEADER, MEMBERS_HEADER, format_job_identity,
+    ApiError, COMMIT_MARK_HEADER, ErrorCode, JOB_IDENTITY_HEADER, MEMBERS_HEADER,
+    format_job_identity,
 };
 
 use super::ErrorResponse;
@@ -38,6 +39,25 @@ pub async fn check_job_identity(
         }
     }
     Ok(next.run(request).await)
+}
+
+/// Refuses a request that shows a rollback. A successful reply gets a mark that covers its content.
+pub async fn exchange_commit_marks(
+    State(service): State<Service>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ErrorResponse> {
+    let marks = request.headers().get(COMMIT_MARK_HEADER).and_then(|value| value.to_str().ok());
+    for mark in marks.unwrap_or_default().split(',') {
+        service.check_commit_mark(mark.trim()).await?;
+    }
+    let mut response = next.run(request).await;
+    if response.status().is_success()
+        && let Some(Ok(mark)) = service.create_commit_mark().map(HeaderValue::try_from)
+    {
+        response.headers_mut().insert(COMMIT_MARK_HEADER, mark);
+    }
+    Ok(response)
 }
 
 pub async fn add_members(State(service): State<Service>, mut response: Response) -> Response {

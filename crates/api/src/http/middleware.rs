@@ -11,9 +11,9 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use shunter_client::{
-    ApiError, BODY_STALL_TIMEOUT, ErrorCode, HttpTransport, JOB_IDENTITY_HEADER, MAX_JSON_BYTES,
-    MAX_SHORT_BODY_BYTES, MAX_UPLOAD_BYTES, NO_FORWARD_HEADER, REQUEST_ID_HEADER, build_base_url,
-    send_with_timeout,
+    ApiError, BODY_STALL_TIMEOUT, COMMIT_MARK_HEADER, ErrorCode, HttpTransport,
+    JOB_IDENTITY_HEADER, MAX_JSON_BYTES, MAX_SHORT_BODY_BYTES, MAX_UPLOAD_BYTES, NO_FORWARD_HEADER,
+    REQUEST_ID_HEADER, build_base_url, send_with_timeout,
 };
 use subtle::ConstantTimeEq;
 use tokio::time::Instant;
@@ -108,7 +108,9 @@ pub async fn forward_to_leader(
     if !head.method.is_safe() {
         forwarded = forwarded.body(reqwest::Body::wrap_stream(body.into_data_stream()));
     }
-    for name in [header::CONTENT_TYPE.as_str(), REQUEST_ID_HEADER, JOB_IDENTITY_HEADER] {
+    for name in
+        [header::CONTENT_TYPE.as_str(), REQUEST_ID_HEADER, JOB_IDENTITY_HEADER, COMMIT_MARK_HEADER]
+    {
         if let Some(value) = head.headers.get(name) {
             forwarded = forwarded.header(name, value);
         }

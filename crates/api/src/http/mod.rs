@@ -24,13 +24,15 @@ use axum::{
 pub use memory::find_memory_limit;
 pub use server::ApiServer;
 use shunter_client::{
-    ApiError, ErrorCode, HttpTransport, JOB_IDENTITY_HEADER, MAX_JSON_BYTES, MAX_UPLOAD_BYTES,
+    ApiError, COMMIT_MARK_HEADER, ErrorCode, HttpTransport, JOB_IDENTITY_HEADER, MAX_JSON_BYTES,
+    MAX_UPLOAD_BYTES,
 };
 use tower_http::cors::{Any, CorsLayer};
 use utoipa::{
     OpenApi,
     openapi::{
-        self, Content, Ref, RefOr, ResponseBuilder,
+        self, Content, Header, Object, Ref, RefOr, Required, ResponseBuilder, Type,
+        path::{ParameterBuilder, ParameterIn},
         security::{Http, HttpAuthScheme, SecurityScheme},
     },
 };
@@ -52,6 +54,7 @@ struct ApiDocument;
 fn build_router(service: Service, transport: HttpTransport, token: String) -> Router {
     let forwarding = (
         from_fn_with_state((service.clone(), transport), middleware::forward_to_leader),
+        from_fn_with_state(service.clone(), identity::exchange_commit_marks),
         from_fn_with_state(service.clone(), identity::check_job_identity),
     );
     let authentication = from_fn_with_state(Arc::<str>::from(token), middleware::require_token);
@@ -86,6 +89,7 @@ fn build_router(service: Service, transport: HttpTransport, token: String) -> Ro
         .routes(routes!(cluster::check_liveness))
         .routes(routes!(cluster::check_readiness))
         .split_for_parts();
+    describe_commit_marks(&mut document);
     complete_document(&mut document);
     let serve_asset = |content_type: &'static str, content: &'static str| {
         get(async move || ([(header::CONTENT_TYPE, content_type)], content))
@@ -126,6 +130,31 @@ fn complete_document(document: &mut openapi::OpenApi) {
                 let reason =
                     status.parse().ok().and_then(|code: StatusCode| code.canonical_reason());
                 response.description = reason.unwrap_or("An error").to_owned();
+            }
+        }
+    }
+}
+
+/// Adds the header of the commit mark to the operations that a follower forwards.
+fn describe_commit_marks(document: &mut openapi::OpenApi) {
+    let description = "The marks of the latest replies, separated by commas. A cluster that has \
+                       lost one of those commits pauses.";
+    let parameter = ParameterBuilder::new()
+        .name(COMMIT_MARK_HEADER)
+        .parameter_in(ParameterIn::Header)
+        .required(Required::False)
+        .description(Some(description))
+        .schema(Some(Object::with_type(Type::String)))
+        .build();
+    let is_forwarded =
+        |path: &str| path.starts_with("/v1/") && !["/v1/leader", "/v1/bootstrap"].contains(&path);
+    let operations = (document.paths.paths.iter_mut().filter(|(path, _)| is_forwarded(path)))
+        .flat_map(|(_, item)| [&mut item.get, &mut item.post, &mut item.patch, &mut item.delete]);
+    for operation in operations.flatten() {
+        operation.parameters.get_or_insert_default().push(parameter.clone().into());
+        for response in operation.responses.responses.values_mut() {
+            if let RefOr::T(response) = response {
+                response.headers.insert(COMMIT_MARK_HEADER.to_owned(), Header::default().into());
             }
         }
     }

@@ -58,6 +58,15 @@ impl Service {
 
     pub async fn is_ready(&self) -> bool {
         self.coordinator.get_replica().check_readiness().await
+            && self.coordinator.check_rollback().is_ok()
+    }
+
+    pub(crate) async fn check_commit_mark(&self, mark: &str) -> Result<(), ApiError> {
+        self.coordinator.check_commit_mark(mark, "a client").await.map_err(convert_error)
+    }
+
+    pub(crate) fn create_commit_mark(&self) -> Option<String> {
+        self.coordinator.create_commit_mark()
     }
 
     pub async fn get_cluster(&self) -> Result<ClusterStatus, ApiError> {

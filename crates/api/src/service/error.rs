@@ -11,6 +11,7 @@ pub fn convert_error(error: impl Into<CoordinatorError>) -> ApiError {
     match error.into() {
         CoordinatorError::Replica(error) => convert_replica_error(error),
         CoordinatorError::Ledger(error) => convert_ledger_error(error),
+        error @ CoordinatorError::RolledBack(_) => ApiError::new(ErrorCode::NoQuorum, error),
         error => ApiError::failed(error),
     }
 }

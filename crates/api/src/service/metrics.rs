@@ -20,6 +20,11 @@ impl Service {
         let replica = self.coordinator.get_replica();
         let mut registry = Registry::with_prefix("shunter");
         register_replica(&mut registry, &replica.get_health());
+        let is_rolled_back = f64::from(self.coordinator.check_rollback().is_err());
+        register_gauges(
+            &mut registry,
+            [("is_rolled_back", "1 while a rollback pauses the cluster", is_rolled_back)],
+        );
         let sent_bytes = ConstCounter::new(self.coordinator.get_sent_blob_bytes());
         registry.register("sent_blob_bytes", "Models and other blobs sent to workers", sent_bytes);
         if replica.watch_leadership().borrow().is_leader {

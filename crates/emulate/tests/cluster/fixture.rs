@@ -26,6 +26,8 @@ pub struct Cluster {
     started_at: Instant,
     members: Vec<Member>,
     pub scheduler_config: SchedulerConfig,
+    /// For the next starts of replicas.
+    pub compaction_bytes: Option<u64>,
     pub coordinators: BTreeMap<u64, Coordinator>,
     pub backend: EmulatedBackend,
     pub workers: Vec<Worker>,
@@ -70,6 +72,7 @@ impl Cluster {
             started_at: Instant::now(),
             members: members.collect(),
             scheduler_config,
+            compaction_bytes: None,
             coordinators: BTreeMap::new(),
             backend: EmulatedBackend::new(1.0),
             workers: Vec::new(),
@@ -77,8 +80,12 @@ impl Cluster {
         for id in 1..=replica_count {
             cluster.start_coordinator(id).await;
         }
-        cluster.coordinators[&1].get_replica().bootstrap(cluster.members.clone()).await.unwrap();
+        cluster.bootstrap_replicas().await;
         cluster
+    }
+
+    pub async fn bootstrap_replicas(&self) {
+        self.coordinators[&1].get_replica().bootstrap(self.members.clone()).await.unwrap();
     }
 
     pub async fn start_coordinator(&mut self, id: u64) {
@@ -87,10 +94,13 @@ impl Cluster {
             let (address, endpoint) =
                 (format!("replica{id}:1"), self.create_endpoint(Role::Coordinator));
             let started_at = self.started_at;
+            let mut replica = ReplicaOptions::new(id, address, endpoint, disk);
+            replica.compaction_bytes = self.compaction_bytes.unwrap_or(replica.compaction_bytes);
             let config = CoordinatorConfig {
-                replica: ReplicaOptions::new(id, address, endpoint, disk),
+                replica,
                 scheduler: self.scheduler_config.clone(),
                 wall_clock: Arc::new(move || started_at.elapsed().as_millis() as u64),
+                mark_key: Some([7; 32]),
             };
             Coordinator::start(config).await.ok()
         };

@@ -4,4 +4,5 @@
 mod faults;
 mod fixture;
 mod jobs;
+mod rollbacks;
 mod scheduling;

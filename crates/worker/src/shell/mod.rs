@@ -11,7 +11,7 @@ use futures::{
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_protocol::{Pacing, Registration, ToCoordinator, WorkerDescription};
+use shunter_protocol::{Pacing, Registration, ToCoordinator, ToWorker, WorkerDescription};
 use shunter_transport::{Endpoint, split_address};
 use tokio::{
     sync::mpsc,
@@ -48,6 +48,7 @@ struct Shell<B: SearchBackend> {
     last_leader: Option<String>,
     /// The history of `last_leader`, which `job` belongs to.
     history_id: u64,
+    commit_mark: Option<String>,
     pacing: Pacing,
     job: Option<JobState<B::Search>>,
     memory_guard: Option<MemoryGuard>,
@@ -114,6 +115,7 @@ pub async fn run_worker(
         refusals: Refusals::default(),
         last_leader: None,
         history_id: 0,
+        commit_mark: None,
         pacing: Pacing::default(),
         job: None,
         memory_guard,
@@ -147,6 +149,7 @@ impl<B: SearchBackend> Shell<B> {
                 () = &mut shutdown, if self.shutdown_limit.is_none() => self.start_shutdown(),
                 Some(message) = OptionFuture::from(self.link.as_mut().map(Link::receive_message)) => {
                     match message {
+                        Ok(ToWorker::SetCommitMark(mark)) => self.commit_mark = Some(mark),
                         Ok(message) => self.handle_message(message),
                         Err(error) => self.close_link(&error),
                     }
@@ -235,6 +238,7 @@ impl<B: SearchBackend> Shell<B> {
                 endpoint: self.endpoint.clone(),
                 members: self.members.clone(),
                 assumed_state: self.build_assumed_state(),
+                commit_mark: self.commit_mark.clone(),
                 previous_leader: self.last_leader.clone(),
                 is_probe: self.link.is_some(),
                 pacing,

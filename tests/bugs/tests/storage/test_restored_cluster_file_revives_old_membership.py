@@ -6,16 +6,11 @@ With --control, it returns with the earlier disk and the current `cluster.toml`.
 import shutil
 import signal
 
-import pytest
-
 from support.base import describe_result, require, wait_until
 from support.command_cluster import Cluster, require_success
+from support.rollbacks import assert_paused_until_override
 
 
-@pytest.mark.xfail(
-    reason="A disk and a cluster.toml from before a growth form the earlier cluster",
-    raises=AssertionError,
-)
 def test_restored_cluster_file_revives_old_membership(directory, is_control):
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()
@@ -46,3 +41,6 @@ def test_restored_cluster_file_revives_old_membership(directory, is_control):
         wait_until(lambda: cluster.fetch_path(1, "/readyz")[0] == 200, 5)
         jobs = cluster.list_jobs()
         assert jobs in (expected, "no_quorum"), describe_result(f"{expected} or no_quorum", jobs)
+        assert (jobs == expected) == is_control
+        if not is_control:
+            assert_paused_until_override(cluster)
