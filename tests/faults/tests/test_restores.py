@@ -3,7 +3,7 @@
 | Procedure | Disks | History |
 |---|---|---|
 | `restore` | One earlier disk with the override, and the others empty | A descendant |
-| `rollback` | All earlier disks. A commit mark pauses the cluster until an override | The same, then a descendant |
+| `rollback` | All earlier disks, which pause until an override | The same, then a descendant |
 | `bootstrap` | All empty, with a second bootstrap | An unrelated one |
 """
 

@@ -47,7 +47,7 @@ def test_broken_worker_fails_job(directory, is_control):
             assert worker["name"] == 'rack"7' and "thread" in worker["reason"], worker
             assert 'workers{name="rack\\"7"} 1' in cluster.fetch_path(1, "/metrics")[1]
             assert "Worker rack&#34;7" in cluster.fetch_path(1, "/v1/dashboard")[1]
-        wait_until(lambda: cluster.run_command("status", job_id)["objective"], 120, "a solution")
+        wait_until(lambda: cluster.run_command("status", job_id)["bound"], 120, "a bound")
         assert cluster.run_command("status", job_id)["status"] == "running"
 
 
