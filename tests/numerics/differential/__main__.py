@@ -10,8 +10,8 @@ from multiprocessing import Pool
 from pathlib import Path
 
 from differential.minimize import minimize_trial
-from differential.seeds import Failure, check_seed
-from generators.kinds import get_kind
+from differential.seeds import Failure, check_model
+from generators.kinds import generate_model, get_kind
 
 
 def save_failure(failure: Failure, output_directory: Path, should_minimize: bool) -> None:
@@ -27,9 +27,9 @@ def save_failure(failure: Failure, output_directory: Path, should_minimize: bool
 
 def report_seed(arguments: argparse.Namespace, seed: int) -> tuple[int, int]:
     """Returns the numbers of trials and of failures."""
-    trial_count, failures = check_seed(seed)
+    trial_count, failures = check_model(generate_model(seed), seed)
     for failure in failures:
-        print(failure, flush=True)
+        print(f"{get_kind(seed)} | {failure}", flush=True)
         if arguments.output:
             save_failure(failure, arguments.output, arguments.minimize)
     return trial_count, len(failures)

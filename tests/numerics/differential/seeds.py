@@ -1,4 +1,4 @@
-"""Runs all trials of one seed."""
+"""Runs the trials that a seed selects for a model."""
 
 from dataclasses import dataclass
 from pathlib import Path
@@ -7,8 +7,7 @@ from tempfile import TemporaryDirectory
 from differential.commands import Reply
 from differential.trials import Mismatch, Trial, run_trial
 from differential.variants import list_variants
-from generators.kinds import generate_model, get_kind
-from oracle.model import Values
+from oracle.model import Model, Values
 from oracle.solve import solve_model
 
 
@@ -20,13 +19,12 @@ class Failure:
     mismatch: Mismatch
 
     def __str__(self) -> str:
-        fields = [f"seed {self.seed}", get_kind(self.seed), self.variant, *self.mismatch.args]
-        return " | ".join(fields)
+        return " | ".join([f"seed {self.seed}", self.variant, *self.mismatch.args])
 
 
-def check_seed(seed: int) -> tuple[int, list[Failure]]:
+def check_model(model: Model, seed: int) -> tuple[int, list[Failure]]:
     """Returns the number of trials and the failed ones. A failed plain solve is the only trial."""
-    plain, failures = Trial(generate_model(seed)), list[Failure]()
+    plain, failures = Trial(model), list[Failure]()
     plain_result = solve_model(plain.model, plain.options)
 
     def check_trial(variant: str, trial: Trial) -> tuple[Reply, Values]:

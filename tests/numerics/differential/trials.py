@@ -14,7 +14,7 @@ from oracle.model import Model, Rational, Values, parse_number
 from oracle.mps import parse_values
 from oracle.relaxation import match_penalties, relax_rows
 from oracle.search import Result
-from oracle.solve import Options, is_checked_complete_fixing
+from oracle.solve import Options, is_decided_by_check
 
 CPU_SECONDS = 10
 
@@ -121,7 +121,7 @@ def check_solution(directory: Path, trial: Trial, expected: Result, job: Reply) 
         description = f"expected {float(least)}; actual {float(total_violation)}"
         raise Mismatch("avoidable violation", description)
     violations = find_violations(canonical_model, values)
-    if violations and not is_checked_complete_fixing(model, options):
+    if violations and not is_decided_by_check(model, options):
         raise Mismatch("solution violates the canonical model", ", ".join(violations))
     if options.relaxed_rows:
         return values

@@ -23,17 +23,17 @@ def build_independent_row(random: Random) -> Model:
     return Model({"independent": Column()}, {"independent_limit": row})
 
 
-def build_padding(random: Random) -> Model:
-    """Returns rows of ten terms that a point of ones satisfies."""
+def build_padding(random: Random, model: Model) -> Model:
+    """Returns rows of ten terms that a point of ones satisfies. They may share a column."""
     names = [f"padding{index}" for index in range(200)]
     column = Column(upper=mpq(1), is_integer=random.random() < 0.5)
     values = [mpq(value) for value in range(1, 11)]
-    rows = {
-        f"cover{index}": Row(
-            mpq(3), INFINITY, dict(zip(random.sample(names, 10), values, strict=True))
-        )
-        for index in range(PADDING_NONZERO_COUNT // 10)
-    }
+    shared_names = [name for name, other in model.columns.items() if other.lower >= -50]
+    shared_term = dict.fromkeys(shared_names[: random.randint(0, 1)], mpq(1))
+    rows = {}
+    for index in range(PADDING_NONZERO_COUNT // 10):
+        terms = dict(zip(random.sample(names, 10), values, strict=True))
+        rows[f"cover{index}"] = Row(mpq(3), INFINITY, terms | shared_term)
     return Model(dict.fromkeys(names, column), rows)
 
 
@@ -44,7 +44,9 @@ def list_neutral_variants(
     yield "threads", replace(plain, thread_count=random.randint(2, 4))
     yield "independent_row", replace(plain, padding=build_independent_row(random))
     if random.random() < PADDING_PROBABILITY:
-        yield "padding", replace(plain, padding=build_padding(random))
+        padding = build_padding(random, plain.model)
+        start = random.choice([{}, loose_point | dict.fromkeys(padding.columns, mpq(1))])
+        yield "padding", replace(plain, padding=padding, start=start)
     if loose_point:
         yield "loose_start", replace(plain, start=loose_point)
     if job.get("status") == "optimal":

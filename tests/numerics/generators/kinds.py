@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from generators import planning, planted, rounded
+from generators import accounting, planning, planted, rounded
 from generators.builder import Builder
 from oracle.model import Model
 from oracle.mps import parse_mps
@@ -34,6 +34,11 @@ BUILD_FUNCTIONS: list[Callable[[Builder], None]] = [
     planning.build_share_quantities,
     planning.build_task_chain,
     planning.build_amplified_link,
+    accounting.build_cost_total,
+    accounting.build_cash_flow,
+    accounting.build_piecewise_cost,
+    accounting.build_portfolio,
+    accounting.build_scaled_units,
 ]
 
 

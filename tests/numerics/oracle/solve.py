@@ -6,7 +6,8 @@ from dataclasses import dataclass, field, replace
 from gmpy2 import mpq
 
 from oracle.allowances import build_canonical_model
-from oracle.feasibility import CHECK_TOLERANCE, find_violations, round_input_values
+from oracle.check import is_accepted_by_check
+from oracle.feasibility import round_input_values
 from oracle.model import INFINITY, Model, Rational, Row, Values
 from oracle.relaxation import relax_rows
 from oracle.search import Result, Search
@@ -33,13 +34,9 @@ def limit_violation(model: Model, names: list[str], deadline: float) -> Model:
     return replace(model, rows=model.rows | {"least violation": Row(-INFINITY, violation, terms)})
 
 
-def is_checked_complete_fixing(model: Model, options: Options) -> bool:
-    """Returns whether `options` fix every column at a point that `check` accepts."""
-    return (
-        options.feasibility_tolerance is None
-        and options.fixings.keys() == model.columns.keys()
-        and not find_violations(model, options.fixings, CHECK_TOLERANCE)
-    )
+def is_decided_by_check(model: Model, options: Options) -> bool:
+    is_complete = options.fixings.keys() == model.columns.keys()
+    return is_complete and options.feasibility_tolerance is None and not options.relaxed_rows
 
 
 def solve_before_deadline(model: Model, options: Options, deadline: float) -> Result:
@@ -47,7 +44,9 @@ def solve_before_deadline(model: Model, options: Options, deadline: float) -> Re
     if options.is_counting:
         count = Search(canonical_model, deadline).count_solutions(options.cutoff)
         return Result("counted", solution_count=count)
-    if is_checked_complete_fixing(model, options):
+    if is_decided_by_check(model, options):
+        if not is_accepted_by_check(model, options.fixings):
+            return Result("infeasible")
         values = round_input_values(model, options.fixings)
         result = Result("optimal", model.compute_objective(values), values)
     else:
