@@ -10,7 +10,7 @@ from differential.commands import Reply, run_shunter
 from differential.lp_format import format_lp, format_number, format_values
 from oracle.allowances import build_canonical_model
 from oracle.feasibility import RELATIVE_ROUNDING_ERROR, find_violations
-from oracle.model import Model, Rational, Values, parse_number
+from oracle.model import Model, Rational, Values, parse_finite_number
 from oracle.mps import parse_values
 from oracle.relaxation import match_penalties, relax_rows
 from oracle.search import Result
@@ -87,7 +87,7 @@ def check_answer(trial: Trial, expected: Result, job: Reply) -> None:
     if expected.objective is None:
         return
     sign, tolerance = trial.model.sign, compute_optimality_tolerance(trial, expected.objective)
-    excess = sign * (parse_number(job["objective"]) - expected.objective)
+    excess = sign * (parse_finite_number(job["objective"]) - expected.objective)
     if excess > tolerance:
         raise Mismatch("objective worse than the optimum", description)
     # The least violation has an optimality tolerance too, from which the cost may gain.

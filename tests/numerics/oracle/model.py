@@ -56,9 +56,14 @@ class Model:
         return self.sign * (cost + self.constant)
 
 
-def parse_number(number: str | float) -> Rational:
+def parse_finite_number(number: str | float) -> Rational:
     """Returns the binary64 value of `number` if it is an integer, else its shortest decimal."""
     value = float(number)
-    if abs(value) >= 1e20:
-        return INFINITY if value > 0 else -INFINITY
     return mpq(int(value) if value.is_integer() else repr(value))
+
+
+def parse_number(number: str | float) -> Rational:
+    """Parses a number of a model, in which a magnitude of 1e20 or more is infinite."""
+    if abs(float(number)) >= 1e20:
+        return INFINITY if float(number) > 0 else -INFINITY
+    return parse_finite_number(number)

@@ -4,7 +4,17 @@ from dataclasses import replace
 
 from gmpy2 import mpq
 
-from oracle.model import INFINITY, Column, Model, OrderedSet, Rational, Row, Values, parse_number
+from oracle.model import (
+    INFINITY,
+    Column,
+    Model,
+    OrderedSet,
+    Rational,
+    Row,
+    Values,
+    parse_finite_number,
+    parse_number,
+)
 
 
 def apply_bound(column: Column, kind: str, value: Rational) -> Column:
@@ -86,4 +96,4 @@ def parse_mps(text: str) -> Model:
 def parse_values(text: str) -> Values:
     """Parses `NAME VALUE` lines."""
     lines = [words for words in map(str.split, text.splitlines()) if words]
-    return {words[0]: parse_number(words[1]) for words in lines if words[0][0] not in "=#"}
+    return {words[0]: parse_finite_number(words[1]) for words in lines if words[0][0] not in "=#"}
