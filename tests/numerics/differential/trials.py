@@ -10,11 +10,11 @@ from differential.commands import Reply, run_shunter
 from differential.lp_format import format_lp, format_number, format_values
 from oracle.allowances import build_canonical_model
 from oracle.feasibility import RELATIVE_ROUNDING_ERROR, find_violations
-from oracle.model import Model, Rational, Values, parse_number
+from oracle.model import Model, Rational, Values, parse_finite_number
 from oracle.mps import parse_values
 from oracle.relaxation import match_penalties, relax_rows
 from oracle.search import Result
-from oracle.solve import Options, is_checked_complete_fixing
+from oracle.solve import Options, is_decided_by_check
 
 CPU_SECONDS = 10
 
@@ -87,7 +87,7 @@ def check_answer(trial: Trial, expected: Result, job: Reply) -> None:
     if expected.objective is None:
         return
     sign, tolerance = trial.model.sign, compute_optimality_tolerance(trial, expected.objective)
-    excess = sign * (parse_number(job["objective"]) - expected.objective)
+    excess = sign * (parse_finite_number(job["objective"]) - expected.objective)
     if excess > tolerance:
         raise Mismatch("objective worse than the optimum", description)
     # The least violation has an optimality tolerance too, from which the cost may gain.
@@ -121,7 +121,7 @@ def check_solution(directory: Path, trial: Trial, expected: Result, job: Reply) 
         description = f"expected {float(least)}; actual {float(total_violation)}"
         raise Mismatch("avoidable violation", description)
     violations = find_violations(canonical_model, values)
-    if violations and not is_checked_complete_fixing(model, options):
+    if violations and not is_decided_by_check(model, options):
         raise Mismatch("solution violates the canonical model", ", ".join(violations))
     if options.relaxed_rows:
         return values
