@@ -6,6 +6,7 @@ use bytes::Bytes;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use shunter_acceptance::accept_solution;
 use shunter_improve::restart_problem;
 use shunter_lns::Guide;
 use shunter_model::{Problem, ProblemBuilder, decode_solution, encode_solution};
@@ -154,10 +155,13 @@ impl SearchRequest {
                 let request = SubMip { start: start.as_deref(), ..limits.create_sub_mip(&model) };
                 let points = restart_problem(context, &request, &guide);
                 let solutions = points
-                    .iter()
+                    .into_iter()
                     .flatten()
                     .rev()
-                    .map(|values| self.split_values(structure, values));
+                    .filter_map(|values| {
+                        complete_point(context, limits.create_sub_mip(&model), values)
+                    })
+                    .map(|values| self.split_values(structure, &values));
                 return SearchResult {
                     solutions: solutions.collect(),
                     basis: None,
@@ -323,4 +327,20 @@ fn bound_columns(problem: &mut Problem, centre: &[f64]) {
     };
     problem.column_lower = replace_infinite(&problem.column_lower);
     problem.column_upper = replace_infinite(&problem.column_upper);
+}
+
+/// A neighbourhood search widens its rows slightly. The pools refuse a point that uses this, and along
+/// the links the violations would add up, so its continuous columns are solved again.
+fn complete_point(
+    context: &mut dyn TaskContext,
+    sub_mip: SubMip,
+    mut values: Vec<f64>,
+) -> Option<Vec<f64>> {
+    let problem = sub_mip.problem;
+    if accept_solution(problem, &mut values).is_ok() {
+        return Some(values);
+    }
+    let (lower, upper) = fix_undisputed_columns(problem, &values, &vec![false; values.len()]);
+    let result = context.solve_sub_mip(&SubMip { lower: &lower, upper: &upper, ..sub_mip });
+    Some(result.solutions.last()?.values.to_vec())
 }
