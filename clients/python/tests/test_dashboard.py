@@ -244,6 +244,21 @@ def test_plan_with_penalties_is_legible_in_a_narrow_window(page, cluster, tmp_pa
             assert box["height"] >= 12 and 0 <= box["x"] <= 390 - box["width"]
 
 
+def test_levels_and_the_plan_of_the_first_level_are_shown(page, cluster, tmp_path):
+    model = tmp_path / "short.lp"
+    model.write_text(SHORT_MODEL)
+    solve_job(cluster, model, relax_rows="cover_*", start={"early": 0, "late": 0}, time_limit=0)
+    solve_job(cluster, model, relax_rows="cover_*")
+    open_dashboard(page, cluster)
+    cells = page.locator("#levels td:not([data-label=Time])")
+    expect(cells).to_have_text(["1. violation", "1", "1", "proven", "2. cost", "2", "2", "proven"])
+    page.click("#job-row-1 a")
+    expect(cells).to_have_text(
+        ["1. violation", "2", "0", "not proven", "2. cost", "-", "-", "not proven"]
+    )
+    assert download_file(page, "solution", tmp_path / "plan.sol").read_text() == "=obj= 0\n"
+
+
 def open_report(page, cluster, job_id):
     headers = {"Authorization": f"Bearer {cluster.token}"}
     url = f"{cluster.urls[cluster.find_leader_index()]}/v1/jobs/{job_id}/report"
@@ -376,7 +391,7 @@ def test_report_lists_all_changes_in_a_narrow_window(page, cluster, tmp_path):
 def test_selected_job_scrolls_into_view_with_a_legible_axis(page, cluster, tmp_path):
     model = tmp_path / "short.lp"
     model.write_text(SHORT_MODEL.replace("<= 1", "<= 2"))
-    solve_job(cluster, model, relax_rows="cover_*", start={"early": 0, "late": 0})
+    solve_job(cluster, model, relax_rows="cover_*=1e6", start={"early": 0, "late": 0})
     solve_job(cluster, model)
     page.set_viewport_size({"width": 390, "height": 500})
     open_dashboard(page, cluster)

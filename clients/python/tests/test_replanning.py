@@ -30,6 +30,26 @@ def test_conflict_and_relaxed_rows(tmp_path, location):
     assert (job.objective, [row["name"] for row in job.plan["violated_rows"]]) == (9, ["fleet"])
 
 
+def test_job_that_stops_in_its_first_level_has_a_plan(tmp_path, location):
+    model, output = tmp_path / "short.lp", tmp_path / "rows.txt"
+    model.write_text(SHORT_MODEL)
+    options = {"relax_rows": "cover_*", "start": {"early": 0, "late": 1}, "violations": output}
+    result = shunter.solve(model, time_limit=0, **options, **location)
+    assert (result.values, result.job.objective) == ({"late": 1}, None)
+    assert [level["objective"] for level in result.job.levels] == [1, None]
+    assert output.read_text() == "cover_early -1\n"
+
+
+def test_incumbents_improve_in_the_order_of_the_levels(tmp_path, shared_cluster):
+    model = tmp_path / "short.lp"
+    model.write_text(SHORT_MODEL)
+    client = shared_cluster.client
+    job = client.submit_job(model, relax_rows="cover_*", start={"early": 0, "late": 0})
+    plans = [result.job.plan for result in client.stream_incumbents(job.job_id)]
+    ranks = [(plan["total_violation"], plan["true_cost"]) for plan in plans]
+    assert ranks == sorted(ranks, reverse=True) and ranks[-1] == (1, 2)
+
+
 def test_change_penalty_keeps_the_start(small_model, location):
     start = {"express": 1, "freight": 0, "local": 1}
     plan = shunter.solve(small_model, start=start, change_penalty=5, **location).job.plan

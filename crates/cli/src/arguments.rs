@@ -278,7 +278,7 @@ pub struct JobArguments {
     #[arg(long, value_name = "TEXT")]
     pub name: Option<String>,
     /// Let the rows that match PATTERN (wildcards * and ?) be violated, at PENALTY per unit
-    /// [default: at least 1,000 times the largest cost]. Repeatable; the last match applies
+    /// [default: the least total violation, and then the least cost]. Repeatable; the last match applies
     #[arg(long, value_name = "PATTERN[=PENALTY]")]
     pub relax_rows: Vec<String>,
     /// Charge P for each unit by which an integer variable differs from the start

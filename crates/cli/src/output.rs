@@ -46,7 +46,7 @@ impl Output {
         require_solution: bool,
     ) -> Result<ExitCode, ApiError> {
         self.print_job(job)?;
-        let lacks_solution = require_solution && job.objective.is_none();
+        let lacks_solution = require_solution && !job.has_solution();
         if lacks_solution {
             print_notice(&format!("error: job {} has no solution ({})", job.job_id, job.status));
         }
@@ -152,8 +152,20 @@ fn describe_job(job: &JobStatus) -> String {
         ("Uncertified bounds", format_positive(job.uncertified_bound_count)),
         ("Quarantined leaves", format_positive(job.quarantined_leaf_count)),
     ];
-    let rows = rows.into_iter().chain(job.plan.iter().flat_map(describe_plan));
+    let rows =
+        rows.into_iter().chain(describe_levels(job)).chain(job.plan.iter().flat_map(describe_plan));
     format_table(rows.filter_map(|(label, value)| Some([label.to_owned(), value?])))
+}
+
+fn describe_levels(job: &JobStatus) -> impl Iterator<Item = (&'static str, Option<String>)> {
+    job.levels.iter().enumerate().map(|(index, level)| {
+        let state = match level.is_proven {
+            true => "proven".to_owned(),
+            false => format!("not proven, bound {}", format_objective(level.bound)),
+        };
+        let text = format!("{}: {} ({state})", level.name, format_objective(level.objective));
+        (if index == 0 { "Levels" } else { "" }, Some(text))
+    })
 }
 
 fn describe_plan(plan: &PlanSummary) -> Vec<(&'static str, Option<String>)> {
@@ -170,12 +182,11 @@ fn describe_plan(plan: &PlanSummary) -> Vec<(&'static str, Option<String>)> {
     ];
     lines.extend(plan.violated_rows.iter().take(MAX_VIOLATED_ROWS).map(|row| {
         let relation = if row.activity < row.limit { "least" } else { "most" };
-        let [activity, limit, penalty] = [row.activity, row.limit, row.penalty].map(format_value);
-        let name = &row.name;
-        (
-            "",
-            Some(format!("{name}: {activity} instead of at {relation} {limit}, at {penalty} each")),
-        )
+        let [activity, limit] = [row.activity, row.limit].map(format_value);
+        let charge =
+            row.get_stated_penalty().map(|penalty| format!(", at {} each", format_value(penalty)));
+        let (name, charge) = (&row.name, charge.unwrap_or_default());
+        ("", Some(format!("{name}: {activity} instead of at {relation} {limit}{charge}")))
     }));
     let hint = "... (--violations FILE writes all of them)".to_owned();
     lines.extend([("", (count > MAX_VIOLATED_ROWS).then_some(hint)), ("Changes", changes)]);

@@ -3,7 +3,10 @@
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
-use shunter_client::{JobStatus, StartOutcome, format_count, format_gap, format_objective};
+use shunter_api::compute_gap;
+use shunter_client::{
+    JobStatus, LevelStatus, StartOutcome, format_count, format_gap, format_objective,
+};
 
 use crate::output::Output;
 
@@ -20,6 +23,7 @@ pub struct SolverLog {
     row_count: usize,
     last_row_at: Instant,
     last_objective: Option<f64>,
+    last_level_number: Option<usize>,
     last_waiting_reason: Option<String>,
     last_start_outcome: StartOutcome,
     is_paused: bool,
@@ -46,6 +50,7 @@ impl SolverLog {
             row_count: 0,
             last_row_at: Instant::now(),
             last_objective: None,
+            last_level_number: None,
             last_waiting_reason: None,
             last_start_outcome: StartOutcome::Pending,
             is_paused: false,
@@ -62,6 +67,13 @@ impl SolverLog {
             self.last_start_outcome = start.outcome;
             self.print_line(&format!("Start: {start}"));
         }
+        if let Some((number, level)) = job.find_current_level()
+            && self.last_level_number.replace(number) != Some(number)
+        {
+            self.last_objective = None;
+            self.print_line(&format!("Level {number} of {}: {}", job.levels.len(), level.name));
+        }
+        let job = &select_current_level(job);
         let is_improved = job.objective != self.last_objective;
         let row_age = self.last_row_at.elapsed();
         let is_improvement_due = self.last_objective.is_none()
@@ -103,6 +115,16 @@ impl SolverLog {
 impl Drop for SolverLog {
     fn drop(&mut self) {
         self.live_line.finish_and_clear();
+    }
+}
+
+/// Returns `job` with the objective, bound and gap of the level that it searches.
+fn select_current_level(job: &JobStatus) -> JobStatus {
+    match job.find_current_level().filter(|&(number, _)| number < job.levels.len()) {
+        Some((_, &LevelStatus { objective, bound, .. })) => {
+            JobStatus { objective, bound, gap: compute_gap(objective, bound), ..job.clone() }
+        }
+        None => job.clone(),
     }
 }
 

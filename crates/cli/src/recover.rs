@@ -107,7 +107,7 @@ async fn extract_solution(
     let is_selected = |record: &&JobRecord| job_id.is_none_or(|id| id == record.id.to_string());
     let (record, incumbent) = (offline.state.0.iter_jobs().rev().map(|job| &job.record))
         .filter(is_selected)
-        .find_map(|record| Some((record, record.incumbent.as_ref()?)))
+        .find_map(|record| Some((record, record.get_best_solution()?)))
         .ok_or_else(|| {
             let subject = job_id.map_or("any job".to_owned(), |id| format!("job {id}"));
             let message = format!("this replica has no solution of {subject}; try another replica");

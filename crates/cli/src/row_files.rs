@@ -26,7 +26,7 @@ pub async fn write_row_files(
     }
     if let Some(path) = &result.violations {
         let mut text = String::new();
-        if job.objective.is_some() {
+        if job.has_solution() {
             let rows = source.fetch_violations(&job.job_id).await?.rows;
             let format_row =
                 |row: &ViolatedRow| format!("{} {}\n", row.name, row.activity - row.limit);

@@ -125,7 +125,9 @@ impl<'a> JobWatcher<'a> {
             job = source.request_cancellation(&self.job_id).await?;
         }
         if let Some(path) = &self.result.solution
-            && job.objective != last_status.and_then(|job| job.objective)
+            && job.has_solution()
+            && last_status
+                .is_none_or(|last| job.compute_solution_rank() != last.compute_solution_rank())
         {
             let solution = source.fetch_solution(&self.job_id).await?;
             self.check_solution_kept(&solution.job)?;
@@ -145,14 +147,14 @@ impl<'a> JobWatcher<'a> {
 
     /// Fails if the solution file is better than the solution of `job`, which takes a restore.
     fn check_solution_kept(&self, job: &JobStatus) -> Result<(), ApiError> {
-        let saved_objective = self.last_status.as_ref().and_then(|status| status.objective);
-        let Some((path, saved)) = self.result.solution.as_ref().zip(saved_objective) else {
+        let Some((path, saved)) = self.result.solution.as_ref().zip(self.last_status.as_ref())
+        else {
             return Ok(());
         };
-        let sign = if job.model.is_maximization { -1.0 } else { 1.0 };
-        if job.objective.is_some_and(|objective| sign * objective <= sign * saved) {
+        if job.compute_solution_rank() <= saved.compute_solution_rank() {
             return Ok(());
         }
+        let saved = saved.objective.or_else(|| saved.levels[0].objective).unwrap_or_default();
         let (job_id, path) = (&job.job_id, quote_path(path));
         let command = if job.status.is_finished() { "resume" } else { "update" };
         let message = format!(

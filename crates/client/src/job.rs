@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use shunter_tree::ThreadSeconds;
 use utoipa::ToSchema;
 
-use crate::{ApiError, PlanSummary};
+use crate::{ApiError, LevelStatus, PlanSummary};
 
 /// The options of a new job.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -35,7 +35,8 @@ pub struct JobOptions {
     pub audit: bool,
     pub seed: u64,
     // A client of version 0.1.0 refuses a status with unknown options, so unused ones are omitted.
-    /// `PATTERN[=PENALTY]`: the matching rows may be violated, at this penalty per unit.
+    /// `PATTERN[=PENALTY]`: the matching rows may be violated, at this penalty per unit. Without one, their
+    /// total violation is minimized before the objective.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub relax_rows: Vec<String>,
     /// The charge for each unit by which an integer variable differs from the start.
@@ -209,7 +210,8 @@ pub struct JobStatus {
     pub job_id: String,
     pub name: Option<String>,
     pub status: JobState,
-    /// The objective of the best solution, constant and penalties included.
+    /// The objective of the best solution, constant and penalties included. With `levels`, it is that of
+    /// the last one, as are `bound` and `gap`.
     pub objective: Option<f64>,
     /// No solution is better than this value.
     pub bound: Option<f64>,
@@ -252,8 +254,11 @@ pub struct JobStatus {
     pub model: ModelSummary,
     pub start: Option<StartReport>,
     pub plan: Option<PlanSummary>,
+    /// Present for a job with several objective levels, from the highest priority on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub levels: Vec<LevelStatus>,
     pub warnings: Vec<String>,
-    /// Changes when `status` or `objective` changes. A long poll passes it back.
+    /// Changes when `status` or the best solution changes. A long poll passes it back.
     pub revision: String,
 }
 

@@ -14,6 +14,7 @@ mod failover;
 mod format;
 mod identity;
 mod job;
+mod levels;
 mod plan;
 mod timeouts;
 
@@ -29,6 +30,7 @@ pub use job::{
     JobHistory, JobList, JobOptions, JobSolution, JobState, JobStatus, JobUpdate, ModelSummary,
     Outage, ProgressPoint, StartMatch, StartOutcome, StartReport, UtilizationPoint,
 };
+pub use levels::LevelStatus;
 pub use plan::{JobConflict, JobViolations, PlanSummary, ViolatedRow};
 pub use timeouts::{BODY_STALL_TIMEOUT, MAX_POLL_TIMEOUT, MAX_SHORT_BODY_BYTES, send_with_timeout};
 

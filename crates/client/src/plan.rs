@@ -25,8 +25,14 @@ pub struct ViolatedRow {
     pub violation: f64,
     pub activity: f64,
     pub limit: f64,
-    /// The charge for each unit of `violation`.
+    /// The charge for each unit of `violation`, or 0 if the violation is minimized first.
     pub penalty: f64,
+}
+
+impl ViolatedRow {
+    pub fn get_stated_penalty(&self) -> Option<f64> {
+        (self.penalty > 0.0).then_some(self.penalty)
+    }
 }
 
 /// All violated rows, the largest violation first.

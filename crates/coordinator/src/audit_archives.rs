@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shunter_ledger::{Action, Job, JobStatus};
+use shunter_ledger::{Action, Job, JobStatus, RunId};
 use shunter_transport::run_blocking;
 use tokio::time::sleep;
 
@@ -27,10 +27,10 @@ async fn archive_due_refinements(coordinator: &Coordinator) -> Result<(), Coordi
         Vec::from_iter(ledger.iter_jobs().filter_map(|Job { record, root, audit_log, .. }| {
             let is_growing = record.status == JobStatus::Running;
             let is_due = audit_log.is_archive_due(is_growing);
-            is_due.then(|| (record.id, root.tree_epoch, is_growing, audit_log.clone()))
+            is_due.then(|| (record.get_run_id(), root.tree_epoch, is_growing, audit_log.clone()))
         }))
     });
-    for (job, tree_epoch, is_growing, mut log) in due_logs {
+    for (run_id @ RunId { job_id: job, .. }, tree_epoch, is_growing, mut log) in due_logs {
         // The clone does not grow, so the loop ends while the job goes on.
         while log.is_archive_due(is_growing) {
             let (archive, bytes);
@@ -41,7 +41,9 @@ async fn archive_due_refinements(coordinator: &Coordinator) -> Result<(), Coordi
             })
             .await;
             coordinator.put_blob(bytes.into()).await?;
-            coordinator.propose(Action::ArchiveAudit { job, tree_epoch, archive }).await?;
+            coordinator
+                .propose_in_run(Some(run_id), Action::ArchiveAudit { job, tree_epoch, archive })
+                .await?;
             let archived_count = log.refinement_count() - log.iter_refinements().count();
             tracing::debug!(job = job.0, archived_count, "archived refinements");
         }

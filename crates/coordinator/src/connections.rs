@@ -4,7 +4,7 @@
 use std::{io, time::Duration};
 
 use futures::future::OptionFuture;
-use shunter_ledger::{Action, BlobHash, JobId, Ledger, Preparation, Reply, RootPart};
+use shunter_ledger::{Action, BlobHash, Ledger, Preparation, Reply, RootPart, RunId};
 use shunter_protocol::{
     Admission, AssumedState, BlobSource, LeaderIdentity, Pacing, Registration, Request,
     ToCoordinator, ToWorker, receive_blob,
@@ -97,15 +97,15 @@ async fn serve_connection(coordinator: Coordinator, mut connection: Connection) 
                 return connection.writer.send(&false).await;
             }
             let action = Action::CommitRoot(run_id.job_id, kind, RootPart { version, blob, bound });
-            let is_taken = match coordinator.propose(action).await {
+            let is_taken = match coordinator.propose_in_run(Some(run_id), action).await {
                 Err(CoordinatorError::Ledger(_)) => false,
                 reply => reply.map_err(io::Error::other)? == Reply::Done,
             };
             connection.writer.send(&is_taken).await
         }
-        Request::SubmitPresolve { job_id, lattice, .. } => {
+        Request::SubmitPresolve { run_id, lattice, .. } => {
             let (_, blob) = receive_blob(&mut connection.reader).await?;
-            commit_presolve(&coordinator, job_id, lattice, blob).await.map_err(io::Error::other)?;
+            commit_presolve(&coordinator, run_id, lattice, blob).await.map_err(io::Error::other)?;
             connection.writer.send(&()).await
         }
     }
@@ -153,17 +153,20 @@ async fn wait_for_leader(
 
 async fn commit_presolve(
     coordinator: &Coordinator,
-    job_id: JobId,
+    run_id: RunId,
     lattice: Option<ObjectiveLattice>,
     blob: bytes::Bytes,
 ) -> Result<(), CoordinatorError> {
     let (bytes, blob) = (blob.len(), coordinator.put_blob(blob).await?);
     match coordinator
-        .propose(Action::Prepare(job_id, Preparation::Presolved { blob, lattice }))
+        .propose_in_run(
+            Some(run_id),
+            Action::Prepare(run_id.job_id, Preparation::Presolved { blob, lattice }),
+        )
         .await
     {
         Ok(_) => {
-            tracing::info!(job = job_id.0, %blob, bytes, "committed the presolved model");
+            tracing::info!(job = run_id.job_id.0, %blob, bytes, "committed the presolved model");
             Ok(())
         }
         // The job has ended, which the worker hears on its control connection.

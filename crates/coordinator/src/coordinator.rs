@@ -9,7 +9,9 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use shunter_ledger::{Action, BlobHash, Command, JobClock, JobId, Ledger, LedgerError, Reply};
+use shunter_ledger::{
+    Action, BlobHash, Command, JobClock, JobId, Ledger, LedgerError, Reply, RunId,
+};
 use shunter_model::{DecodeError, Problem};
 use shunter_reformulate::Penalties;
 use shunter_replication::{Replica, ReplicaError, ReplicaOptions};
@@ -149,24 +151,43 @@ impl Coordinator {
         &self,
         action: Action,
     ) -> impl Future<Output = Result<Reply, CoordinatorError>> + Send + use<> {
-        let clock = self.shared.job_clock.lock().map(|(clock, read_at)| {
-            let age_seconds =
-                read_at.map_or(0.0, |time| time.elapsed().min(MAX_CLOCK_AGE).as_secs_f64());
-            JobClock { running_seconds: clock.running_seconds + age_seconds, ..clock }
-        });
+        self.propose_in_run(None, action)
+    }
+
+    /// As [`Self::propose`], for a result of the search of `run_id`.
+    pub fn propose_in_run(
+        &self,
+        run_id: Option<RunId>,
+        action: Action,
+    ) -> impl Future<Output = Result<Reply, CoordinatorError>> + Send + use<> {
+        let clock = self.read_job_clock();
         let unix_ms = (self.shared.wall_clock)();
         if self.read_local(|ledger| ledger.may_have_unmarked_jobs) {
             let action = Action::MarkInheritedJobs;
-            drop(self.replica.propose(Command { unix_ms, clocks: Vec::from_iter(clock), action }));
+            drop(self.replica.propose(Command {
+                unix_ms,
+                clocks: Vec::from_iter(clock),
+                run_id,
+                action,
+            }));
         }
-        let append = |action| {
-            self.replica.propose(Command { unix_ms, clocks: Vec::from_iter(clock), action })
+        let append = |run_id, action| {
+            self.replica.propose(Command { unix_ms, clocks: Vec::from_iter(clock), run_id, action })
         };
         let commit = self.check_rollback().map(|()| {
-            drop(self.find_term_action().map(append));
-            append(action)
+            drop(self.find_term_action().map(|action| append(None, action)));
+            append(run_id, action)
         });
         async move { Ok(commit?.await??) }
+    }
+
+    /// Returns the running time of the running job, which is ahead of the committed one.
+    pub fn read_job_clock(&self) -> Option<JobClock> {
+        self.shared.job_clock.lock().map(|(clock, read_at)| {
+            let age_seconds =
+                read_at.map_or(0.0, |time| time.elapsed().min(MAX_CLOCK_AGE).as_secs_f64());
+            JobClock { running_seconds: clock.running_seconds + age_seconds, ..clock }
+        })
     }
 
     /// Whoever commits a solution of `job_id` holds this lock shared, so an exclusive holder sees no

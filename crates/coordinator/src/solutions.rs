@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use shunter_acceptance::{accept_solution, select_objective};
-use shunter_ledger::{Action, BlobHash, Incumbent, JobId, Ledger, LedgerError, Reply};
+use shunter_ledger::{Action, BlobHash, Incumbent, JobId, Ledger, LedgerError, Reply, RunId};
 use shunter_model::{
     Array, DecodeError, Problem, Violation, decode_solution, encode_solution,
     encode_solution_difference,
@@ -44,10 +44,10 @@ impl Coordinator {
         offered_objective: Option<f64>,
         values: Vec<f64>,
     ) -> Result<SolutionOutcome, CoordinatorError> {
-        let (model, base_blob) = self.read_local(|ledger| {
+        let (run_id, model, base_blob) = self.read_local(|ledger| {
             let record = &ledger.get_job(job_id)?.record;
             let base_blob = record.incumbent.as_ref().and_then(|incumbent| incumbent.base_blob);
-            Ok::<_, CoordinatorError>((record.spec.model, base_blob))
+            Ok::<_, CoordinatorError>((record.get_run_id(), record.get_search_model(), base_blob))
         })?;
         let incumbent =
             match self.build_incumbent(model, base_blob, offered_objective, values).await? {
@@ -61,19 +61,18 @@ impl Coordinator {
             guard = self.get_solution_lock(job_id).read_owned() => guard,
             error = self.wait_for_job_end(job_id) => return Err(error.into()),
         };
-        // An upgrade holds the lock while it replaces the model.
-        if self.read_local(|ledger| ledger.get_job(job_id).map(|job| job.record.spec.model))?
-            != model
-        {
-            return Ok(SolutionOutcome::Infeasible(Vec::new()));
-        }
-        Ok(match self.propose(Action::CommitSolution(job_id, incumbent)).await? {
-            Reply::Done => {
-                tracing::debug!(job = job_id.0, objective, "committed an incumbent");
-                SolutionOutcome::Improved { objective }
-            }
-            _ => SolutionOutcome::NotBetter,
-        })
+        Ok(
+            match self
+                .propose_in_run(Some(run_id), Action::CommitSolution(job_id, incumbent))
+                .await?
+            {
+                Reply::Done => {
+                    tracing::debug!(job = job_id.0, objective, "committed an incumbent");
+                    SolutionOutcome::Improved { objective }
+                }
+                _ => SolutionOutcome::NotBetter,
+            },
+        )
     }
 
     /// Returns the error with which the ledger refuses a solution of `job_id`, as soon as it does.
@@ -141,19 +140,25 @@ impl Coordinator {
     /// Commits the encoded solution of a worker, and returns whether it may prune with it.
     pub(crate) async fn commit_offer(
         &self,
-        job_id: JobId,
+        run_id: RunId,
         objective: f64,
         values: Bytes,
     ) -> Result<bool, CoordinatorError> {
-        let model =
-            self.read_local(|ledger| ledger.get_job(job_id).map(|job| job.record.spec.model))?;
+        let job_id = run_id.job_id;
+        let model = self.read_local(|ledger| match ledger.has_switched_level(run_id) {
+            true => Err(LedgerError::LevelSwitched(job_id)),
+            false => Ok(ledger.get_job(job_id)?.record.get_search_model()),
+        })?;
         let column_count = self.load_problem(model).await?.0.column_count();
         let Ok(values) = decode_solution(&values, column_count) else { return Ok(false) };
         let outcome = self.commit_values(job_id, Some(objective), values).await?;
         Ok(matches!(outcome, SolutionOutcome::Improved { .. } | SolutionOutcome::NotBetter))
     }
 
-    async fn load_problem(&self, hash: BlobHash) -> Result<(Problem, Penalties), CoordinatorError> {
+    pub(crate) async fn load_problem(
+        &self,
+        hash: BlobHash,
+    ) -> Result<(Problem, Penalties), CoordinatorError> {
         if let Some((_, problem)) =
             self.shared.problem.lock().as_ref().filter(|(cached, _)| *cached == hash)
         {

@@ -99,6 +99,8 @@ struct Term<'a> {
     commits: Vec<Commit>,
     solution_verdict: Option<bool>,
     summarize_at: Instant,
+    /// The run that the outputs of the last step refer to.
+    run_id: Option<RunId>,
 }
 
 impl<'a> Term<'a> {
@@ -130,7 +132,7 @@ impl<'a> Term<'a> {
                 biased;
                 Some(result) = OptionFuture::from(term.solution_commit.as_mut()) => {
                     term.solution_commit = None;
-                    // The ledger refuses a solution only when its job has ended.
+                    // The ledger refuses a solution only when its job or level has ended.
                     let has_job_ended = matches!(result, Err(CoordinatorError::Ledger(_)));
                     term.solution_verdict = Some(has_job_ended || result?);
                 }
@@ -169,6 +171,7 @@ impl<'a> Term<'a> {
             commits: Vec::new(),
             solution_verdict: None,
             summarize_at: now,
+            run_id: None,
         }
     }
 
@@ -178,6 +181,7 @@ impl<'a> Term<'a> {
         let time = Time { monotonic: now - self.started_at, unix_ms: (shared.wall_clock)() };
         self.coordinator.read_local(|ledger| {
             self.scheduler.advance(time, ledger);
+            self.run_id = ledger.get_running_job().map(|job| job.record.get_run_id());
             self.handle_inputs(ledger)?;
             self.scheduler.advance(time, ledger);
             if now >= self.summarize_at {
@@ -209,7 +213,7 @@ impl<'a> Term<'a> {
                 (Some(run_id), Ok(Reply::Refined(outcomes))) => {
                     self.scheduler.handle_outcomes(run_id, outcomes, ledger);
                 }
-                // The ledger refuses the scheduler's proposals only when their job has ended.
+                // The ledger refuses the scheduler's proposals only when their job or level has ended.
                 (_, Ok(_) | Err(CoordinatorError::Ledger(_))) => {}
                 (_, Err(error)) => return Err(error),
             }
@@ -253,15 +257,19 @@ impl<'a> Term<'a> {
                 let task = self.coordinator.encode_vector(request);
                 self.encodings.push(task.map(move |result| (run_id, result)).boxed());
             }
-            Output::CommitSolution(job_id, objective, values) => {
+            Output::CommitSolution(run_id, objective, values) => {
                 self.solution_commit =
-                    Some(self.coordinator.commit_offer(job_id, objective, values).boxed());
+                    Some(self.coordinator.commit_offer(run_id, objective, values).boxed());
             }
         }
     }
 
     fn propose_action(&mut self, run_id: Option<RunId>, action: Action) {
-        self.proposals
-            .push_back(self.coordinator.propose(action).map(move |reply| (run_id, reply)).boxed());
+        self.proposals.push_back(
+            self.coordinator
+                .propose_in_run(self.run_id, action)
+                .map(move |reply| (run_id, reply))
+                .boxed(),
+        );
     }
 }

@@ -131,7 +131,9 @@ impl Workload {
 }
 
 fn apply_action(ledger: &mut Ledger, action: Action) {
-    ledger.apply(Command { unix_ms: 0, clocks: Vec::new(), action }).expect("the job is running");
+    ledger
+        .apply(Command { unix_ms: 0, run_id: None, clocks: Vec::new(), action })
+        .expect("the job is running");
 }
 
 fn get_tree(ledger: &Ledger) -> &OpenTree {

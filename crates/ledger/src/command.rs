@@ -5,8 +5,8 @@ use shunter_policy::TaskKind;
 use shunter_tree::{LeafId, ObjectiveLattice, Refinement, Statistics};
 
 use crate::{
-    AuditArchive, BlobHash, Incumbent, JobId, JobStatus, JobUpgrade, Operation, Outage, Request,
-    Rollback, RootPart, StartOutcome, WorkerId,
+    AuditArchive, BlobHash, Incumbent, JobId, JobStatus, JobUpgrade, LevelSwitch, Operation,
+    Outage, Request, Rollback, RootPart, RunId, StartOutcome, WorkerId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,6 +16,10 @@ pub struct Command {
     pub unix_ms: u64,
     /// One for each running job.
     pub clocks: Vec<JobClock>,
+    /// The run whose search `action` refers to. The command is refused if the job has switched its
+    /// objective level since.
+    #[serde(default)]
+    pub run_id: Option<RunId>,
     pub action: Action,
 }
 
@@ -79,6 +83,7 @@ pub enum Action {
     BeginTerm(u64),
     /// Changes no job. The coordinators pause while they run in the history of the rollback.
     RecordRollback(Rollback),
+    SwitchLevel(JobId, LevelSwitch),
 }
 
 /// New limits for a job.
@@ -194,6 +199,8 @@ pub enum LedgerError {
          submit a new job with --start-job {0}"
     )]
     BoundRefuted(JobId),
+    #[error("job {0} has switched to another objective level")]
+    LevelSwitched(JobId),
     /// The leader's refusal of a request. `code` is opaque to the ledger.
     #[error("{message}")]
     Refused { code: String, message: String },
@@ -215,6 +222,7 @@ impl Command {
             Action::CommitRoot(_, _, part) => vec![part.blob],
             Action::ArchiveAudit { archive, .. } => vec![archive.blob],
             Action::UpgradeJob(_, upgrade) => vec![upgrade.model],
+            Action::SwitchLevel(_, switch) => switch.list_blobs(),
             Action::ReplicateBlob(hash) => vec![*hash],
             _ => Vec::new(),
         }

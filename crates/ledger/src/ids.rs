@@ -22,6 +22,13 @@ impl FromStr for JobId {
     }
 }
 
+/// One uninterrupted run of a job under one cutoff rule. A worker keeps no state across runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunId {
+    pub job_id: JobId,
+    pub epoch: u64,
+}
+
 /// Random. A worker draws a new one whenever it restarts its sequence numbers for a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WorkerId(pub u64);

@@ -37,6 +37,12 @@ pub struct Job {
     /// The lowest cutoff that an applied refinement has assumed.
     lowest_cutoff: f64,
     next_sequences: BTreeMap<WorkerId, u64>,
+    /// The epoch in which the current objective level began, or 0 for the first. It is part of every leaf id.
+    #[serde(default)]
+    pub(crate) level_epoch: u64,
+    /// The searches of the other objective levels that have begun, by index.
+    #[serde(default)]
+    pub(crate) suspended_levels: BTreeMap<usize, Job>,
 }
 
 impl Job {
@@ -52,6 +58,8 @@ impl Job {
             submission_hash: None,
             lowest_cutoff: f64::INFINITY,
             next_sequences: BTreeMap::new(),
+            level_epoch: 0,
+            suspended_levels: BTreeMap::new(),
         }
     }
 
@@ -65,15 +73,19 @@ impl Job {
         let record = &self.record;
         let identity = (record.id, &record.spec.request_id, record.presolved_blob?);
         let mut bytes = postcard::to_stdvec(&identity).expect("plain data");
-        if self.root.tree_epoch > 0 {
+        if self.root.tree_epoch > 0 || self.level_epoch > 0 {
             bytes.extend(self.root.tree_epoch.to_le_bytes());
+        }
+        if self.level_epoch > 0 {
+            bytes.extend(self.level_epoch.to_le_bytes());
         }
         Some(LeafId::derive_root(&bytes))
     }
 
     pub fn list_blobs(&self) -> Vec<BlobHash> {
         let root_blobs = self.root.parts.values().flatten().map(|part| part.blob);
-        self.record.list_blobs().into_iter().chain(root_blobs).collect()
+        let level_blobs = self.suspended_levels.values().flat_map(Job::list_blobs);
+        self.record.list_blobs().into_iter().chain(root_blobs).chain(level_blobs).collect()
     }
 
     /// Returns the sequence number of the next batch that applies for `worker`.
@@ -110,10 +122,13 @@ impl Job {
 
     pub(crate) fn change_options(&mut self, change: JobChange) -> Result<(), LedgerError> {
         if let Some(gap) = change.gap.filter(|&gap| gap != self.record.spec.options.gap) {
-            let rule = CutoffRule { gap, ..self.record.get_cutoff_rule() };
-            let pruned_bound = rule.round_bound(self.lowest_cutoff);
+            let has_pruned = |search: &Job| {
+                let rule = CutoffRule { gap, ..search.record.get_cutoff_rule() };
+                let pruned_bound = rule.round_bound(search.lowest_cutoff);
+                !rule.get_cutoff(search.record.get_objective()).prunes(pruned_bound)
+            };
             let is_tightened = gap < self.record.spec.options.gap;
-            if is_tightened && !rule.get_cutoff(self.record.get_objective()).prunes(pruned_bound) {
+            if is_tightened && self.suspended_levels.values().chain([&*self]).any(has_pruned) {
                 return Err(LedgerError::GapAlreadyPruned { job: self.record.id, gap });
             }
             self.record.spec.options.gap = gap;
@@ -167,7 +182,7 @@ impl Job {
                 self.tree = self.get_root_id().map(OpenTree::new);
             }
             Preparation::Infeasible(Conflict { message, .. })
-                if self.record.incumbent.is_some() =>
+                if self.record.get_best_solution().is_some() =>
             {
                 let message = format!(
                     "internal error: a model with a verified solution was presolved as infeasible: {message}"
@@ -206,6 +221,8 @@ impl Job {
         }
         record.incumbent = Some(solution);
         record.last_improvement_unix_ms = Some(unix_ms);
+        self.discard_later_levels();
+        let record = &self.record;
         if record.inheritance.is_some_and(|stored| is_bound_undercut(stored.bound, objective)) {
             self.withdraw_inherited_results();
         }
@@ -345,6 +362,7 @@ impl Job {
 
     /// Brings the bound, the tree and the status of a running job up to date after a command.
     pub(crate) fn settle_job(&mut self, unix_ms: u64) {
+        self.apply_trivial_bound();
         self.raise_bound();
         // A job that has reached its gap keeps its leaves, so that it can resume with a smaller one.
         if !self.is_gap_reached() {
@@ -357,7 +375,7 @@ impl Job {
         if self.record.needs_upgrade() {
             self.settle_inherited_search(self.find_final_status(unix_ms));
         }
-        match self.find_final_status(unix_ms) {
+        match self.settle_level(self.find_final_status(unix_ms), unix_ms) {
             Some(JobStatus::Failed) => {
                 let count = self.quarantined_leaves.len();
                 self.fail_job(format!(
@@ -375,18 +393,32 @@ impl Job {
         self.finish_job(JobStatus::Failed, unix_ms);
     }
 
-    pub(crate) fn finish_job(&mut self, status: JobStatus, unix_ms: u64) {
-        if let (JobStatus::Optimal, Some(objective)) = (status, self.record.get_objective()) {
+    /// Closes the leaves of a search whose incumbent is proven optimal.
+    pub(crate) fn close_optimal_search(&mut self) {
+        if let Some(objective) = self.record.get_objective() {
             let rule = CutoffRule { gap: 0.0, ..self.record.get_cutoff_rule() };
             self.prune_leaves(rule.get_cutoff(Some(objective)));
             self.record.bound = self.record.bound.max(rule.compute_optimal_bound(objective));
         }
-        self.tree.take_if(|tree| tree.leaf_count() == 0 || status == JobStatus::Unbounded);
+    }
+
+    /// Frees the state of a search without an open leaf.
+    pub(crate) fn release_finished_search(&mut self) {
+        self.tree.take_if(|tree| tree.leaf_count() == 0);
         if self.tree.is_none() {
             self.root.release_parts(self.record.spec.options.is_audited);
             self.next_sequences.clear();
             self.quarantined_leaves.clear();
         }
+    }
+
+    pub(crate) fn finish_job(&mut self, status: JobStatus, unix_ms: u64) {
+        match status {
+            JobStatus::Optimal => self.close_optimal_search(),
+            JobStatus::Unbounded => self.tree = None,
+            _ => {}
+        }
+        self.release_finished_search();
         // Idle and lost workers have not reported their last interval, which counts as waiting.
         let thread_seconds = &mut self.record.statistics.thread_seconds;
         thread_seconds.waiting +=
@@ -399,6 +431,12 @@ impl Job {
         self.record.spec.options.deadline_unix_ms.is_some_and(|deadline| unix_ms >= deadline)
     }
 
+    pub(crate) fn is_out_of_time(&self, unix_ms: u64) -> bool {
+        let limit = self.record.spec.options.time_limit_seconds;
+        self.is_past_deadline(unix_ms)
+            || limit.is_some_and(|limit| self.record.running_seconds >= limit)
+    }
+
     fn is_gap_reached(&self) -> bool {
         self.record.incumbent.is_some() && self.get_cutoff().prunes(self.record.bound)
     }
@@ -409,8 +447,7 @@ impl Job {
         let leaf_count = self.tree.as_ref().map(OpenTree::leaf_count);
         let is_proven = leaf_count == Some(0) || self.is_gap_reached();
         let is_stalled = leaf_count == Some(self.quarantined_leaves.len());
-        let is_out_of_time = self.is_past_deadline(unix_ms)
-            || options.time_limit_seconds.is_some_and(|limit| record.running_seconds >= limit);
+        let is_out_of_time = self.is_out_of_time(unix_ms);
         Some(match record.get_objective() {
             _ if is_proven && options.is_counting => JobStatus::Counted,
             Some(_) if record.has_unbounded_ray => JobStatus::Unbounded,
@@ -484,16 +521,16 @@ impl Job {
         let record = &mut self.record;
         record.open_node_count = self.tree.as_ref().map_or(0, OpenTree::leaf_count) as u64;
         record.quarantined_leaf_count = self.quarantined_leaves.len() as u64;
+        let (objective, bound) = record.get_last_level_result();
         let is_due = self.history.points.last().is_none_or(|last| {
-            last.objective != record.get_objective()
-                || last.unix_ms.abs_diff(unix_ms) >= HISTORY_INTERVAL_MS
+            last.objective != objective || last.unix_ms.abs_diff(unix_ms) >= HISTORY_INTERVAL_MS
         });
         if is_due || !record.status.is_active() {
             self.history.record_point(HistoryPoint {
                 unix_ms,
                 running_seconds: record.running_seconds,
-                objective: record.get_objective(),
-                bound: record.get_reported_bound(),
+                objective,
+                bound,
                 node_count: record.statistics.node_count,
                 open_node_count: record.open_node_count,
                 thread_seconds: record.statistics.thread_seconds,

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Action, BlobHash, ChangeKind, CheckedStart, Command, CommitLog, Job, JobChange, JobId,
-    JobRecord, JobStatus, LedgerError, NewJob, Operation, Reply, Request, request_log::RequestLog,
+    JobRecord, JobStatus, LedgerError, Levels, NewJob, Operation, Reply, Request, RunId,
+    request_log::RequestLog,
 };
 
 /// The replicated state.
@@ -68,6 +69,11 @@ impl Ledger {
             || self.get_running_job().is_some_and(|job| job.is_past_deadline(unix_ms))
     }
 
+    /// Returns whether the job of `run_id` has switched its objective level since that run began.
+    pub fn has_switched_level(&self, run_id: RunId) -> bool {
+        self.get_job(run_id.job_id).is_ok_and(|job| run_id.epoch < job.record.levels.first_epoch)
+    }
+
     /// Iterates in order of submission.
     pub fn iter_jobs(&self) -> impl DoubleEndedIterator<Item = &Job> {
         self.jobs.values()
@@ -89,7 +95,10 @@ impl Ledger {
                 job.advance_clock(clock);
             }
         }
-        let reply = self.apply_action(command.action, command.unix_ms);
+        let reply = match command.run_id.filter(|&run_id| self.has_switched_level(run_id)) {
+            Some(run_id) => Err(LedgerError::LevelSwitched(run_id.job_id)),
+            None => self.apply_action(command.action, command.unix_ms),
+        };
         self.advance_queue(command.unix_ms);
         self.commits.count_command();
         reply
@@ -128,6 +137,9 @@ impl Ledger {
                 return Ok(self.get_running_job_mut(id)?.discard_inherited_search());
             }
             Action::ReplicateBlob(_) => {}
+            Action::SwitchLevel(id, switch) => {
+                return Ok(self.get_running_job_mut(id)?.switch_level(switch, unix_ms));
+            }
             Action::UpgradeJob(id, upgrade) => {
                 return Ok(self.get_running_job_mut(id)?.apply_upgrade(upgrade));
             }
@@ -194,12 +206,15 @@ impl Ledger {
     fn is_replacement_outdated(&self, job: &NewJob) -> bool {
         let replaced_job = job.replaced_job.and_then(|id| self.jobs.get(&id));
         self.find_job_by_request_id(&job.spec.request_id).is_none()
-            && replaced_job
-                .is_some_and(|replaced| replaced.record.get_objective() != job.replaced_objective)
+            && replaced_job.is_some_and(|replaced| {
+                replaced.record.get_best_objective() != job.replaced_objective
+            })
     }
 
     fn submit_job(&mut self, job: NewJob, unix_ms: u64) -> Result<JobId, LedgerError> {
-        let NewJob { spec, rule_version, submission_hash, starts, replaced_job, .. } = job;
+        let NewJob {
+            spec, rule_version, submission_hash, starts, replaced_job, level_bounds, ..
+        } = job;
         if let Some(job) = self.find_job_by_request_id(&spec.request_id) {
             return job.match_submission(&spec, submission_hash);
         }
@@ -211,6 +226,7 @@ impl Ledger {
         self.jobs_by_request_id.insert(spec.request_id.clone(), id);
         let mut job = Job::new(JobRecord::new(id, spec, rule_version, unix_ms));
         job.submission_hash = submission_hash;
+        job.record.levels = Levels::new(job.record.spec.model, level_bounds);
         starts.into_iter().for_each(|start| job.add_checked_start(start, unix_ms));
         self.jobs.insert(id, job);
         // A replacement does not preempt a third job.

@@ -9,6 +9,7 @@
 //!   search of an earlier version.
 //! - A root state is replaced only by a successor whose bound is no lower.
 //! - A request with a key takes effect at most once, and all its attempts get one result.
+//! - With several objective levels, all this holds for each level (see `levels`).
 //! - Only the ledger ends a job, and at most one job is running.
 
 mod audit_log;
@@ -19,6 +20,7 @@ mod ids;
 mod inheritance;
 mod job;
 mod ledger;
+mod levels;
 mod open_tree;
 mod record;
 mod request;
@@ -33,10 +35,11 @@ pub use command::{
 };
 pub use commit_log::{CommitId, CommitLog, Rollback};
 pub use history::{History, HistoryPoint, Outage};
-pub use ids::{BlobHash, JobId, WorkerId};
+pub use ids::{BlobHash, JobId, RunId, WorkerId};
 pub use inheritance::{Inheritance, InheritedResult, JobUpgrade};
 pub use job::Job;
 pub use ledger::Ledger;
+pub use levels::{Level, LevelSetup, LevelSwitch, Levels};
 pub use open_tree::OpenTree;
 pub use record::{
     Incumbent, JobOptions, JobRecord, JobSpec, JobStatus, RULE_VERSION, Start, StartOutcome,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shunter_tree::{CutoffRule, ObjectiveLattice, Statistics};
 
-use crate::{BlobHash, Inheritance, JobId};
+use crate::{BlobHash, Inheritance, JobId, Levels, RunId};
 
 /// The [`JobRecord::rule_version`] of a new job.
 pub const RULE_VERSION: u8 = 1;
@@ -58,7 +58,7 @@ impl JobStatus {
 }
 
 /// A solution that the coordinator has verified against the original model.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Incumbent {
     pub objective: f64,
@@ -95,12 +95,14 @@ pub struct JobRecord {
     pub id: JobId,
     pub spec: JobSpec,
     pub starts: Vec<Start>,
+    #[serde(default)]
+    pub levels: Levels,
     pub status: JobStatus,
     /// Why the job failed or is infeasible, or by how much the incumbent undercuts the bound.
     pub message: Option<String>,
     /// See [`crate::Conflict::rows`].
     pub conflict_rows: Vec<usize>,
-    /// Rises whenever the job starts running or its gap changes. Workers then start afresh.
+    /// Rises whenever the job starts running, or its gap or level changes. Workers then start afresh.
     pub epoch: u64,
     pub presolved_blob: Option<BlobHash>,
     pub lattice: Option<ObjectiveLattice>,
@@ -128,6 +130,7 @@ impl JobRecord {
             id,
             spec,
             starts: Vec::new(),
+            levels: Levels::default(),
             status: JobStatus::Queued,
             message: None,
             conflict_rows: Vec::new(),
@@ -150,12 +153,16 @@ impl JobRecord {
         }
     }
 
+    pub fn get_run_id(&self) -> RunId {
+        RunId { job_id: self.id, epoch: self.epoch }
+    }
+
     pub fn get_objective(&self) -> Option<f64> {
         self.incumbent.as_ref().map(|incumbent| incumbent.objective)
     }
 
     pub fn get_cutoff_rule(&self) -> CutoffRule {
-        let JobOptions { gap, objective_limit, is_counting, .. } = self.spec.options;
+        let JobOptions { gap, objective_limit, is_counting, .. } = self.get_search_options();
         let is_version_0 = self.rule_version == 0;
         CutoffRule { lattice: self.lattice, gap, objective_limit, is_counting, is_version_0 }
     }
@@ -179,7 +186,7 @@ impl JobRecord {
         !self.status.is_active()
             && self.status != JobStatus::Counted
             && self.status != JobStatus::Cutoff
-            && (is_stopped_before_presolve || self.open_node_count > 0)
+            && (is_stopped_before_presolve || self.open_node_count > 0 || self.has_level_left())
     }
 
     pub fn list_blobs(&self) -> Vec<BlobHash> {
@@ -188,7 +195,11 @@ impl JobRecord {
         let submitted_model = self.get_version_0_model().filter(|&model| model != self.spec.model);
         let model_blobs =
             [self.spec.model].into_iter().chain(self.presolved_blob).chain(submitted_model);
-        model_blobs.chain(solution_blobs).chain(start_blobs).collect()
+        model_blobs
+            .chain(solution_blobs)
+            .chain(start_blobs)
+            .chain(self.levels.iter_blobs())
+            .collect()
     }
 }
 

@@ -59,6 +59,9 @@ pub struct NewJob {
     /// If `replaced_job` has another objective by now, the reply is [`Reply::Ignored`], which is not
     /// recorded as the request's result.
     pub replaced_objective: Option<f64>,
+    /// The [`crate::Level::trivial_bound`] of each objective level, if there are several.
+    #[serde(default)]
+    pub level_bounds: Vec<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +85,7 @@ impl NewJob {
             starts: Vec::new(),
             replaced_job: None,
             replaced_objective: None,
+            level_bounds: Vec::new(),
         }
     }
 }

@@ -70,7 +70,8 @@ impl RequestLog {
         // The clock may have stepped back since a request for the job.
         let deleted_unix_ms =
             self.order.iter().map(|&(recorded_ms, _)| recorded_ms).fold(unix_ms, u64::max);
-        record.incumbent.iter_mut().for_each(|solution| solution.difference = Default::default());
+        let solutions = record.incumbent.iter_mut().chain(record.levels.iter_incumbents_mut());
+        solutions.for_each(|solution| solution.difference = Default::default());
         self.deleted_jobs.push_back(DeletedJob { deleted_unix_ms, record });
     }
 

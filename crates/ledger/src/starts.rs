@@ -13,17 +13,24 @@ pub struct CheckedStart {
     /// With `solution`, the outcome holds only if the job's cutoff and bound admit that solution.
     pub start: Start,
     pub solution: Option<Incumbent>,
+    /// The model of the objective level that `solution` refers to. `None` is the submitted model.
+    #[serde(default)]
+    pub level_model: Option<BlobHash>,
 }
 
 impl CheckedStart {
     /// Returns a start that is left to a worker, for the reason in `message`.
     pub fn create_pending(blob: BlobHash, message: String) -> Self {
-        Self { start: Start { blob, outcome: StartOutcome::Pending, message }, solution: None }
+        Self {
+            start: Start { blob, outcome: StartOutcome::Pending, message },
+            solution: None,
+            level_model: None,
+        }
     }
 
     pub fn create_beyond_cutoff(blob: BlobHash) -> Self {
         let (outcome, message) = (StartOutcome::Ignored, BEYOND_CUTOFF_MESSAGE.into());
-        Self { start: Start { blob, outcome, message }, solution: None }
+        Self { start: Start { blob, outcome, message }, solution: None, level_model: None }
     }
 
     pub(crate) fn list_blobs(&self) -> Vec<BlobHash> {
@@ -34,7 +41,7 @@ impl CheckedStart {
 impl Job {
     /// Commits the solution of `checked`, and makes it the latest start.
     pub(crate) fn add_checked_start(&mut self, checked: CheckedStart, unix_ms: u64) {
-        let CheckedStart { mut start, solution } = checked;
+        let CheckedStart { mut start, solution, .. } = self.select_start_level(checked);
         if let Some(solution) = solution {
             self.commit_start_solution(&mut start, solution, unix_ms);
         }
@@ -85,7 +92,8 @@ impl Job {
         let previous_objective = self.record.get_objective();
         self.add_checked_start(checked, unix_ms);
         let Some(objective) = self.record.get_objective() else { return };
-        let is_optimal = self.record.get_cutoff_rule().proves_optimal(objective, self.record.bound);
+        let is_optimal = self.record.get_cutoff_rule().proves_optimal(objective, self.record.bound)
+            && self.settle_level(Some(JobStatus::Optimal), unix_ms) == Some(JobStatus::Optimal);
         match self.record.status {
             _ if previous_objective == Some(objective) => {}
             JobStatus::Infeasible | JobStatus::Cutoff => {
@@ -105,6 +113,7 @@ impl Job {
         mut outcome: StartOutcome,
         mut message: String,
     ) {
+        self.record.levels.unrepaired_starts.retain(|&other| other != blob);
         // A worker reports a start after the commit of its solution, which only a cutoff prevents.
         let record = &mut self.record;
         if record.rule_version >= 1

@@ -30,6 +30,9 @@ const FAST_TREE_RATES: (f64, f64) = (2.0, 30.0);
 /// A dive gains nothing before its end, but then replaces a trivial incumbent, such as one that
 /// outsources every train. Between these relative gaps, it regains up to half of its initial weight.
 const TRIVIAL_INCUMBENT_GAPS: (f64, f64) = (0.2, 0.5);
+/// The plan of an earlier objective level ignores this objective, and dives rarely meet that level's row. So
+/// between those gaps, the improvement gets up to this weight (`journal/objective-levels.md`).
+const LATER_LEVEL_IMPROVE_WEIGHT: f64 = 5.0;
 /// A tree with at least this node rate leads while no root gains more. It then gets this much more
 /// weight, and the relaxation keeps this fraction of its own (`journal/one-machine.md`).
 const MIN_LEADING_TREE_RATE: f64 = 0.3;
@@ -55,6 +58,7 @@ pub(crate) fn get_initial_weights() -> ByKind<f32> {
 
 #[derive(Default)]
 pub(crate) struct GainTracker {
+    pub is_later_level: bool,
     /// In fractions of the gap at the time of each gain.
     gains: ByKind<f64>,
     thread_seconds: ByKind<f64>,
@@ -186,6 +190,10 @@ impl GainTracker {
             rates.map(|kind, rate| (self.get_base_weight(kind) + rate / total_rate) as f32);
         for kind in [TaskKind::Construct, TaskKind::Relax] {
             weights[kind] += self.get_regained_share(objective) * get_initial_weights()[kind];
+        }
+        if self.is_later_level {
+            weights[TaskKind::Improve] +=
+                (LATER_LEVEL_IMPROVE_WEIGHT * self.get_gap_position(objective)) as f32;
         }
         weights
     }

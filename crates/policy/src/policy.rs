@@ -40,6 +40,11 @@ impl<Id: Copy + Ord> Policy<Id> {
         }
     }
 
+    /// Records that the search began with the plan of an earlier objective level.
+    pub fn record_later_level(&mut self) {
+        self.gains.is_later_level = true;
+    }
+
     /// The first report of a process makes it a member.
     pub fn handle_report(&mut self, id: Id, report: &Report, now: Duration) {
         let index = *self.indices.entry(id).or_insert(self.members.len());

@@ -1,7 +1,7 @@
 //! The messages that open a connection.
 
 use serde::{Deserialize, Serialize};
-use shunter_ledger::{BlobHash, Conflict, JobId, WorkerId};
+use shunter_ledger::{BlobHash, Conflict, WorkerId};
 use shunter_policy::{ByKind, TaskKind};
 use shunter_tree::{LeafId, ObjectiveLattice};
 
@@ -21,7 +21,7 @@ pub enum Request {
     /// The reply is the blob, or the end of the stream.
     FetchBlob(BlobHash),
     /// Followed by the presolved problem as a blob. The reply is `()`, once it is committed.
-    SubmitPresolve { boot_id: u64, job_id: JobId, lattice: Option<ObjectiveLattice> },
+    SubmitPresolve { boot_id: u64, run_id: RunId, lattice: Option<ObjectiveLattice> },
     /// Followed by a root state as a blob. The reply tells whether it is now the current one.
     CommitRoot { boot_id: u64, run_id: RunId, kind: TaskKind, version: u64, bound: f64 },
 }

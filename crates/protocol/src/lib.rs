@@ -18,9 +18,6 @@ mod to_coordinator;
 mod to_worker;
 mod transfer;
 
-use serde::{Deserialize, Serialize};
-use shunter_ledger::JobId;
-
 pub use connection::{
     Admission, AssumedState, LeaderIdentity, MemoryShortage, Registration, Request, Resumption,
     WorkerDescription,
@@ -28,16 +25,10 @@ pub use connection::{
 pub use sharing::{
     MemberStatus, SharingReport, SharingUpdate, TaskMessage, Team, VectorEncoding, VectorUpdate,
 };
+pub use shunter_ledger::RunId;
 pub use solution::decode_incumbent;
 pub use to_coordinator::{CheckpointReport, Load, ToCoordinator};
 pub use to_worker::{
     BlobSource, Heaviness, JobDescription, LeafSet, Pacing, SingleThreadRun, ToWorker,
 };
 pub use transfer::{PackedBlob, receive_blob, receive_blob_if, send_blob};
-
-/// One uninterrupted run of a job under one cutoff rule. A worker keeps no state across runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RunId {
-    pub job_id: JobId,
-    pub epoch: u64,
-}

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shunter_ledger::{BlobHash, Conflict, JobId, RefinementBatch, StartOutcome};
+use shunter_ledger::{BlobHash, Conflict, RefinementBatch, StartOutcome};
 use shunter_tree::LeafId;
 
 use crate::{RunId, SharingReport};
@@ -17,7 +17,7 @@ pub enum ToCoordinator {
     /// Repeated until a solution at least as good is committed. A large vector is sent only after
     /// [`crate::ToWorker::RequestSolution`].
     OfferSolution {
-        job_id: JobId,
+        run_id: RunId,
         objective: f64,
         values: Option<Bytes>,
     },
@@ -31,7 +31,7 @@ pub enum ToCoordinator {
     },
     UnboundedRay(RunId),
     PresolveFailed {
-        job_id: JobId,
+        run_id: RunId,
         message: String,
     },
     PresolveInfeasible {

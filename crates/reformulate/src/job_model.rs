@@ -6,7 +6,7 @@ use shunter_model::{
     Problem, add_attachment, decode_attachment, decode_literal_sides,
 };
 
-use crate::derivations::Derivations;
+use crate::{ObjectiveLevel, derivations::Derivations};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct JobModel {
@@ -37,6 +37,7 @@ pub(crate) struct RelaxedSide {
     pub row: usize,
     pub direction: f64,
     pub limit: f64,
+    /// 0 if the violation is the first objective level.
     pub penalty: f64,
     pub condition: Option<Condition>,
     /// The user's coefficient of the condition's column. The linear row adds a big-M to it.
@@ -58,6 +59,8 @@ pub(crate) enum Definition {
     Decrease { column: usize, reference: f64 },
     /// Defines no column, and is the last element.
     Derivations(Derivations),
+    /// Defines no column.
+    Levels(Vec<ObjectiveLevel>),
 }
 
 /// A solution in the user's terms.
@@ -134,7 +137,7 @@ impl JobModel {
                         mapping.measure_charge(&self.linear.problem, definition, user_values);
                     values.extend(amount.map(|(amount, _)| amount));
                 }
-                Definition::Derivations(_) => {}
+                Definition::Derivations(_) | Definition::Levels(_) => {}
                 Definition::NonzeroFlag(column) => {
                     let value = user_values[column];
                     values.push(keep_undecided(value, (value.abs() > MAX_ALLOWANCE).into()));

@@ -5,7 +5,7 @@
 //!   their names.
 //! - The feasible points of the linear model, without their auxiliary columns, are exactly the points
 //!   that meet the logical constraints and the rows that are not relaxed. No bound is ever guessed.
-//!   Rows with the default penalty are not relaxed if their slack columns would pay for the rounding of the data.
+//! - With several objective levels, the result is the model of the first one. All levels have the same columns.
 //! - [`JobModel::extend_values`] gives such a point its cheapest auxiliary values, and
 //!   [`Penalties::remove_excess_charges`] does that for a solution before it is ranked.
 //! - A linear model without options is unchanged, and so is its blob.
@@ -13,30 +13,23 @@
 mod bounds;
 mod canonical;
 mod changes;
-mod cost_range;
-mod default_penalty;
 mod derivations;
 mod draft;
 mod job_model;
+mod levels;
 mod logic;
 mod penalties;
-mod penalty_trials;
 mod relaxation;
-
-use std::{sync::Arc, time::Duration};
 
 pub use canonical::canonicalize_model;
 pub use job_model::{Evaluation, JobModel, RowViolation};
+pub use levels::ObjectiveLevel;
 pub use penalties::Penalties;
 pub use relaxation::RowPattern;
-use shunter_model::{Logic, Model, Problem};
+use shunter_model::{Logic, Model};
 
 /// With a larger penalty, a sum of penalties would round the costs away.
 pub const MAX_PENALTY: f64 = 1e15;
-
-/// Deducts its work, in estimated microseconds, from its second argument. Returns a proven optimum, or
-/// `None` once that is used up or its third argument is true, or if only amplified violations give a solution.
-pub type MipSolver = fn(&Problem, &mut f64, &dyn Fn() -> bool) -> Option<Vec<f64>>;
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -45,12 +38,8 @@ pub struct Options {
     pub change_penalty: Option<ChangePenalty>,
     /// Each feasible point must have exactly one feasible choice of the auxiliary columns.
     pub is_counting: bool,
-    /// Without it, the default penalty of a model with integer columns is never confirmed by a solve.
-    pub solve_mip: Option<MipSolver>,
-    /// The job's time limit, which limits the estimated work and the trials of the default penalty.
-    pub time_limit: Option<Duration>,
-    /// The model of an earlier submit with the same `relaxed_rows`, whose default penalty is reused.
-    pub earlier_model: Option<Arc<JobModel>>,
+    /// The objectives that rank before the model's own, from the highest priority on.
+    pub earlier_levels: Vec<ObjectiveLevel>,
 }
 
 /// Charges `penalty` for each unit by which an integer column differs from `reference`.
@@ -67,28 +56,8 @@ pub fn reformulate_model(
     logic: &Logic,
     options: &Options,
 ) -> Result<JobModel, String> {
-    reformulate_until_stopped(model, logic, options, &|| false)
-}
-
-/// As [`reformulate_model`], but fails once `should_stop` returns true, which it must keep doing.
-pub fn reformulate_until_stopped(
-    model: Model,
-    logic: &Logic,
-    options: &Options,
-    should_stop: &dyn Fn() -> bool,
-) -> Result<JobModel, String> {
-    let model = build_job_model(model, logic, options, should_stop)?;
-    if should_stop() { Err("the reformulation was stopped".into()) } else { Ok(model) }
-}
-
-fn build_job_model(
-    model: Model,
-    logic: &Logic,
-    options: &Options,
-    should_stop: &dyn Fn() -> bool,
-) -> Result<JobModel, String> {
     let has_penalties = !options.relaxed_rows.is_empty() || options.change_penalty.is_some();
-    if logic.is_empty() && !has_penalties {
+    if logic.is_empty() && !has_penalties && options.earlier_levels.is_empty() {
         return Ok(JobModel { linear: model, mapping: None, literal_sides: Default::default() });
     }
     if options.is_counting && has_penalties {
@@ -98,10 +67,10 @@ fn build_job_model(
     if let Some(change_penalty) = &options.change_penalty {
         draft.charge_changes(change_penalty)?;
     }
-    let slacks = draft.relax_rows(&options.relaxed_rows, logic)?;
+    let slack_columns = draft.relax_rows(&options.relaxed_rows, logic)?;
     // This follows the relaxation, because a relaxed row implies no bound.
     let derivations = draft.linearize_logic(logic, options.is_counting)?;
-    draft.raise_default_penalty(&slacks, options, should_stop);
+    draft.add_levels(&slack_columns, &options.earlier_levels);
     draft.mapping.definitions.extend(derivations.map(job_model::Definition::Derivations));
     Ok(draft.into_job_model())
 }

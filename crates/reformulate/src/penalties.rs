@@ -7,7 +7,10 @@ use shunter_acceptance::accept_solution;
 use shunter_model::{Array, DecodeError, MAX_ALLOWANCE, Problem, decode_attachment};
 use shunter_propagate::get_rounding_error_factor;
 
-use crate::job_model::{Definition, Mapping, RelaxedSide, RowViolation};
+use crate::{
+    job_model::{Definition, Mapping, RelaxedSide, RowViolation},
+    levels::MIN_VIOLATION,
+};
 
 /// The penalty columns of a job's model. The default is that of a model without any.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -53,7 +56,7 @@ impl Mapping {
             let column = *next_column;
             *next_column += match definition {
                 Definition::Segments(set) => set.columns.len() + 1 - set.order,
-                Definition::Derivations(_) => 0,
+                Definition::Derivations(_) | Definition::Levels(_) => 0,
                 _ => 1,
             };
             Some((column, definition))
@@ -76,7 +79,10 @@ impl Mapping {
                     self.relaxed_sides[index].measure_violation(problem, user_values);
                 (violation.amount, error)
             }
-            Definition::NonzeroFlag(_) | Definition::Segments(_) | Definition::Derivations(_) => {
+            Definition::NonzeroFlag(_)
+            | Definition::Segments(_)
+            | Definition::Derivations(_)
+            | Definition::Levels(_) => {
                 return None;
             }
         };
@@ -94,7 +100,8 @@ impl Mapping {
             let (violation, _) = self.relaxed_sides[index]
                 .measure_violation(problem, &values[..self.objective.len()]);
             let amount = violation.amount.min(values[column]);
-            (amount > 0.0).then_some(RowViolation { amount, ..violation })
+            let min_amount = if violation.penalty > 0.0 { 0.0 } else { MIN_VIOLATION };
+            (amount > min_amount).then_some(RowViolation { amount, ..violation })
         })
     }
 }

@@ -1,4 +1,4 @@
-//! Rows that may be violated at a penalty.
+//! Rows that may be violated: at a penalty, or by the least total amount.
 
 use std::{collections::HashMap, str::FromStr};
 
@@ -8,15 +8,10 @@ use wildmatch::WildMatch;
 use crate::{
     MAX_PENALTY,
     bounds::{ColumnBounds, round_side},
-    default_penalty::SlackColumn,
     draft::{Draft, Row},
-    job_model::{Definition, JobModel, RelaxedSide},
+    job_model::{Definition, RelaxedSide},
 };
 
-/// The base of the default penalty over the largest cost (`journal/reformulation.md`).
-pub(crate) const DEFAULT_PENALTY_FACTOR: f64 = 1e3;
-/// Covers small costs on columns with large values.
-const MIN_DEFAULT_PENALTY: f64 = 1e6;
 /// Each pattern is compared with each row.
 const MAX_PATTERN_COUNT: usize = 1000;
 
@@ -45,43 +40,21 @@ impl FromStr for RowPattern {
     }
 }
 
-impl JobModel {
-    /// Returns `texts`, the patterns that relaxed this model, with its default penalty stated.
-    pub fn state_default_penalty(&self, texts: &[String]) -> Result<Vec<String>, String> {
-        let patterns =
-            texts.iter().map(|text| text.parse()).collect::<Result<Vec<RowPattern>, _>>()?;
-        let has_default_penalty = |side: &&RelaxedSide| {
-            let name = &self.linear.row_names[side.row];
-            let last_match = patterns.iter().rfind(|item| item.pattern.matches(name));
-            last_match.is_some_and(|item| item.penalty.is_none())
-        };
-        let mut sides = self.mapping.iter().flat_map(|mapping| &mapping.relaxed_sides);
-        let default_side = sides.find(has_default_penalty);
-        let state_penalty =
-            |(text, item): (&String, &RowPattern)| match (item.penalty, default_side) {
-                (None, Some(side)) => format!("{text}={}", side.penalty),
-                _ => text.clone(),
-            };
-        Ok(texts.iter().zip(&patterns).map(state_penalty).collect())
-    }
-}
-
 impl Draft {
     /// Adds a slack column to each side of a matching row that some point violates.
+    /// Returns those without a penalty.
     pub fn relax_rows(
         &mut self,
         patterns: &[RowPattern],
         logic: &Logic,
-    ) -> Result<Vec<SlackColumn>, String> {
+    ) -> Result<Vec<usize>, String> {
         let matches = self.match_rows(patterns)?;
-        let default_penalty = self.compute_default_penalty(&matches);
         let indicators: HashMap<_, _> =
             logic.indicators.iter().map(|indicator| (indicator.row, indicator)).collect();
         let bounds = ColumnBounds::copy_bounds(&self.model.problem);
         let mut slack_columns = Vec::new();
         for (row, penalty) in matches {
-            let has_default_penalty = penalty.is_none();
-            let (mut relaxed, penalty) = (self.copy_row(row), penalty.unwrap_or(default_penalty));
+            let (mut relaxed, penalty) = (self.copy_row(row), penalty.unwrap_or(0.0));
             let (lower, upper, condition) = match indicators.get(&row) {
                 Some(indicator) => (indicator.lower, indicator.upper, Some(indicator.condition)),
                 None => (relaxed.lower, relaxed.upper, None),
@@ -99,7 +72,7 @@ impl Draft {
                     let is_integer = has_integer_activity && is_integer(limit);
                     let slack = self.add_column(name, penalty, largest_excess, is_integer);
                     slacks.push((slack, -direction));
-                    slack_columns.push(SlackColumn { column: slack, has_default_penalty });
+                    slack_columns.extend((penalty == 0.0).then_some(slack));
                     let sides = &mut self.mapping.relaxed_sides;
                     self.mapping.definitions.push(Definition::Slack(sides.len()));
                     sides.push(RelaxedSide {
@@ -159,22 +132,5 @@ impl Draft {
             rows.for_each(|row| matches[row] = Some((row, *penalty)));
         }
         Ok(matches.into_iter().flatten().collect())
-    }
-
-    /// Returns a power of ten. A row whose coefficients are all below 1 raises it accordingly.
-    fn compute_default_penalty(&self, matches: &[(usize, Option<f64>)]) -> f64 {
-        let find_largest = |values: &[f64]| {
-            values.iter().map(|value| value.abs()).filter(|&value| value > 0.0).reduce(f64::max)
-        };
-        let row_scale = (matches.iter().filter(|(_, penalty)| penalty.is_none()))
-            .filter_map(|&(row, _)| find_largest(self.model.problem.get_row(row).values))
-            .fold(1.0, f64::min);
-        let largest_cost = find_largest(&self.columns.objective).unwrap_or(0.0);
-        let target = (DEFAULT_PENALTY_FACTOR * largest_cost / row_scale).min(MAX_PENALTY);
-        let mut penalty = MIN_DEFAULT_PENALTY;
-        while penalty < target {
-            penalty *= 10.0;
-        }
-        penalty
     }
 }

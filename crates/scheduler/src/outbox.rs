@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use shunter_ledger::{Action, JobId, RefinementBatch};
+use shunter_ledger::{Action, RefinementBatch};
 use shunter_protocol::{RunId, ToWorker};
 
 use crate::{ConnectionId, EncodingRequest};
@@ -17,7 +17,7 @@ pub enum Output {
     /// A proposal whose outcomes the shell passes to `handle_outcomes`, unless the job has ended.
     Refine(RunId, Vec<RefinementBatch>),
     /// The shell verifies and commits the solution, then calls `handle_solution_result`.
-    CommitSolution(JobId, f64, Bytes),
+    CommitSolution(RunId, f64, Bytes),
     /// The shell encodes the vector, then calls `handle_encoded_vector` unless the job has ended.
     EncodeVector(RunId, EncodingRequest),
 }

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use shunter_ledger::JobId;
+use shunter_ledger::RunId;
 use shunter_protocol::ToWorker;
 
 use crate::{ConnectionId, Output, outbox::Outbox, workers::Workers};
@@ -18,7 +18,7 @@ const BROADCAST_INTERVAL_PER_WORKER: Duration = Duration::from_micros(25);
 #[derive(Clone, Copy)]
 struct Offer {
     connection: ConnectionId,
-    job_id: JobId,
+    run_id: RunId,
     objective: f64,
 }
 
@@ -34,20 +34,20 @@ pub(crate) struct SolutionIntake {
 }
 
 impl SolutionIntake {
-    /// Forgets the offers of the previous job. A commit in progress still reports its result.
+    /// Forgets the offers of the previous run. A commit in progress still reports its result.
     pub fn reset_offers(&mut self, committed_objective: Option<f64>) {
         *self = Self { committing: self.committing, committed_objective, ..Self::default() };
     }
 
     pub fn handle_offer(
         &mut self,
-        (connection, job_id, objective): (ConnectionId, JobId, f64),
+        (connection, run_id, objective): (ConnectionId, RunId, f64),
         values: Option<Bytes>,
         now: Duration,
         outbox: &mut Outbox,
     ) {
         let offers = self.committing.iter().chain(self.waiting.iter().map(|(offer, _)| offer));
-        let mut known = (offers.filter(|offer| offer.job_id == job_id))
+        let mut known = (offers.filter(|offer| offer.run_id == run_id))
             .map(|offer| offer.objective)
             .chain(self.committed_objective);
         if known.any(|known_objective| known_objective <= objective) {
@@ -56,7 +56,7 @@ impl SolutionIntake {
         let is_covered =
             |(requested, expiry): (f64, Duration)| requested <= objective && now < expiry;
         match values {
-            Some(values) => self.waiting = Some((Offer { connection, job_id, objective }, values)),
+            Some(values) => self.waiting = Some((Offer { connection, run_id, objective }, values)),
             None if self.requested.is_some_and(is_covered) => {}
             None => {
                 self.requested = Some((objective, now + FETCH_TIMEOUT));
@@ -66,8 +66,8 @@ impl SolutionIntake {
     }
 
     /// The finder hears first, because its checkpoints wait for this commit.
-    pub fn handle_result(&mut self, is_feasible: bool, job_id: Option<JobId>, outbox: &mut Outbox) {
-        let offer = self.committing.take().filter(|offer| Some(offer.job_id) == job_id);
+    pub fn handle_result(&mut self, is_feasible: bool, run_id: Option<RunId>, outbox: &mut Outbox) {
+        let offer = self.committing.take().filter(|offer| Some(offer.run_id) == run_id);
         if let Some(Offer { connection, objective, .. }) = offer {
             if let Some(committed_objective) = self.committed_objective {
                 outbox.send_message(connection, ToWorker::SetObjective(committed_objective));
@@ -86,7 +86,7 @@ impl SolutionIntake {
             && let Some((offer, values)) = self.waiting.take()
         {
             self.committing = Some(offer);
-            outbox.push_output(Output::CommitSolution(offer.job_id, offer.objective, values));
+            outbox.push_output(Output::CommitSolution(offer.run_id, offer.objective, values));
         }
         if let Some(objective) = self.committed_objective
             && self.poll_timeout().is_some_and(|timeout| now >= timeout)

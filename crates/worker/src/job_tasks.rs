@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use shunter_ledger::{BlobHash, JobId};
+use shunter_ledger::{BlobHash, RunId};
 use shunter_protocol::{JobDescription, PackedBlob, Request, ToCoordinator, send_blob};
 use shunter_transport::run_blocking;
 use shunter_tree::ObjectiveLattice;
@@ -43,19 +43,19 @@ pub(crate) async fn presolve_job(
     job: JobDescription,
     is_minimal: bool,
 ) -> Option<ToCoordinator> {
-    let job_id = job.run_id.job_id;
+    let run_id = job.run_id;
     let model = blobs.get_blob(job.model_blob).await;
     let stop = StopOnDrop(Arc::new(AtomicBool::new(is_minimal)));
     match backend.prepare_job(model, job.cutoff_rule.is_counting, stop.0.clone()).await {
-        Err(message) => Some(ToCoordinator::PresolveFailed { job_id, message }),
+        Err(message) => Some(ToCoordinator::PresolveFailed { run_id, message }),
         Ok(PreparedJob::Infeasible(conflict)) => {
-            Some(ToCoordinator::PresolveInfeasible { run_id: job.run_id, conflict })
+            Some(ToCoordinator::PresolveInfeasible { run_id, conflict })
         }
         Ok(PreparedJob::Presolved { blob, lattice }) => {
             let (hash, blob) = run_blocking(move || (BlobHash::hash_bytes(&blob), blob)).await;
             blobs.insert_blob(hash, blob.clone()).await;
             let blob = PackedBlob::from_plain(hash, blob);
-            while let Err(error) = submit_presolve(&blobs, job_id, lattice, &blob).await {
+            while let Err(error) = submit_presolve(&blobs, run_id, lattice, &blob).await {
                 tracing::info!(%error, "cannot submit the presolved model; retrying");
                 sleep(SUBMIT_RETRY_DELAY).await;
             }
@@ -66,12 +66,12 @@ pub(crate) async fn presolve_job(
 
 async fn submit_presolve(
     blobs: &BlobStore,
-    job_id: JobId,
+    run_id: RunId,
     lattice: Option<ObjectiveLattice>,
     blob: &PackedBlob,
 ) -> io::Result<()> {
     let (mut connection, boot_id) = blobs.connect_to_leader().await?;
-    connection.writer.enqueue(&Request::SubmitPresolve { boot_id, job_id, lattice })?;
+    connection.writer.enqueue(&Request::SubmitPresolve { boot_id, run_id, lattice })?;
     send_blob(&mut connection.writer, blob).await?;
     tokio::select! {
         biased;

@@ -7,7 +7,16 @@ jobs. The modules `shunter.pulp` and `shunter.pyomo` hold the plugins for those 
 from .client import Client
 from .errors import NoQuorumError, NoSolutionError, OutcomeUnknownError, ShunterError
 from .solver import solve
-from .types import JobOptions, JobState, JobStatus, JobUpdate, PlanSummary, Result, ViolatedRow
+from .types import (
+    JobOptions,
+    JobState,
+    JobStatus,
+    JobUpdate,
+    LevelStatus,
+    PlanSummary,
+    Result,
+    ViolatedRow,
+)
 
 __all__ = [
     "Client",
@@ -15,6 +24,7 @@ __all__ = [
     "JobState",
     "JobStatus",
     "JobUpdate",
+    "LevelStatus",
     "NoQuorumError",
     "NoSolutionError",
     "OutcomeUnknownError",

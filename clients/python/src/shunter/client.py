@@ -5,6 +5,7 @@ import contextlib
 import copy
 import dataclasses
 import json
+import math
 import os
 import uuid
 from collections.abc import Callable, Iterator, Mapping
@@ -121,8 +122,7 @@ class Client:
             names = retry_without_quorum(self.get_conflict, job.job_id) if has_conflict else []
             write_file(conflict, "".join(f"{name}\n" for name in names))
         if violations is not None:
-            has_solution = job.objective is not None
-            rows = retry_without_quorum(self.get_violations, job.job_id) if has_solution else []
+            rows = retry_without_quorum(self.get_violations, job.job_id) if job.has_solution else []
             lines = (f"{row['name']} {row['activity'] - row['limit']:.15g}\n" for row in rows)
             write_file(violations, "".join(lines))
 
@@ -173,13 +173,13 @@ class Client:
         return self._copy_client()._poll_incumbents(job_id)
 
     def _poll_incumbents(self, job_id: str) -> Iterator[Result]:
-        last_objective = None
+        last_job = None
         for job in self._poll_job(job_id):
             # After a restore, the job may have a worse solution than one that was yielded.
-            if is_improvement(job, last_objective):
+            if is_improvement(job, last_job):
                 result = self._wait_for_solution(job_id)
-                if is_improvement(result.job, last_objective):
-                    last_objective = result.job.objective
+                if is_improvement(result.job, last_job):
+                    last_job = result.job
                     yield result
 
     def wait_for_job(self, job_id: str) -> Result:
@@ -187,7 +187,7 @@ class Client:
         client = self._copy_client()
         while True:
             job = next(job for job in client._poll_job(job_id) if job.is_finished)
-            if job.objective is None:
+            if not job.has_solution:
                 return Result(job, None)
             result = client._wait_for_solution(job_id)
             # Another client may have resumed the job between the two reads.
@@ -256,11 +256,20 @@ def format_job_identity(job: JobStatus) -> str:
     return f"{job.job_id} {job.fields['submitted_at']} {job.fields['model']['hash']}"
 
 
-def is_improvement(job: JobStatus, last_objective: float | None) -> bool:
-    if job.objective is None or last_objective is None:
-        return job.objective is not None
-    sign = -1 if job.fields["model"]["is_maximization"] else 1
-    return sign * job.objective < sign * last_objective
+def is_improvement(job: JobStatus, last_job: JobStatus | None) -> bool:
+    if last_job is None:
+        return job.has_solution
+    return compute_solution_rank(job) < compute_solution_rank(last_job)
+
+
+def compute_solution_rank(job: JobStatus) -> list[float]:
+    """Return a key that is lower for a better solution of `job`."""
+    values = [(level["objective"], level["is_maximization"]) for level in job.levels]
+    values.append((job.objective, job.fields["model"]["is_maximization"]))
+    return [
+        math.inf if value is None else -value if is_maximization else value
+        for value, is_maximization in values
+    ]
 
 
 @contextlib.contextmanager

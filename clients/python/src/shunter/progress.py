@@ -35,15 +35,20 @@ class SolverLog:
                 for stream in self.streams or [sys.stderr]:
                     print(f"warning: {warning}", file=stream, flush=True)
             self.write_line(f"Job {job.job_id}\n{ROW_FORMAT.format(*COLUMN_TITLES)}")
+        objective, bound, gap, phase = job.objective, job.bound, job.gap, job.phase
+        for level in job.levels[:-1]:
+            if level["is_current"]:
+                objective, bound, gap = level["objective"], level["bound"], None
+                phase += f" (level {level['name']})"
         cells = [
             f"{job.elapsed_seconds:.1f}s",
             f"{job.node_count:,}",
             f"{job.open_node_count:,}",
-            format_optional(job.objective, ".12g"),
-            format_optional(job.bound, ".12g"),
-            format_optional(job.gap, ".3%"),
+            format_optional(objective, ".12g"),
+            format_optional(bound, ".12g"),
+            format_optional(gap, ".3%"),
             job.thread_count,
-            job.waiting_reason or job.phase,
+            job.waiting_reason or phase,
         ]
         self.write_line(ROW_FORMAT.format(*cells))
 

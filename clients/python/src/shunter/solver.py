@@ -138,7 +138,7 @@ def solve_locally(
         arguments += [] if log.streams else ["--quiet"]
         arguments += format_options(options, Path(directory))
         job = JobStatus.parse_json(run_command([*arguments, "--", os.fspath(model)], log))
-        if job.objective is None:
+        if not job.has_solution:
             return Result(job, None)
         return Result(job, parse_solution(solution_file.read_text(encoding="utf-8")))
 

@@ -82,6 +82,18 @@ class PlanSummary(TypedDict):
     violated_rows: list[ViolatedRow]
 
 
+class LevelStatus(TypedDict):
+    """One level of a prioritized objective."""
+
+    name: str
+    is_maximization: bool
+    objective: float | None
+    bound: float | None
+    is_proven: bool
+    is_current: bool
+    elapsed_seconds: float
+
+
 @dataclasses.dataclass(frozen=True)
 class JobStatus:
     """The committed state of a job. `fields` holds the whole JSON object."""
@@ -111,6 +123,15 @@ class JobStatus:
     @property
     def plan(self) -> PlanSummary | None:
         return self.fields.get("plan")
+
+    @property
+    def levels(self) -> list[LevelStatus]:
+        """The objective levels, if there are several. `objective` is that of the last one."""
+        return list(self.fields.get("levels", ()))
+
+    @property
+    def has_solution(self) -> bool:
+        return (self.levels[0]["objective"] if self.levels else self.objective) is not None
 
     @property
     def is_finished(self) -> bool:

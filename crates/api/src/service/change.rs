@@ -2,12 +2,12 @@
 
 use jiff::Timestamp;
 use shunter_client::{ApiError, JobStatus, JobUpdate, StartMatch, Upload};
-use shunter_ledger::{BlobHash, ChangeKind, JobChange, JobId, JobRecord, LimitChange, Operation};
+use shunter_ledger::{BlobHash, ChangeKind, JobChange, JobId, LimitChange, Operation};
 
 use super::{
     Service, parse_job_id,
     request::{convert_error_after_commit, create_key},
-    start::{PreparedStart, parse_upload, prepare_start, run_preparation},
+    start::PreparedStart,
     status::describe_start,
 };
 
@@ -100,26 +100,14 @@ impl Service {
             if let Some(content) = start_file {
                 let record = self.read_record(id).await?;
                 let upload = Upload { file_name: "start".to_owned(), content: content.into() };
-                let prepared = self.prepare_start_file(&record, upload).await?;
+                let (spec, prepared) = self.prepare_start_file(&record, upload).await?;
                 findings = Some(StartFindings::new(&prepared));
-                start = Some(self.check_start(&record.spec, prepared).await?);
+                start = Some(self.check_start(&spec, prepared).await?);
             }
             Ok(Operation::Change { job: id, kind, change, start })
         };
         let (_, _guard) = self.commit_request(key, prepare_operation.await).await?;
         self.read_changed_status(id, findings).await.map_err(convert_error_after_commit)
-    }
-
-    pub(super) async fn prepare_start_file(
-        &self,
-        record: &JobRecord,
-        upload: Upload,
-    ) -> Result<PreparedStart, ApiError> {
-        let model = self.load_model(record).await?;
-        let prepare = move |_: &_| {
-            parse_upload(&upload, &model.linear).map(|named| prepare_start(&model, &named))
-        };
-        run_preparation(prepare).await
     }
 
     /// The status describes the start of the change, which after a retry may not be the latest.

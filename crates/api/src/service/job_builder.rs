@@ -1,19 +1,15 @@
 //! Builds the model and the starts of a job from a submission, without access to the cluster.
 
-use std::{sync::Arc, time::Duration};
-
 use bytes::Bytes;
 use shunter_client::{ApiError, JobOptions, ModelSummary, Upload};
 use shunter_model::{
     AllowanceOptions, EXACT_INTEGER_LIMIT, Model, NamedSolution, ParsedModel, add_optional_lists,
 };
-use shunter_reformulate::{
-    ChangePenalty, JobModel, Options, canonicalize_model, reformulate_until_stopped,
-};
-use tokio_util::sync::CancellationToken;
+use shunter_reformulate::{ChangePenalty, Options, canonicalize_model, reformulate_model};
 
 use super::{
     detail::list_allowance_names,
+    levels::{LevelSummary, summarize_levels},
     request::MAX_LABEL_BYTES,
     start::{PreparedStart, parse_fixings, parse_upload, prepare_start},
     submission::{Submission, get_content},
@@ -28,14 +24,13 @@ pub struct BuiltJob {
     pub starts: Vec<PreparedStart>,
     /// Without those of `starts`.
     pub warnings: Vec<String>,
+    pub levels: Vec<LevelSummary>,
 }
 
-/// `job_solution` is the solution of `start_job`. The default penalty is that of `earlier_model`.
+/// `job_solution` is the solution of `start_job`.
 pub fn build_job(
     submission: Submission,
     job_solution: Option<KeyedSolution>,
-    earlier_model: Option<Arc<JobModel>>,
-    cancellation: &CancellationToken,
 ) -> Result<BuiltJob, ApiError> {
     let ParsedModel { mut model, mut logic, mut warnings } = submission.model;
     let fixings = submission.fix.as_ref().map(|fix| parse_fixings(&model, fix, &mut warnings));
@@ -53,8 +48,7 @@ pub fn build_job(
     let job_solution =
         job_solution.map(|solution| solution.rename_variables(&model.column_names, &keys));
     let reference = file_solution.as_ref().or(job_solution.as_ref());
-    let options =
-        build_reformulation_options(&submission.options, &model, reference, earlier_model)?;
+    let options = build_reformulation_options(&submission.options, &model, reference)?;
     // The name may come from the file name, which is no part of the model's identity.
     let name = std::mem::take(&mut model.name);
     let mut summary = ModelSummary {
@@ -75,9 +69,7 @@ pub fn build_job(
             .map_err(ApiError::bad_file)
     };
     let mut row_blocks = submission.decomposition.map(parse_blocks).transpose()?;
-    let mut model =
-        reformulate_until_stopped(model, &logic, &options, &|| cancellation.is_cancelled())
-            .map_err(ApiError::bad_input)?;
+    let mut model = reformulate_model(model, &logic, &options).map_err(ApiError::bad_input)?;
     model.linear.problem = model.linear.problem.round_integer_rows();
     model.literal_sides = literal_sides;
     (summary.allowance_count, summary.allowance_names) = list_allowance_names(&model);
@@ -93,6 +85,7 @@ pub fn build_job(
         summary,
         warnings,
         starts,
+        levels: summarize_levels(&model),
     })
 }
 
@@ -100,7 +93,6 @@ fn build_reformulation_options(
     options: &JobOptions,
     model: &Model,
     reference: Option<&NamedSolution>,
-    earlier_model: Option<Arc<JobModel>>,
 ) -> Result<Options, ApiError> {
     let create_penalty = |penalty| -> Result<_, ApiError> {
         let message = "change_penalty needs start, or a start_job that has a solution";
@@ -112,9 +104,7 @@ fn build_reformulation_options(
         relaxed_rows: patterns.collect::<Result<_, _>>().map_err(ApiError::bad_input)?,
         change_penalty: options.change_penalty.map(create_penalty).transpose()?,
         is_counting: options.count,
-        solve_mip: Some(shunter_search::solve_small_problem),
-        time_limit: options.time_limit.map(Duration::from_secs_f64),
-        earlier_model,
+        earlier_levels: Vec::new(),
     })
 }
 

@@ -9,6 +9,7 @@ mod error;
 mod estimate;
 mod events;
 mod job_builder;
+mod levels;
 mod metrics;
 mod model_cache;
 mod plan;
@@ -76,8 +77,9 @@ fn parse_job_id(job_id: &str) -> Result<JobId, ApiError> {
 }
 
 impl Service {
+    /// Also starts the task that switches objective levels, which ends with `coordinator`.
     pub fn new(coordinator: Coordinator, initial_members: Vec<Member>) -> Self {
-        Self {
+        let service = Self {
             coordinator,
             initial_members: initial_members.into(),
             cached_model: Arc::default(),
@@ -86,7 +88,9 @@ impl Service {
             change_lock: Arc::default(),
             membership_locks: Arc::default(),
             checked_inherited_job: Arc::default(),
-        }
+        };
+        service.coordinator.spawn_task(service.clone().switch_levels());
+        service
     }
 
     pub async fn get_job(&self, job_id: &str) -> Result<JobStatus, ApiError> {

@@ -9,13 +9,16 @@ use shunter_ledger::{JobId, JobRecord};
 use shunter_reformulate::{JobModel, RowViolation};
 use shunter_transport::run_blocking;
 
-use super::{Service, parse_job_id, status::convert_state};
+use super::{
+    Service, parse_job_id,
+    status::{convert_state, get_solution_key},
+};
 
 const MAX_LISTED_ROW_COUNT: usize = 100;
 const MAX_CACHED_PLAN_COUNT: usize = 256;
 
-/// By job and the bits of the objective, which together identify a committed solution.
-pub(super) type PlanCache = HashMap<(JobId, u64), PlanSummary>;
+/// By job and [`get_solution_key`].
+pub(super) type PlanCache = HashMap<(JobId, String), PlanSummary>;
 
 fn name_violations(model: &JobModel, violations: &[RowViolation]) -> Vec<ViolatedRow> {
     let name_violation = |&RowViolation { row, amount, activity, limit, penalty }| {
@@ -44,12 +47,12 @@ impl Service {
         let mut job = self.complete_status(record)?;
         let has_reference = job.options.change_penalty.is_some();
         let has_penalties = has_reference || !job.options.relax_rows.is_empty();
-        let Some(objective) = record.get_objective().filter(|_| has_penalties) else {
+        let Some(solution) = record.get_best_solution().filter(|_| has_penalties) else {
             return Ok(job);
         };
-        let key = (record.id, objective.to_bits());
+        let key = (record.id, get_solution_key(record));
         job.plan = self.cached_plans.lock().get(&key).cloned();
-        let solution_blobs = record.incumbent.iter().flat_map(|solution| solution.list_blobs());
+        let solution_blobs = solution.list_blobs().into_iter();
         let is_readable =
             solution_blobs.chain([record.spec.model]).all(|hash| self.contains_blob(hash));
         if job.plan.is_none()

@@ -52,10 +52,10 @@ impl Service {
         let result =
             self.read_job(job, |job| job.match_submission(&spec, Some(submission_hash))).await?;
         if let Some(upload) = start_file.filter(|_| result.is_ok()) {
-            let start = self.prepare_start_file(&record, upload).await?;
+            let (spec, start) = self.prepare_start_file(&record, upload).await?;
             let blob = findings.insert(StartFindings::new(&start)).blob;
             if record.starts.iter().all(|earlier| earlier.blob != blob) {
-                let start = self.check_start(&record.spec, start).await?;
+                let start = self.check_start(&spec, start).await?;
                 return Ok(Operation::Resubmit { job, start });
             }
         }
@@ -78,8 +78,8 @@ impl Service {
             // Without its reference the model cannot be restored, but the submit still finds its job.
             submission.options.change_penalty.take_if(|_| job_solution.is_none());
         }
-        let (hash, blob) = run_preparation(|stop| {
-            let blob = build_job(submission, job_solution, None, stop)?.model_blob;
+        let (hash, blob) = run_preparation(|_| {
+            let blob = build_job(submission, job_solution)?.model_blob;
             Ok::<_, ApiError>((BlobHash::hash_bytes(&blob), blob))
         })
         .await?;

@@ -53,7 +53,9 @@ pub fn format_solution(
     // Earlier versions summed the costs in binary, and the file has to agree with the status.
     let objective = (record.get_objective())
         .filter(|_| {
-            linear.sense.convert_objective(linear.problem.compute_objective(values)) == true_cost
+            record.levels.is_empty()
+                && linear.sense.convert_objective(linear.problem.compute_objective(values))
+                    == true_cost
         })
         .map_or(true_cost, |objective| linear.sense.convert_objective(objective));
     let names = &linear.column_names[..model.get_user_column_count()];
@@ -161,7 +163,7 @@ impl Service {
     ) -> Result<CheckedStart, ApiError> {
         let (problem, limit) = (start.problem.clone(), spec.options.objective_limit);
         let record = self.read_record(replaced_job).await?;
-        let stored_solution = record.get_objective().zip(self.load_values(&record).await?);
+        let stored_solution = record.get_best_objective().zip(self.load_values(&record).await?);
         let select_solution = move || {
             let (objective, mut values) = stored_solution?;
             is_feasible_within_limit(&problem, &mut values, limit).then_some(CompletedStart {
@@ -198,10 +200,14 @@ impl Service {
             true => (StartOutcome::Repaired, INACCURATE_START_MESSAGE.to_owned()),
             false => (StartOutcome::Accepted, ACCEPTED_START_MESSAGE.to_owned()),
         };
-        Ok(CheckedStart { start: Start { blob, outcome, message }, solution: Some(solution) })
+        Ok(CheckedStart {
+            start: Start { blob, outcome, message },
+            solution: Some(solution),
+            level_model: Some(spec.model),
+        })
     }
 
-    async fn load_incumbent(&self, incumbent: &Incumbent) -> Result<Vec<f64>, ApiError> {
+    pub(super) async fn load_incumbent(&self, incumbent: &Incumbent) -> Result<Vec<f64>, ApiError> {
         self.coordinator.get_solution_values(incumbent).await.map_err(convert_error)
     }
 
@@ -233,7 +239,7 @@ impl Service {
         &self,
         record: &JobRecord,
     ) -> Result<Option<Vec<f64>>, ApiError> {
-        let Some(incumbent) = &record.incumbent else { return Ok(None) };
+        let Some(incumbent) = record.get_best_solution() else { return Ok(None) };
         self.load_incumbent(incumbent).await.map(Some)
     }
 }

@@ -6,10 +6,14 @@ use shunter_client::{
     ApiError, JobHistory, JobOptions, JobState, JobStatus, ModelSummary, Outage, ProgressPoint,
     StartMatch, StartOutcome, StartReport, UtilizationPoint,
 };
-use shunter_ledger::{self as ledger, History, Inheritance, JobRecord};
+use shunter_ledger::{self as ledger, History, Inheritance, JobRecord, Level};
 use shunter_model::Sense;
 
-use super::{detail::build_detail, estimate::estimate_completion};
+use super::{
+    detail::build_detail,
+    estimate::estimate_completion,
+    levels::{LevelSummary, describe_levels, describe_unproven_level},
+};
 
 /// Workers report thread time in batches, so shorter means would be noisy.
 const MIN_UTILIZATION_INTERVAL_SECONDS: f64 = 2.0;
@@ -30,6 +34,8 @@ pub struct JobMetadata {
     #[serde(default)]
     pub start_index: usize,
     pub warnings: Vec<String>,
+    #[serde(default)]
+    pub levels: Vec<LevelSummary>,
 }
 
 impl JobMetadata {
@@ -67,17 +73,28 @@ pub fn compute_gap(objective: Option<f64>, bound: Option<f64>) -> Option<f64> {
 }
 
 pub fn get_revision(record: &JobRecord) -> String {
-    let objective_bits = record.get_objective().map_or(u64::MAX, f64::to_bits);
-    format!("{}-{objective_bits:x}", convert_state(record.status))
+    format!("{}-{}", convert_state(record.status), get_solution_key(record))
+}
+
+/// Identifies the best solution among those of its job: by its objective, and that of each earlier level.
+pub fn get_solution_key(record: &JobRecord) -> String {
+    let mut objectives = Vec::from_iter(record.list_levels().iter().map(Level::get_objective));
+    if objectives.is_empty() {
+        objectives.push(record.get_objective());
+    }
+    let format_bits =
+        |objective: Option<f64>| format!("{:x}", objective.map_or(u64::MAX, f64::to_bits));
+    Vec::from_iter(objectives.into_iter().map(format_bits)).join("-")
 }
 
 /// Returns the committed part of a job's status. The leader adds its soft state.
 pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
     let metadata = JobMetadata::decode(record)?;
     let sense = get_sense(&metadata.model);
-    let objective = record.get_objective().and_then(|value| convert_finite(sense, value));
-    let bound =
-        convert_finite(sense, cap_bound(record.get_reported_bound(), record.get_objective()));
+    let (objective, bound) = record.get_last_level_result();
+    let bound = convert_finite(sense, cap_bound(bound, objective));
+    let objective = objective.and_then(|value| convert_finite(sense, value));
+    let levels = describe_levels(record, &metadata.levels);
     let thread_seconds = record.statistics.thread_seconds;
     let total_seconds = thread_seconds.get_total();
     let status = convert_state(record.status);
@@ -106,7 +123,7 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         is_bound_inherited: record.is_bound_inherited(),
         phase: if status.is_finished() { "finished".to_owned() } else { status.to_string() },
         waiting_reason: None,
-        detail,
+        detail: detail.or_else(|| describe_unproven_level(&levels)),
         last_improvement_at: record.last_improvement_unix_ms.map(convert_time),
         uncertified_bound_count: record.statistics.uncertified_bound_count,
         quarantined_leaf_count: record.quarantined_leaf_count,
@@ -129,6 +146,7 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
             describe_start(record, start, metadata.start_match.filter(|_| is_submitted_start))
         }),
         plan: None,
+        levels,
         warnings: metadata.warnings,
         revision: get_revision(record),
     })

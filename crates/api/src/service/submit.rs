@@ -10,6 +10,7 @@ use super::{
     change::{StartFindings, convert_deadline},
     error::convert_error,
     job_builder::{BuiltJob, build_job},
+    levels::{LevelSummary, build_level_spec},
     request::{convert_error_after_commit, create_key},
     start::{POSITIONAL_NAMES_WARNING, run_preparation},
     status::{JobMetadata, get_sense},
@@ -22,7 +23,7 @@ use super::{
 enum StoredSolution {
     /// Solves its continuous columns again, which can make it worse.
     UseAsStart,
-    /// Never reports a worse solution, if this one is valid. That needs its default penalty too.
+    /// Never reports a worse solution, if this one is valid.
     Keep,
 }
 
@@ -55,7 +56,7 @@ impl Service {
         self.create_job(submission, None, StoredSolution::UseAsStart).await
     }
 
-    /// As [`Self::replace_job`], but the default penalty stays, and a valid solution keeps what it gains
+    /// As [`Self::replace_job`], but a valid solution keeps what it gains
     /// from the feasibility tolerance. `submission` must have the model files of `job_id`.
     pub async fn replace_job_keeping_solution(
         &self,
@@ -165,14 +166,9 @@ impl Service {
             None => (None, None),
         };
         let kept_job = start_job.filter(|_| stored_solution == StoredSolution::Keep);
-        let earlier_model = match kept_job.filter(|_| !options.relax_rows.is_empty()) {
-            Some(id) => Some(self.load_model(&self.read_record(id).await?).await?),
-            None => None,
-        };
         let kept_job = kept_job.filter(|_| job_solution.is_some());
-        let BuiltJob { model_blob, mut summary, mut starts, mut warnings } =
-            run_preparation(|stop| build_job(submission, job_solution, earlier_model, stop))
-                .await?;
+        let BuiltJob { model_blob, mut summary, mut starts, mut warnings, levels } =
+            run_preparation(|_| build_job(submission, job_solution)).await?;
         if kept_job.is_some() {
             // That job has the same model files, so its names denote the same columns.
             starts[0].warnings.retain(|warning| !warning.ends_with(POSITIONAL_NAMES_WARNING));
@@ -188,19 +184,22 @@ impl Service {
             start_blob: findings.as_ref().map(|findings| findings.blob),
             start_index: starts.len().saturating_sub(1),
             warnings,
+            levels,
         };
         let mut job = NewJob::from_spec(build_spec(model, &metadata)?);
         (job.submission_hash, job.replaced_job) =
             (Some(submission_hash), start_job.filter(|_| options.replace));
+        job.level_bounds = metadata.levels.iter().map(LevelSummary::get_trivial_bound).collect();
+        let spec = build_level_spec(&job.spec, model, metadata.levels.is_empty());
         let mut starts = starts.into_iter();
         if let Some(id) = kept_job
             && let Some(start) = starts.next()
         {
-            let checked = self.check_stored_solution(&job.spec, start, id).await?;
+            let checked = self.check_stored_solution(&spec, start, id).await?;
             job.starts.push(checked);
         }
         for start in starts {
-            let checked = self.check_start(&job.spec, start).await?;
+            let checked = self.check_start(&spec, start).await?;
             job.starts.push(checked);
         }
         // The solution lock covers neither the commits of another leader nor those of abandoned requests.
@@ -229,7 +228,7 @@ impl Service {
                     )
                 };
                 let solution = run_blocking(name_solution).await;
-                Ok(record.get_objective().map(|objective| (objective, solution)))
+                Ok(record.get_best_objective().map(|objective| (objective, solution)))
             }
             Err(error) if error.code == ErrorCode::NoSolution => {
                 submission

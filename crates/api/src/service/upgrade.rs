@@ -109,10 +109,7 @@ impl Service {
     pub async fn list_stated_relaxations(&self, job_id: &str) -> Result<Vec<String>, ApiError> {
         let record = self.read_record(parse_job_id(job_id)?).await?;
         let patterns = JobMetadata::decode(&record)?.options.relax_rows;
-        if patterns.is_empty() {
-            return Ok(patterns);
-        }
-        self.load_model(&record).await?.state_default_penalty(&patterns).map_err(ApiError::failed)
+        Ok(patterns)
     }
 
     /// Returns whether `result`, from another search of the same model, refutes the job's bound, count

@@ -10,6 +10,7 @@ mod faults;
 mod files;
 mod jobs;
 mod large_model;
+mod levels;
 mod maintenance;
 mod models;
 mod plans;

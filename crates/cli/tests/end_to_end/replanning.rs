@@ -45,9 +45,9 @@ fn infeasible_model_gives_a_whole_conflict_and_a_relaxed_plan() {
         );
         let plan = &job["plan"];
         assert_eq!((&plan["true_cost"], &plan["violated_row_count"]), (&json!(465.0), &json!(120)));
-        assert_eq!(job["objective"], 120e6 + 465.0);
+        assert_eq!(job["objective"], 465.0);
         let expected = json!({
-            "name": "cover[31]", "violation": 1.0, "activity": 0.0, "limit": 1.0, "penalty": 1e6,
+            "name": "cover[31]", "violation": 1.0, "activity": 0.0, "limit": 1.0, "penalty": 0.0,
         });
         assert_eq!(plan["violated_rows"][0], expected);
         let rows = String::from_iter((31..=150).map(|trip| format!("cover[{trip}] -1\n")));

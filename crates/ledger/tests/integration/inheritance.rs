@@ -9,7 +9,9 @@ const STORED_BOUND: f64 = 100.0;
 /// Each command passes through a snapshot.
 fn apply_action(ledger: &mut Ledger, action: impl Into<Action>) -> Reply {
     *ledger = Ledger::decode_snapshot(&ledger.encode_snapshot()).unwrap();
-    ledger.apply(Command { unix_ms: 0, clocks: Vec::new(), action: action.into() }).unwrap()
+    ledger
+        .apply(Command { unix_ms: 0, run_id: None, clocks: Vec::new(), action: action.into() })
+        .unwrap()
 }
 
 fn get_record(ledger: &Ledger) -> &JobRecord {
@@ -34,7 +36,7 @@ fn create_solution(objective: f64) -> Incumbent {
 fn create_start(objective: f64) -> CheckedStart {
     let blob = BlobHash::hash_bytes(&objective.to_le_bytes());
     let start = Start { blob, outcome: StartOutcome::Accepted, message: String::new() };
-    CheckedStart { start, solution: Some(create_solution(objective)) }
+    CheckedStart { start, solution: Some(create_solution(objective)), level_model: None }
 }
 
 fn create_upgrade() -> Action {

@@ -29,7 +29,7 @@ fn create_start(objective: f64) -> CheckedStart {
         is_exactly_feasible: true,
     };
     let start = Start { blob, outcome: StartOutcome::Accepted, message: String::new() };
-    CheckedStart { start, solution: Some(solution) }
+    CheckedStart { start, solution: Some(solution), level_model: None }
 }
 
 fn create_change(kind: ChangeKind, change: JobChange, start: Option<CheckedStart>) -> Operation {
@@ -71,7 +71,7 @@ impl Fixture {
     fn apply_directly(&mut self, action: Action) -> Result<Reply, LedgerError> {
         let running_seconds = self.running_seconds;
         let clocks = vec![JobClock { job_id: JOB, running_seconds, connected_thread_seconds: 0.0 }];
-        self.ledger.apply(Command { unix_ms: self.unix_ms, clocks, action })
+        self.ledger.apply(Command { unix_ms: self.unix_ms, run_id: None, clocks, action })
     }
 
     fn send_request(&mut self, id: &str, operation: Operation) -> Result<Reply, LedgerError> {

@@ -114,7 +114,9 @@ fn stored_blob_of_version_2_keeps_its_meaning() {
 }
 
 #[test]
-fn default_penalty_outweighs_a_small_cost_on_a_large_value() {
+fn violation_ranks_before_a_small_cost_on_a_large_value() {
     let text = "min x\nst\n link: x - 100000 y >= 0\n cover: y >= 1\nbin\n y\nend";
-    assert_eq!(compute_optimum(&reformulate_text(text, &["cover"]).unwrap()), 1e5);
+    let first_level = reformulate_text(text, &["cover"]).unwrap();
+    assert_eq!(compute_optimum(&first_level), 0.0);
+    assert_eq!(compute_optimum(&first_level.build_next_level(0, &[2e5, 1.0, 0.0])), 1e5);
 }

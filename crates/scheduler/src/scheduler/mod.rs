@@ -6,9 +6,7 @@ mod worker_failures;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use shunter_ledger::{
-    Action, BlobHash, Job, JobClock, Ledger, Outage, RefinementOutcome, StartOutcome,
-};
+use shunter_ledger::{Action, BlobHash, Job, JobClock, Ledger, Outage, RefinementOutcome};
 use shunter_protocol::{JobDescription, RunId, SingleThreadRun, ToWorker};
 
 use crate::{
@@ -103,8 +101,8 @@ impl Scheduler {
 
     /// Handles the end of an [`Output::CommitSolution`].
     pub fn handle_solution_result(&mut self, is_feasible: bool) {
-        let job_id = self.job.as_ref().map(|active| active.description.run_id.job_id);
-        self.solutions.handle_result(is_feasible, job_id, &mut self.outbox);
+        let run_id = self.job.as_ref().map(|active| active.description.run_id);
+        self.solutions.handle_result(is_feasible, run_id, &mut self.outbox);
     }
 
     /// Handles the end of an [`Output::EncodeVector`].
@@ -273,12 +271,12 @@ impl Scheduler {
             self.now,
             outputs,
         );
-        for start in record.starts.iter().filter(|start| start.outcome == StartOutcome::Pending) {
-            if !active.start_assignees.contains_key(&start.blob)
+        for blob in record.iter_pending_starts() {
+            if !active.start_assignees.contains_key(&blob)
                 && let Some(connection) = run.find_searcher()
             {
-                active.start_assignees.insert(start.blob, connection);
-                self.outbox.send_message(connection, ToWorker::RepairStart(start.blob));
+                active.start_assignees.insert(blob, connection);
+                self.outbox.send_message(connection, ToWorker::RepairStart(blob));
             }
         }
     }
@@ -291,8 +289,7 @@ impl Scheduler {
 
 /// Does not check the thread count.
 fn describe_single_thread_run(Job { record, tree, .. }: &Job) -> Option<SingleThreadRun> {
-    let has_pending_start =
-        record.starts.iter().any(|start| start.outcome == StartOutcome::Pending);
+    let has_pending_start = record.iter_pending_starts().next().is_some();
     let is_at_root = tree.as_ref().is_some_and(|tree| tree.is_open(tree.root_id()));
     is_at_root.then_some(SingleThreadRun { has_pending_start })
 }
@@ -300,9 +297,9 @@ fn describe_single_thread_run(Job { record, tree, .. }: &Job) -> Option<SingleTh
 pub(crate) fn describe_job(job @ Job { record, .. }: &Job) -> JobDescription {
     let submission = [&record.submitted_unix_ms.to_le_bytes(), record.spec.request_id.as_bytes()];
     JobDescription {
-        run_id: RunId { job_id: record.id, epoch: record.epoch },
+        run_id: record.get_run_id(),
         job_hash: BlobHash::hash_bytes(&submission.concat()),
-        model_blob: record.spec.model,
+        model_blob: record.get_search_model(),
         presolved_blob: record.presolved_blob,
         cutoff_rule: record.get_cutoff_rule(),
         objective: record.get_objective(),

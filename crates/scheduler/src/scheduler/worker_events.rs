@@ -92,7 +92,6 @@ impl Scheduler {
         let description = &worker.description;
         let thread_count = description.thread_count;
         let run_id = self.job.as_ref().map(|active| active.description.run_id);
-        let job_id = run_id.map(|run_id| run_id.job_id);
         match message {
             ToCoordinator::Heartbeat => self.outbox.send_message(connection, ToWorker::Heartbeat),
             ToCoordinator::Load(id, load) => self.update_run(Some(id), ledger, |run, context| {
@@ -118,9 +117,9 @@ impl Scheduler {
                     self.close_connection(connection, ledger);
                 }
             }
-            ToCoordinator::OfferSolution { job_id: id, objective, values } => {
+            ToCoordinator::OfferSolution { run_id: id, objective, values } => {
                 let values = values.map(|last_part| worker.complete_solution(last_part));
-                if Some(id) == job_id {
+                if Some(id) == run_id {
                     let offer = (connection, id, objective);
                     self.solutions.handle_offer(offer, values, self.now, &mut self.outbox);
                 }
@@ -130,6 +129,7 @@ impl Scheduler {
                     active.sharing.handle_report(connection, report, self.now, &mut self.metrics);
                 }
             }
+            ToCoordinator::StartProcessed { run_id, .. } if ledger.has_switched_level(run_id) => {}
             ToCoordinator::StartProcessed { run_id: RunId { job_id: job, .. }, blob, outcome } => {
                 let message = String::new();
                 self.outbox.propose_action(Action::ReportStart { job, blob, outcome, message });
@@ -139,7 +139,7 @@ impl Scheduler {
                     self.outbox.propose_action(Action::ReportUnboundedRay(id.job_id));
                 }
             }
-            ToCoordinator::PresolveFailed { job_id: id, message } if Some(id) == job_id => {
+            ToCoordinator::PresolveFailed { run_id: id, message } if Some(id) == run_id => {
                 self.handle_presolve_failure(connection, message, ledger);
             }
             ToCoordinator::PresolveInfeasible { run_id: id, conflict } if Some(id) == run_id => {

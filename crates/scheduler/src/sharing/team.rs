@@ -31,6 +31,9 @@ pub(super) struct TeamState {
 impl TeamState {
     pub fn new(job: &Job, is_inherited: bool, now: Duration) -> Self {
         let mut policy = Policy::new(if is_inherited { now + INHERITANCE_DELAY } else { now });
+        if job.record.levels.current_index > 0 {
+            policy.record_later_level();
+        }
         // Only a process with a simplex root publishes this state.
         if job.root.parts[TaskKind::Tree].is_some() {
             policy.record_tree();

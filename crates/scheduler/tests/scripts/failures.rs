@@ -92,8 +92,10 @@ impl Cluster {
         match worker.behavior {
             _ if fixture.closed.contains(&connection) => return self.connect_worker(index, false),
             Behavior::FailsOnTask if has_presolve => {
-                let job_id = RUN.job_id;
-                fixture.send_message(connection, ToCoordinator::PresolveFailed { job_id, message });
+                fixture.send_message(
+                    connection,
+                    ToCoordinator::PresolveFailed { run_id: RUN, message },
+                );
             }
             Behavior::FailsOnTask if worker.has_task => {
                 fixture

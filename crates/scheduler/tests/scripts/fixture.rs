@@ -35,7 +35,7 @@ pub struct Fixture {
 }
 
 pub fn apply_action(ledger: &mut Ledger, action: Action) -> Option<Reply> {
-    ledger.apply(Command { unix_ms: 0, clocks: Vec::new(), action }).ok()
+    ledger.apply(Command { unix_ms: 0, run_id: None, clocks: Vec::new(), action }).ok()
 }
 
 pub fn get_model_hash() -> BlobHash {
@@ -132,6 +132,7 @@ impl Fixture {
                     let clock = self.scheduler.get_job_clock();
                     _ = self.ledger.apply(Command {
                         unix_ms: 0,
+                        run_id: None,
                         clocks: Vec::from_iter(clock),
                         action,
                     });

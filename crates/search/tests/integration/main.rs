@@ -2,10 +2,10 @@
 
 mod amplified_tolerance;
 mod decimal_data;
-mod default_penalty;
 mod exact_data;
 mod large_integers;
 mod large_models;
+mod least_violation;
 mod logical_conflicts;
 mod objective_limit;
 mod perturbed_models;

@@ -117,7 +117,7 @@ impl Findings {
                         .push_back(ToCoordinator::SolutionPart(values.split_to(MAX_PART_BYTES)));
                 }
                 messages.push_back(ToCoordinator::OfferSolution {
-                    job_id: run_id.job_id,
+                    run_id,
                     objective: candidate.objective,
                     values: is_sent.then_some(values),
                 });

@@ -3,8 +3,6 @@
 With --control, the penalty is 1e4.
 """
 
-import pytest
-
 from support.cpu_time import solve_within_cpu_limit
 
 CPU_SECONDS = 10
@@ -26,9 +24,6 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="The bound stays far below the objective", raises=AssertionError, strict=False
-)
 def test_default_penalty_stalls_wide_integers(directory, is_control):
     model_path = directory / "model.lp"
     model_path.write_text(MODEL)

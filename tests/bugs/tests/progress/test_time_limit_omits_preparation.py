@@ -1,4 +1,4 @@
-"""The LP that derives a default penalty does not count as running time."""
+"""All solves for `--relax-rows` run on workers, and so count as running time."""
 
 from support.command_cluster import Cluster, require_success
 from support.solves import run_shunter
@@ -20,15 +20,14 @@ def test_time_limit_omits_preparation(directory):
     arguments = ["solve", directory / "model.lp", *options]
     first, resumed = (run_shunter(directory, *arguments, timeout_seconds=900) for _ in range(2))
     assert first["status"] == resumed["status"] == "time_limit"
-    # The resumed run reuses the penalty, so its search gets the whole limit.
     assert resumed["options"]["time_limit"] == first["elapsed_seconds"] + LIMIT_SECONDS
 
 
-def test_job_without_workers_has_the_time_of_its_preparation(directory):
+def test_job_without_workers_solves_nothing(directory):
     (directory / "model.lp").write_text(build_sparse_lp())
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()
         command = ["submit", directory / "model.lp", "--relax-rows", "d*"]
         job = require_success(cluster.run_command(*command, timeout_seconds=900))
-    # That LP takes 2e10 estimated cycles.
-    assert job["elapsed_seconds"] > 5 * LIMIT_SECONDS
+    assert job["elapsed_seconds"] == 0
+    assert [level["bound"] for level in job["levels"]] == [None, None]

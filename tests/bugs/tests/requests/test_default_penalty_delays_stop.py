@@ -1,4 +1,4 @@
-"""SIGTERM ends a local solve that is still deriving its default penalty."""
+"""SIGTERM ends a local solve in the long LP of its first objective level."""
 
 import os
 import subprocess
@@ -18,9 +18,9 @@ def test_default_penalty_delays_stop(directory):
     command = [get_binary(), "solve", "model.lp", "--relax-rows", "d*", "--data-dir", "state"]
     with subprocess.Popen(command, cwd=directory, stderr=subprocess.PIPE, text=True) as process:
         try:
-            wait_until(lambda: read_cpu_seconds(process) > 0.5, 120, "the penalty LP")
+            wait_until(lambda: read_cpu_seconds(process) > 0.5, 120, "the LP")
             process.terminate()
             _, message = process.communicate(timeout=300)
         finally:
             process.kill()
-    assert "interrupted before the solve started" in message
+    assert "status cancelled" in message or "interrupted before the solve started" in message

@@ -1,40 +1,38 @@
-//! With the default penalty, the optimum has the least violation, and the least cost for it.
-
-use std::{
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+//! Without a stated penalty, the optimum has the least violation, and the least cost for it.
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::{ParsedModel, parse_model};
-use shunter_reformulate::{
-    JobModel, MipSolver, Options, reformulate_model, reformulate_until_stopped,
-};
-use shunter_search::{SolveOptions, SolveStatus, solve, solve_small_problem};
+use shunter_reformulate::{Evaluation, Options, reformulate_model};
+use shunter_search::{SolveOptions, SolveStatus, solve};
 
-fn relax_demands(text: &str) -> JobModel {
+/// Solves each level with the rows `demand*` relaxed. Also returns the number of nodes.
+fn solve_levels(text: &str) -> (Evaluation, u64) {
     let ParsedModel { model, logic, .. } = parse_model(text.as_bytes(), "model", None).unwrap();
-    let options = Options {
-        relaxed_rows: vec!["demand*".parse().unwrap()],
-        solve_mip: Some(solve_small_problem),
-        ..Options::default()
-    };
-    reformulate_model(model, &logic, &options).unwrap()
+    let options = Options { relaxed_rows: vec!["demand*".parse().unwrap()], ..Options::default() };
+    let mut job = reformulate_model(model, &logic, &options).unwrap();
+    let (mut node_count, mut level_index) = (0, 0);
+    loop {
+        let result = solve(&job.linear.problem, &SolveOptions::default());
+        assert_eq!(result.status, SolveStatus::Optimal, "level {level_index}\n{text}");
+        let values = result.values.unwrap();
+        node_count += result.statistics.node_count;
+        if level_index + 1 >= job.get_levels().len() {
+            return (job.evaluate_solution(&values), node_count);
+        }
+        job = job.build_next_level(level_index, &values);
+        level_index += 1;
+    }
 }
 
-/// The cost may differ from `expected_cost` by the optimality tolerance of the penalized objective.
 fn assert_plan(text: &str, expected_violation: f64, expected_cost: f64) {
-    let job = relax_demands(text);
-    let result = solve(&job.linear.problem, &SolveOptions::default());
-    assert_eq!(result.status, SolveStatus::Optimal, "{text}");
-    let plan = job.evaluate_solution(&result.values.unwrap());
+    let (plan, _) = solve_levels(text);
     let violation: f64 = plan.violations.iter().map(|row| row.amount).sum();
     assert!(
-        (violation - expected_violation).abs() <= 1e-6,
+        (violation - expected_violation).abs() <= 1e-8,
         "{plan:?}, {expected_violation}\n{text}"
     );
-    let tolerance = 1e-6 + 1e-9 * result.objective.unwrap().abs();
+    let tolerance = 1e-6 + 1e-9 * expected_cost.abs();
     assert!(
         (plan.true_cost - expected_cost).abs() <= tolerance,
         "{plan:?}, {expected_cost}\n{text}"
@@ -149,50 +147,12 @@ fn tiny_continuous_violation_is_avoided() {
     }
 }
 
-/// Returns whether the reformulation of an LP with dense factors succeeds, and its number of polls.
-fn reformulate_random_lp(max_poll_count: usize) -> (bool, usize) {
-    const SIZE: usize = 8000;
-    let mut generator = Xoshiro256PlusPlus::seed_from_u64(1);
-    let mut text = String::from("Minimize\n obj:");
-    (0..SIZE).for_each(|column| text += &format!(" + {} y{column}", generator.random_range(1..99)));
-    text += "\nSubject To";
-    for row in 0..SIZE {
-        text += &format!("\n demand{row}:");
-        for _ in 0..7 {
-            let sign = ["+", "+", "-"].choose(&mut generator).unwrap();
-            let (value, column) = (generator.random_range(1..99), generator.random_range(0..SIZE));
-            text += &format!(" {sign} {value} y{column}");
-        }
-        text += &format!(" {} {}", ["=", ">="][row % 2], generator.random_range(1..99));
-    }
-    text += "\nEnd\n";
-    let ParsedModel { model, logic, .. } = parse_model(text.as_bytes(), "model", None).unwrap();
-    let options = Options { relaxed_rows: vec!["demand*".parse().unwrap()], ..Options::default() };
-    let poll_count = std::cell::Cell::new(0);
-    let should_stop = || poll_count.replace(poll_count.get() + 1) >= max_poll_count;
-    (reformulate_until_stopped(model, &logic, &options, &should_stop).is_ok(), poll_count.get())
-}
-
-#[test]
-fn penalty_lp_stops_on_request() {
-    assert_eq!(reformulate_random_lp(3), (false, 5));
-}
-
-/// The simplex polls every 16 iterations, and the iteration limit alone allows over 14,000.
-#[test]
-fn penalty_lp_with_dense_factors_ends_before_the_iteration_limit() {
-    let (is_complete, poll_count) = reformulate_random_lp(usize::MAX);
-    assert!(is_complete && poll_count < 12_000 / 16, "{poll_count}");
-}
-
 /// Solves a fixed-charge model with 30,000 further rows, each of which also has `term`.
 fn has_violation_in_large_model(term: &str) -> bool {
     let mut text = String::from("min\n fee\nst\n rent: fee - 500000 trucks >= 0\n");
     (0..30_000).for_each(|row| text += &format!(" pad{row}: a{row} + b{row} {term} <= 1\n"));
     text += " room: load - 99.99999 trucks <= 0\n demand: load >= 100\ngenerals\n trucks\nend\n";
-    let job = relax_demands(&text);
-    let values = solve(&job.linear.problem, &SolveOptions::default()).values.unwrap();
-    !job.evaluate_solution(&values).violations.is_empty()
+    !solve_levels(&text).0.violations.is_empty()
 }
 
 #[test]
@@ -200,42 +160,13 @@ fn tiny_violation_of_large_model_is_avoided() {
     assert!(!has_violation_in_large_model(""));
 }
 
-/// The model is too large for the trials, so its penalty is an estimate.
 #[test]
-#[should_panic(expected = "expected failure")]
 fn tiny_violation_of_large_connected_model_is_avoided() {
-    assert!(!has_violation_in_large_model("- trucks"), "expected failure");
-}
-
-fn relax_fixed_charge(options: Options) -> JobModel {
-    let text = "min\n fee\nst\n rent: fee - 500000 trucks >= 0\n room: load - 99.99999 trucks <= 0\n \
-                demand: load >= 100\ngenerals\n trucks\nend\n";
-    let ParsedModel { model, logic, .. } = parse_model(text.as_bytes(), "model", None).unwrap();
-    let options = Options { relaxed_rows: vec!["demand".parse().unwrap()], ..options };
-    reformulate_model(model, &logic, &options).unwrap()
+    assert!(!has_violation_in_large_model("- trucks"));
 }
 
 #[test]
-fn trials_end_with_their_share_of_the_time_limit() {
-    static WORK_AND_STOP: Mutex<Option<(f64, bool)>> = Mutex::new(None);
-    // A slow machine gets the same work, until 40% of the time limit has passed.
-    let solve_mip: MipSolver = |_, remaining_work, should_stop| {
-        std::thread::sleep(Duration::from_millis(450));
-        *WORK_AND_STOP.lock().unwrap() = Some((*remaining_work, should_stop()));
-        None
-    };
-    for (seconds, expected) in
-        [(Some(1), (1e5, true)), (Some(3600), (2e6, false)), (None, (2e6, false))]
-    {
-        let (solve_mip, time_limit) = (Some(solve_mip), seconds.map(Duration::from_secs));
-        relax_fixed_charge(Options { solve_mip, time_limit, ..Options::default() });
-        assert_eq!(WORK_AND_STOP.lock().unwrap().take(), Some(expected));
-    }
-}
-
-/// This big-M schedule needs few nodes, but many of its candidates need a completion.
-#[test]
-fn completions_fit_the_work_limit_of_trials() {
+fn big_m_schedule_has_the_least_violation_of_all_orders() {
     // The release time, duration, due time and cost of lateness of each job.
     let jobs = [
         [370, 540, 350, 11_000],
@@ -260,57 +191,35 @@ fn completions_fit_the_work_limit_of_trials() {
         }
     }
     let text = format!("min\n{costs}\nst\n{rows}bounds\n{bounds}binaries\n{binaries}\nend\n");
-    let ParsedModel { model, logic, .. } = parse_model(text.as_bytes(), "model", None).unwrap();
-    static REMAINING_WORK: Mutex<f64> = Mutex::new(f64::INFINITY);
-    let solve_mip: MipSolver = |problem, remaining_work, _| {
-        let values = solve_small_problem(problem, remaining_work, &|| false);
-        *REMAINING_WORK.lock().unwrap() = *remaining_work;
-        values
+    let evaluate_order = |mut code: usize| {
+        let (mut remaining, mut time, mut violation, mut total_cost) = (jobs.to_vec(), 0, 0, 0);
+        for count in (1..=jobs.len()).rev() {
+            let [release, duration, due, cost]: [i32; 4] = remaining.remove(code % count);
+            let start = release.max(time);
+            violation += (start - due - 100).max(0);
+            total_cost += cost * (start - due).clamp(0, 100);
+            (time, code) = (start + duration, code / count);
+        }
+        (violation, total_cost)
     };
-    let options = Options {
-        relaxed_rows: vec!["demand*".parse().unwrap()],
-        solve_mip: Some(solve_mip),
-        time_limit: Some(Duration::from_secs(2)),
-        ..Options::default()
-    };
-    reformulate_model(model, &logic, &options).unwrap();
-    let remaining_work = *REMAINING_WORK.lock().unwrap();
-    assert!(remaining_work.is_finite() && remaining_work > 0.0, "{remaining_work}");
+    let (violation, cost) = (0..720).map(evaluate_order).min().unwrap();
+    assert_plan(&text, violation.into(), cost.into());
 }
 
+/// The least violation is no floating-point number.
 #[test]
-fn unfinished_trial_spends_the_same_work_in_each_run() {
-    let mut generator = Xoshiro256PlusPlus::seed_from_u64(1);
-    let mut builder = shunter_model::ProblemBuilder::default();
-    let columns = Vec::from_iter((0..70).map(|_| builder.add_column(0.0, 0.0, 1.0, true)));
-    for _ in 0..8 {
-        let shortage = builder.add_column(1.0, 0.0, f64::INFINITY, false);
-        let entries =
-            columns.iter().map(|&column| (column, f64::from(generator.random_range(1..100))));
-        builder.add_row(1750.0, 1750.0, entries.chain([(shortage, 1.0)]));
+fn rounded_violation_excludes_no_plan() {
+    for (divisor, side) in [(3.0, 1.0), (7.0, 1.0), (3.0, 1e6), (7.0, 0.001), (11.0, 13.0)] {
+        let text = format!(
+            "min\n 3 a + b + 2 c\nst\n supply: {divisor} a + {divisor} b + {divisor} c <= {side}\n \
+             demand: a + b + c >= {side}\nend\n"
+        );
+        assert_plan(&text, side - side / divisor, side / divisor);
     }
-    let problem = builder.build();
-    let [first, second] = [1e5; 2].map(|mut remaining_work| {
-        assert_eq!(solve_small_problem(&problem, &mut remaining_work, &|| false), None);
-        remaining_work
-    });
-    assert!(first == second && (-1e5..=0.0).contains(&first), "{first}, {second}");
 }
 
 #[test]
-fn repeated_submit_keeps_the_penalty_of_the_first() {
-    let options = Options { solve_mip: Some(solve_small_problem), ..Options::default() };
-    let estimated = Arc::new(relax_fixed_charge(Options::default()));
-    let get_costs = |job: &JobModel| job.linear.problem.objective.to_vec();
-    assert_ne!(get_costs(&relax_fixed_charge(options.clone())), get_costs(&estimated));
-    let repeated =
-        relax_fixed_charge(Options { earlier_model: Some(estimated.clone()), ..options });
-    assert_eq!(get_costs(&repeated), get_costs(&estimated));
-}
-
-/// The fixed charges are near the penalty, but the costs of the flows are far below it.
-#[test]
-fn flows_beside_a_penalty_are_not_enumerated() {
+fn flows_beside_fixed_charges_are_not_enumerated() {
     let costs = [[6, 4, 9, 6, 9, 9], [0, 8, 8, 9, 8, 2]];
     let mut text = String::from("min\n 700000 t0 + 8900000 t1");
     let mut rows = String::new();
@@ -326,9 +235,6 @@ fn flows_beside_a_penalty_are_not_enumerated() {
         rows += &format!(" demand{j}: f0_{j} + f1_{j} {side}\n");
     }
     text += &format!("\nst\n{rows}bounds\n t0 <= 1\n t1 <= 4\ngenerals\n t0 t1\nend\n");
-    let options =
-        SolveOptions { time_limit: Some(Duration::from_secs(20)), ..SolveOptions::default() };
-    let result = solve(&relax_demands(&text).linear.problem, &options);
-    assert_eq!(result.status, SolveStatus::Optimal);
-    assert!(result.statistics.node_count < 100, "{}", result.statistics.node_count);
+    let (_, node_count) = solve_levels(&text);
+    assert!(node_count < 100, "{node_count}");
 }

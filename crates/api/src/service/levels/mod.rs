@@ -1,0 +1,114 @@
+//! The objective levels of a job: their status in the user's names and units, and the level of a new start.
+
+mod policy;
+mod switching;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shunter_client::{ApiError, LevelStatus, Upload};
+use shunter_ledger::{BlobHash, JobRecord, JobSpec, Level};
+use shunter_reformulate::{JobModel, ObjectiveLevel};
+use shunter_tree::is_bound_undercut;
+
+use super::{
+    Service,
+    start::{PreparedStart, parse_upload, prepare_start, run_preparation},
+    status::cap_bound,
+};
+
+/// What the metadata of a job stores for a level.
+#[derive(Serialize, Deserialize)]
+pub struct LevelSummary {
+    name: String,
+    /// See [`ObjectiveLevel::scale`].
+    scale: f64,
+    /// The bound that follows from the column bounds alone, in the solver's units.
+    trivial_bound: Option<f64>,
+}
+
+impl LevelSummary {
+    pub fn get_trivial_bound(&self) -> f64 {
+        self.trivial_bound.unwrap_or(f64::NEG_INFINITY)
+    }
+}
+
+/// Returns what a start of the level with `model` is checked against. Only the last level has the cutoff.
+pub fn build_level_spec(spec: &JobSpec, model: BlobHash, is_last_level: bool) -> JobSpec {
+    let mut spec = JobSpec { model, ..spec.clone() };
+    spec.options.objective_limit.take_if(|_| !is_last_level);
+    spec
+}
+
+impl Service {
+    /// Matches `upload` with the first level that it improves or violates, or else the last that has begun.
+    pub(super) async fn prepare_start_file(
+        &self,
+        record: &JobRecord,
+        upload: Upload,
+    ) -> Result<(JobSpec, PreparedStart), ApiError> {
+        let model = self.load_model(record).await?;
+        let solution =
+            Arc::new(run_preparation(move |_| parse_upload(&upload, &model.linear)).await?);
+        let (levels, mut hash, mut index) = (record.list_levels(), record.spec.model, 0);
+        loop {
+            let (model, solution) = (self.load_model_blob(hash).await?, solution.clone());
+            let start = run_preparation(move |_| prepare_start(&model, &solution)).await;
+            let next_level = levels.get(index + 1);
+            let ties_level = |values: &Vec<f64>| {
+                let objective = start.problem.compute_objective(values);
+                levels[index]
+                    .get_objective()
+                    .is_some_and(|best| !is_bound_undercut(best, objective))
+            };
+            match next_level.and_then(|level| level.model) {
+                Some(next) if start.feasible_values.as_ref().is_some_and(ties_level) => {
+                    (hash, index) = (next, index + 1);
+                }
+                _ => {
+                    return Ok((build_level_spec(&record.spec, hash, next_level.is_none()), start));
+                }
+            }
+        }
+    }
+}
+
+pub fn summarize_levels(model: &JobModel) -> Vec<LevelSummary> {
+    let levels = model.get_levels();
+    let summarize_level = |(number, level): (usize, &ObjectiveLevel)| LevelSummary {
+        name: level.name.clone(),
+        scale: level.scale,
+        // The last level needs a tree, from which the status under a gap or cutoff follows.
+        trivial_bound: level
+            .find_trivial_bound(&model.linear.problem)
+            .filter(|_| number < levels.len()),
+    };
+    (1..).zip(levels).map(summarize_level).collect()
+}
+
+pub fn describe_levels(record: &JobRecord, summaries: &[LevelSummary]) -> Vec<LevelStatus> {
+    let describe_level = |(index, (level, summary)): (usize, (Level, &LevelSummary))| {
+        let convert_value = |value: f64| value.is_finite().then(|| value / summary.scale + 0.0);
+        LevelStatus {
+            objective: level.get_objective().and_then(convert_value),
+            bound: convert_value(cap_bound(level.bound, level.get_objective())),
+            name: summary.name.clone(),
+            is_maximization: summary.scale < 0.0,
+            is_proven: level.is_proven(),
+            is_current: index == record.levels.current_index,
+            elapsed_seconds: level.running_seconds,
+        }
+    };
+    record.list_levels().into_iter().zip(summaries).enumerate().map(describe_level).collect()
+}
+
+/// Returns a notice if the last level has a result that rests on an unproven one.
+pub fn describe_unproven_level(levels: &[LevelStatus]) -> Option<String> {
+    let (last, earlier) = levels.split_last().filter(|(last, _)| last.objective.is_some())?;
+    let (level, last_name) = (earlier.iter().find(|level| !level.is_proven)?, &last.name);
+    let (name, objective) = (&level.name, level.objective?);
+    Some(format!(
+        "the level {name:?} is not proven optimal at {objective}; the bound and the gap are those \
+         of the level {last_name:?} at that value"
+    ))
+}

@@ -1,0 +1,112 @@
+//! Selects the objective level that a job searches. No proof depends on it (`journal/objective-levels.md`).
+
+use shunter_ledger::Level;
+
+/// Unless it is proven or short of time, a level runs this long, plus [`MIN_SECONDS_PER_NONZERO`].
+const MIN_SECONDS: f64 = 10.0;
+/// Covers the presolve, the relaxation and the first dives, before which the incumbent says little.
+const MIN_SECONDS_PER_NONZERO: f64 = 6e-5;
+/// A level has stalled when its time is this multiple of its time at the last progress.
+const STALL_FACTOR: f64 = 2.0;
+/// A suspended level continues only if a new limit leaves it this multiple of the time that it has had.
+const RETURN_FACTOR: f64 = 3.0;
+
+pub struct LevelPolicy<'a> {
+    pub levels: &'a [Level],
+    pub current_index: usize,
+    pub gap: f64,
+    /// Until the time limit or the deadline.
+    pub remaining_seconds: f64,
+    pub nonzero_count: usize,
+}
+
+impl LevelPolicy<'_> {
+    /// Returns the first level that should get more time, or else the last one.
+    pub fn select_level(&self) -> usize {
+        let last_index = self.levels.len() - 1;
+        (0..last_index).find(|&index| self.needs_time(index)).unwrap_or(last_index)
+    }
+
+    fn needs_time(&self, index: usize) -> bool {
+        let (level, later_levels) = (&self.levels[index], &self.levels[index + 1..]);
+        let Some(objective) = level.get_objective() else { return true };
+        if self.gap == 0.0 && later_levels.last().is_some_and(|last| last.outcome.is_some()) {
+            return !level.is_proven();
+        }
+        let seconds = level.running_seconds;
+        let factor = if index == self.current_index { 1.0 } else { RETURN_FACTOR };
+        let has_used_share = factor * seconds * later_levels.len() as f64 >= self.remaining_seconds;
+        let is_within_gap = objective - level.bound <= self.gap * objective.abs();
+        let has_stalled = seconds >= STALL_FACTOR * level.progress_seconds;
+        let min_seconds = MIN_SECONDS + MIN_SECONDS_PER_NONZERO * self.nonzero_count as f64;
+        !(level.outcome.is_some()
+            || has_used_share
+            || seconds >= min_seconds && (is_within_gap || has_stalled))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shunter_ledger::{Incumbent, JobStatus};
+
+    use super::*;
+
+    /// Returns a first level with the objective 100 and the bound 98, and a second one that has not begun.
+    fn create_levels(running_seconds: f64, progress_seconds: f64) -> [Level; 2] {
+        let incumbent = Some(Incumbent { objective: 100.0, ..Incumbent::default() });
+        let level = Level::new(0.0);
+        [Level { incumbent, bound: 98.0, running_seconds, progress_seconds, ..level }, level]
+    }
+
+    fn create_policy(levels: &[Level]) -> LevelPolicy<'_> {
+        let remaining_seconds = f64::INFINITY;
+        LevelPolicy { levels, current_index: 0, gap: 0.0, remaining_seconds, nonzero_count: 1000 }
+    }
+
+    #[test]
+    fn level_without_a_solution_keeps_all_the_time() {
+        let levels = [Level { running_seconds: 99.0, ..Level::new(0.0) }, Level::new(0.0)];
+        let policy = LevelPolicy { remaining_seconds: 1.0, ..create_policy(&levels) };
+        assert_eq!(policy.select_level(), 0);
+    }
+
+    #[test]
+    fn unproven_level_gets_half_of_a_limit_and_returns_for_a_larger_one() {
+        let levels = create_levels(30.0, 29.0);
+        for (current_index, remaining_seconds, expected) in
+            [(0, 31.0, 0), (0, 30.0, 1), (1, 31.0, 1), (1, 91.0, 0)]
+        {
+            let policy = LevelPolicy { current_index, remaining_seconds, ..create_policy(&levels) };
+            assert_eq!(policy.select_level(), expected, "{current_index}, {remaining_seconds}");
+        }
+    }
+
+    #[test]
+    fn level_without_a_limit_ends_at_a_stall_or_within_the_gap() {
+        for (seconds, progress_seconds, gap, nonzero_count, expected) in [
+            (30.0, 20.0, 0.0, 1000, 0),
+            (40.0, 20.0, 0.0, 1000, 1),
+            (30.0, 20.0, 0.01, 1000, 0),
+            (30.0, 20.0, 0.03, 1000, 1),
+            (9.0, 1.0, 0.03, 1000, 0),
+            (100.0, 1.0, 0.03, 2_000_000, 0),
+            (140.0, 1.0, 0.0, 2_000_000, 1),
+        ] {
+            let levels = create_levels(seconds, progress_seconds);
+            let policy = LevelPolicy { gap, nonzero_count, ..create_policy(&levels) };
+            assert_eq!(policy.select_level(), expected, "{seconds}, {gap}, {nonzero_count}");
+        }
+    }
+
+    #[test]
+    fn job_without_a_gap_returns_to_prove_a_stalled_level() {
+        let mut levels = create_levels(40.0, 1.0);
+        levels[1].outcome = Some(JobStatus::Optimal);
+        for (gap, expected) in [(0.0, 0), (0.01, 1)] {
+            let policy = LevelPolicy { gap, current_index: 1, ..create_policy(&levels) };
+            assert_eq!(policy.select_level(), expected);
+        }
+        levels[0].outcome = Some(JobStatus::Optimal);
+        assert_eq!(create_policy(&levels).select_level(), 1);
+    }
+}

@@ -1,0 +1,350 @@
+//! The levels of a prioritized objective, as phases of one job.
+//!
+//! A job searches one level at a time, and its incumbent, bound, presolve result, tree and root state are
+//! those of that level. Each other level that has begun is a suspended [`Job`], so a switch loses nothing.
+//!
+//! Invariants:
+//! - The model of a level limits each earlier level by that level's incumbent. A better incumbent
+//!   therefore discards all later levels.
+//! - A switch raises the epoch, and no command of an earlier epoch applies after it.
+//! - A job is optimal only if all its levels are.
+
+use std::mem::{replace, swap};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BlobHash, CheckedStart, Incumbent, Job, JobOptions, JobRecord, JobStatus, Reply, StartOutcome,
+};
+
+/// A level has made progress when the distance between its objective and its bound falls to this fraction.
+const PROGRESS_FRACTION: f64 = 0.9;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Level {
+    /// `None` until the level begins.
+    pub model: Option<BlobHash>,
+    pub incumbent: Option<Incumbent>,
+    pub bound: f64,
+    /// The bound that follows from the column bounds alone.
+    pub trivial_bound: f64,
+    /// `Optimal`, `GapLimit` or `Failed`, once the search of a level with an incumbent has ended.
+    pub outcome: Option<JobStatus>,
+    pub running_seconds: f64,
+    /// The value of `running_seconds` at the last progress.
+    pub progress_seconds: f64,
+    /// The objective minus the bound at that time.
+    pub progress_distance: Option<f64>,
+}
+
+/// The default is that of a job with one objective.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Levels {
+    /// The incumbent, the bound and the time of the current level are those of its last suspension.
+    states: Vec<Level>,
+    pub current_index: usize,
+    /// The job's epoch and running time at the last switch.
+    pub first_epoch: u64,
+    switch_seconds: f64,
+    /// The starts that a worker has yet to repair for the current level.
+    pub(crate) unrepaired_starts: Vec<BlobHash>,
+}
+
+/// Suspends the current level of a job, and continues or begins another one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LevelSwitch {
+    pub index: usize,
+    /// For a level that has not begun.
+    pub setup: Option<LevelSetup>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LevelSetup {
+    pub model: BlobHash,
+    /// The objective of the previous level that `model` assumes. The switch is ignored if that has changed.
+    pub previous_objective: f64,
+    /// A solution of `model`.
+    pub solution: Option<Incumbent>,
+    /// The points that a worker has to complete or repair for `model`.
+    pub unrepaired_starts: Vec<BlobHash>,
+}
+
+impl Level {
+    pub fn new(trivial_bound: f64) -> Self {
+        Self {
+            model: None,
+            incumbent: None,
+            bound: f64::NEG_INFINITY,
+            trivial_bound,
+            outcome: None,
+            running_seconds: 0.0,
+            progress_seconds: 0.0,
+            progress_distance: None,
+        }
+    }
+
+    pub fn get_objective(&self) -> Option<f64> {
+        self.incumbent.as_ref().map(|incumbent| incumbent.objective)
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.outcome == Some(JobStatus::Optimal)
+    }
+}
+
+impl Levels {
+    pub(crate) fn new(first_model: BlobHash, trivial_bounds: Vec<f64>) -> Self {
+        let mut states = Vec::from_iter(trivial_bounds.into_iter().map(Level::new));
+        if let Some(first) = states.first_mut() {
+            first.model = Some(first_model);
+        }
+        Self { states, ..Self::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.states.is_empty()
+    }
+
+    pub fn is_at_last_level(&self) -> bool {
+        self.current_index + 1 >= self.states.len()
+    }
+
+    /// Returns whether a proof of the current search is a proof for the job.
+    pub(crate) fn is_search_conclusive(&self) -> bool {
+        self.is_at_last_level() && self.states[..self.current_index].iter().all(Level::is_proven)
+    }
+
+    pub(crate) fn iter_blobs(&self) -> impl Iterator<Item = BlobHash> {
+        let others = self.states.iter().enumerate().filter(|entry| entry.0 != self.current_index);
+        let solutions = others.flat_map(|(_, level)| &level.incumbent);
+        let models = self.states.iter().filter_map(|level| level.model);
+        solutions
+            .flat_map(Incumbent::list_blobs)
+            .chain(models)
+            .chain(self.unrepaired_starts.iter().copied())
+    }
+
+    pub(crate) fn iter_incumbents_mut(&mut self) -> impl Iterator<Item = &mut Incumbent> {
+        self.states.iter_mut().flat_map(|level| &mut level.incumbent)
+    }
+}
+
+impl LevelSwitch {
+    pub(crate) fn list_blobs(&self) -> Vec<BlobHash> {
+        let Some(LevelSetup { model, solution, unrepaired_starts, .. }) = &self.setup else {
+            return Vec::new();
+        };
+        let solution_blobs = solution.iter().flat_map(Incumbent::list_blobs);
+        solution_blobs.chain([*model]).chain(unrepaired_starts.iter().copied()).collect()
+    }
+}
+
+impl JobRecord {
+    /// Returns the present state of each level. A job with one objective has none.
+    pub fn list_levels(&self) -> Vec<Level> {
+        let mut states = self.levels.states.clone();
+        if let Some(level) = states.get_mut(self.levels.current_index) {
+            (level.incumbent, level.bound) = (self.incumbent.clone(), self.bound);
+            level.running_seconds = self.compute_level_seconds();
+        }
+        states
+    }
+
+    /// Returns the model that the incumbent, the bound and the presolve result refer to.
+    pub fn get_search_model(&self) -> BlobHash {
+        let level = self.levels.states.get(self.levels.current_index);
+        level.and_then(|level| level.model).unwrap_or(self.spec.model)
+    }
+
+    /// Returns the options of the current search. The gap and the cutoff apply only to the last level.
+    pub fn get_search_options(&self) -> JobOptions {
+        match self.levels.is_at_last_level() {
+            true => self.spec.options,
+            false => JobOptions { gap: 0.0, objective_limit: None, ..self.spec.options },
+        }
+    }
+
+    /// Returns the solution that clients get: the incumbent of the last level that has one.
+    pub fn get_best_solution(&self) -> Option<&Incumbent> {
+        let (states, index) = (&self.levels.states, self.levels.current_index);
+        let earlier = states.iter().take(index).flat_map(|level| &level.incumbent);
+        let later = states.iter().skip(index + 1).flat_map(|level| &level.incumbent);
+        earlier.chain(&self.incumbent).chain(later).last()
+    }
+
+    /// Returns the objective of that solution, at its level.
+    pub fn get_best_objective(&self) -> Option<f64> {
+        self.get_best_solution().map(|solution| solution.objective)
+    }
+
+    /// Returns the objective and the bound that clients get: those of the last level.
+    pub fn get_last_level_result(&self) -> (Option<f64>, f64) {
+        match self.levels.states.last().filter(|_| !self.levels.is_at_last_level()) {
+            Some(level) => (level.get_objective(), level.bound),
+            None => (self.get_objective(), self.get_reported_bound()),
+        }
+    }
+
+    /// Returns the starts that a worker has to repair for the current search.
+    pub fn iter_pending_starts(&self) -> impl Iterator<Item = BlobHash> {
+        let starts = self.starts.iter().filter(|start| start.outcome == StartOutcome::Pending);
+        starts.map(|start| start.blob).chain(self.levels.unrepaired_starts.iter().copied())
+    }
+
+    /// Returns whether a stopped job has a level to search, other than the current one.
+    pub(crate) fn has_level_left(&self) -> bool {
+        use JobStatus::{Cancelled, Failed, GapLimit, TimeLimit};
+        matches!(self.status, Cancelled | Failed | GapLimit | TimeLimit)
+            && !self.levels.is_search_conclusive()
+    }
+
+    fn compute_level_seconds(&self) -> f64 {
+        let Levels { states, current_index, switch_seconds, .. } = &self.levels;
+        states[*current_index].running_seconds + (self.running_seconds - switch_seconds)
+    }
+}
+
+impl Job {
+    /// Returns the search of the level with `index`, if that has begun. Only the job has the state that all levels share.
+    pub fn get_level_search(&self, index: usize) -> Option<&Job> {
+        let is_current = index == self.record.levels.current_index;
+        is_current.then_some(self).or(self.suspended_levels.get(&index))
+    }
+
+    pub(crate) fn switch_level(&mut self, switch: LevelSwitch, unix_ms: u64) -> Reply {
+        let (LevelSwitch { index, setup }, levels) = (switch, self.record.list_levels());
+        let Some(setup) = setup else { return self.resume_level(index) };
+        if index == 0
+            || levels.iter().position(|level| level.model.is_none()) != Some(index)
+            || levels[index - 1].get_objective() != Some(setup.previous_objective)
+        {
+            return Reply::Ignored;
+        }
+        let record = &self.record;
+        let (spec, submitted_unix_ms) = (record.spec.clone(), record.submitted_unix_ms);
+        let record = JobRecord::new(record.id, spec, record.rule_version, submitted_unix_ms);
+        self.replace_search(index, Job::new(record));
+        self.record.levels.states[index].model = Some(setup.model);
+        self.record.levels.unrepaired_starts = setup.unrepaired_starts;
+        self.level_epoch = self.record.epoch;
+        if let Some(solution) = setup.solution {
+            self.commit_solution(solution, unix_ms);
+        }
+        Reply::Done
+    }
+
+    fn resume_level(&mut self, index: usize) -> Reply {
+        let Some(search) = self.suspended_levels.remove(&index) else { return Reply::Ignored };
+        self.replace_search(index, search);
+        Reply::Done
+    }
+
+    /// Suspends the current search, and makes `search` that of the level with `index`.
+    fn replace_search(&mut self, index: usize, search: Job) {
+        let (states, old_index) = (self.record.list_levels(), self.record.levels.current_index);
+        let mut suspended = replace(self, search);
+        self.take_shared_state(&mut suspended);
+        if states[old_index].is_proven() {
+            suspended.close_optimal_search();
+            suspended.release_finished_search();
+        }
+        self.suspended_levels.insert(old_index, suspended);
+        let record = &mut self.record;
+        record.epoch += 1;
+        record.levels = Levels {
+            states,
+            current_index: index,
+            first_epoch: record.epoch,
+            switch_seconds: record.running_seconds,
+            unrepaired_starts: Vec::new(),
+        };
+    }
+
+    /// Takes the fields that belong to the whole job. Every other field belongs to one level.
+    fn take_shared_state(&mut self, source: &mut Job) {
+        swap(&mut self.history, &mut source.history);
+        swap(&mut self.suspended_levels, &mut source.suspended_levels);
+        self.connected_thread_seconds = source.connected_thread_seconds;
+        self.submission_hash = source.submission_hash;
+        let (record, source) = (&mut self.record, &mut source.record);
+        swap(&mut record.starts, &mut source.starts);
+        record.spec.clone_from(&source.spec);
+        (record.status, record.epoch) = (source.status, source.epoch);
+        (record.statistics, record.running_seconds) = (source.statistics, source.running_seconds);
+        record.last_improvement_unix_ms = source.last_improvement_unix_ms;
+        record.finished_unix_ms = source.finished_unix_ms;
+    }
+
+    /// Call this when the current level has a better incumbent.
+    pub(crate) fn discard_later_levels(&mut self) {
+        let Levels { states, current_index, .. } = &mut self.record.levels;
+        if !self.suspended_levels.split_off(current_index).is_empty() {
+            states[*current_index].progress_distance = None;
+            let later_levels = states[*current_index + 1..].iter_mut();
+            later_levels.for_each(|level| *level = Level::new(level.trivial_bound));
+        }
+    }
+
+    /// Switches to the level that `checked` improves. Returns the start for the current level.
+    pub(crate) fn select_start_level(&mut self, mut checked: CheckedStart) -> CheckedStart {
+        let Some(objective) = checked.solution.as_ref().map(|solution| solution.objective) else {
+            return checked;
+        };
+        let model = checked.level_model.unwrap_or(self.record.spec.model);
+        if model == self.record.get_search_model() {
+            return checked;
+        }
+        let levels = self.record.list_levels();
+        let Some(index) = levels.iter().position(|level| level.model == Some(model)) else {
+            return CheckedStart::create_pending(checked.start.blob, String::new());
+        };
+        match levels[index].get_objective() {
+            Some(incumbent) if incumbent <= objective => checked.solution = None,
+            _ => _ = self.resume_level(index),
+        }
+        checked
+    }
+
+    /// A bound without an incumbent would count as a result of the workers.
+    pub(crate) fn apply_trivial_bound(&mut self) {
+        let JobRecord { levels, incumbent: Some(_), bound, .. } = &mut self.record else { return };
+        if let Some(level) = levels.states.get(levels.current_index) {
+            *bound = bound.max(level.trivial_bound);
+        }
+    }
+
+    /// Records the state of the current level, and converts the final status of its search to that of the
+    /// job. A job that goes on after the end of its search waits for a [`LevelSwitch`].
+    pub(crate) fn settle_level(
+        &mut self,
+        search_status: Option<JobStatus>,
+        unix_ms: u64,
+    ) -> Option<JobStatus> {
+        use JobStatus::{Failed, GapLimit, Optimal, TimeLimit};
+        let record = &mut self.record;
+        let Some(objective) = record.get_objective().filter(|_| !record.levels.is_empty()) else {
+            return search_status;
+        };
+        let (seconds, distance) = (record.compute_level_seconds(), objective - record.bound);
+        let level = &mut record.levels.states[record.levels.current_index];
+        if level.progress_distance.is_none_or(|last| distance < PROGRESS_FRACTION * last) {
+            (level.progress_seconds, level.progress_distance) = (seconds, Some(distance));
+        }
+        level.outcome =
+            search_status.filter(|status| matches!(status, Optimal | GapLimit | Failed));
+        let Some(outcome) = level.outcome else { return search_status };
+        let levels = &record.levels;
+        let has_last_level_ended = levels.states.last().is_some_and(|last| last.outcome.is_some());
+        if levels.is_search_conclusive() || has_last_level_ended && outcome != Optimal {
+            Some(outcome)
+        } else if levels.is_at_last_level() && record.spec.options.gap > 0.0 {
+            Some(GapLimit)
+        } else {
+            self.is_out_of_time(unix_ms).then_some(TimeLimit)
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Prioritized objectives. Each level has its own linear model: the same columns, the level's objective,
+//! and one more row than the previous level, which limits that level's objective.
+
+use serde::{Deserialize, Serialize};
+use shunter_model::{Model, Problem};
+
+use crate::{
+    draft::{Draft, Row},
+    job_model::{Definition, JobModel},
+};
+
+/// The name of the level that minimizes the violation of the relaxed rows without a penalty.
+const VIOLATION_LEVEL_NAME: &str = "violation";
+const COST_LEVEL_NAME: &str = "cost";
+/// The weight of a violation that need not be an integer. It lowers the absolute optimality tolerance
+/// from 1e-6 to 1e-9, and is a power of two so that it rounds nothing.
+const FRACTIONAL_VIOLATION_WEIGHT: f64 = 1024.0;
+/// The optimality tolerance of such a violation. A smaller one is not reported.
+pub(crate) const MIN_VIOLATION: f64 = 1e-6 / FRACTIONAL_VIOLATION_WEIGHT;
+/// The largest dual value, relative to the costs, for which a limit covers the rounding errors of its solution.
+const MAX_RELATIVE_DUAL: f64 = 1e3;
+/// Those errors move a limit by at most the relative optimality tolerance.
+const MAX_RELATIVE_MARGIN: f64 = 1e-9;
+
+/// An objective that is minimized. Part of the model blob.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ObjectiveLevel {
+    pub name: String,
+    /// `(column, cost)`.
+    pub entries: Vec<(usize, f64)>,
+    pub offset: f64,
+    /// The solver's objective over the user's value of this level: negative for a maximization.
+    /// `entries` and `offset` include its sign, but not its magnitude.
+    pub scale: f64,
+    /// Later levels may worsen this one by the larger of these two.
+    pub absolute_tolerance: f64,
+    pub relative_tolerance: f64,
+}
+
+impl ObjectiveLevel {
+    fn new(name: &str, entries: Vec<(usize, f64)>, offset: f64, scale: f64) -> Self {
+        let name = name.to_owned();
+        Self { name, entries, offset, scale, absolute_tolerance: 0.0, relative_tolerance: 0.0 }
+    }
+
+    /// Returns the solver's objective at the origin, if the column bounds of `problem` allow no lower one.
+    pub fn find_trivial_bound(&self, problem: &Problem) -> Option<f64> {
+        let is_nonnegative =
+            |&entry: &(usize, f64)| entry.1 * get_best_bound(problem, entry) >= 0.0;
+        self.entries.iter().all(is_nonnegative).then(|| self.scale.abs() * self.offset)
+    }
+}
+
+impl Draft {
+    /// Makes the present objective the last level. The sum of `slack_columns` and then `earlier_levels`
+    /// precede it, and the first level becomes the objective.
+    pub fn add_levels(&mut self, slack_columns: &[usize], earlier_levels: &[ObjectiveLevel]) {
+        let mut levels = earlier_levels.to_vec();
+        if !slack_columns.is_empty() {
+            let is_integer = slack_columns.iter().all(|&column| self.columns.is_integer[column]);
+            let scale = if is_integer { 1.0 } else { FRACTIONAL_VIOLATION_WEIGHT };
+            let entries = slack_columns.iter().map(|&column| (column, 1.0)).collect();
+            levels.insert(0, ObjectiveLevel::new(VIOLATION_LEVEL_NAME, entries, 0.0, scale));
+        }
+        if levels.is_empty() {
+            return;
+        }
+        let costs = self.columns.objective.iter().copied().enumerate();
+        levels.push(ObjectiveLevel::new(
+            COST_LEVEL_NAME,
+            costs.filter(|&(_, cost)| cost != 0.0).collect(),
+            self.columns.objective_offset,
+            self.model.sense.convert_objective(1.0),
+        ));
+        self.set_objective(&levels[0]);
+        self.mapping.definitions.push(Definition::Levels(levels));
+    }
+
+    fn set_objective(&mut self, level: &ObjectiveLevel) {
+        self.columns.objective.fill(0.0);
+        for &(column, cost) in &level.entries {
+            self.columns.objective[column] = level.scale.abs() * cost;
+        }
+        self.columns.objective_offset = level.scale.abs() * level.offset;
+    }
+}
+
+impl JobModel {
+    /// Returns the levels from the highest priority on. A model with one objective has none.
+    pub fn get_levels(&self) -> &[ObjectiveLevel] {
+        let definitions = self.mapping.iter().flat_map(|mapping| &mapping.definitions);
+        let levels = definitions.rev().find_map(|definition| match definition {
+            Definition::Levels(levels) => Some(&levels[..]),
+            _ => None,
+        });
+        levels.unwrap_or_default()
+    }
+
+    /// Returns the model of the level after `level_index`, which is that of `self`. `values` is the best
+    /// solution of this level, and is feasible for the next one.
+    pub fn build_next_level(&self, level_index: usize, values: &[f64]) -> Self {
+        let (level, problem) = (&self.get_levels()[level_index], &self.linear.problem);
+        let mut draft = Draft::new(self.linear.clone());
+        draft.set_objective(&self.get_levels()[level_index + 1]);
+        let row = Row::from_side(level.entries.clone(), 1.0, f64::INFINITY);
+        draft.add_row(format!("{} (level {})", level.name, level_index + 1), row);
+        let (mut next, row) = (draft.build_problem(), problem.row_count());
+        let activity = next.compute_activity(row, values);
+        let relative_tolerance = level.relative_tolerance * (activity + level.offset).abs();
+        let tolerance = level.absolute_tolerance.max(relative_tolerance);
+        let mut limit = activity + tolerance + compute_rounding_margin(problem, level, values);
+        if tolerance > 0.0 {
+            limit += 4.0 * f64::EPSILON * (activity.abs() + tolerance);
+        }
+        while next.compare_activity(row, values, limit).is_gt() {
+            limit = limit.next_up();
+        }
+        next.row_upper = problem.row_upper.iter().copied().chain([limit]).collect();
+        Self { linear: Model { problem: next.round_integer_rows(), ..draft.model }, ..self.clone() }
+    }
+}
+
+fn get_best_bound(problem: &Problem, (column, cost): (usize, f64)) -> f64 {
+    if cost > 0.0 { problem.column_lower[column] } else { problem.column_upper[column] }
+}
+
+/// Returns how much `level` may have gained from the rounding errors of `values`. A limit without this
+/// margin could exclude every exact solution of `problem`.
+fn compute_rounding_margin(problem: &Problem, level: &ObjectiveLevel, values: &[f64]) -> f64 {
+    let is_at_best_bound =
+        |&entry: &(usize, f64)| values[entry.0] == get_best_bound(problem, entry);
+    let continuous = level.entries.iter().filter(|entry| !problem.is_integer[entry.0]);
+    if continuous.clone().all(is_at_best_bound) {
+        return 0.0;
+    }
+    let distances = (0..problem.row_count()).map(|row| problem.compute_side_distances(row, values));
+    let total_residual: f64 = distances.map(|(lower, upper)| lower.max(-upper).max(0.0)).sum();
+    let largest_cost = continuous.clone().map(|entry| entry.1.abs()).fold(0.0, f64::max);
+    let magnitude: f64 = continuous.map(|&(column, cost)| (cost * values[column]).abs()).sum();
+    (MAX_RELATIVE_DUAL * largest_cost * total_residual)
+        .min(MAX_RELATIVE_MARGIN * magnitude.max(1.0))
+}
