@@ -31,7 +31,12 @@ pub fn run_command(command: FileCommand, output: Output) -> CommandResult {
         ),
         FileCommand::Convert { model, output: path } => {
             check_output_path(&path)?;
-            let ParsedModel { model, logic, .. } = load_model(&model)?;
+            let ParsedModel { model, logic, levels, .. } = load_model(&model)?;
+            if !levels.is_empty() {
+                return Err(ApiError::bad_input(
+                    "convert cannot write a model with several objectives",
+                ));
+            }
             save_model(&model, &logic, &path, output)
         }
         FileCommand::Generate { generator, output: path } => {
@@ -71,7 +76,7 @@ fn save_model(model: &Model, logic: &Logic, path: &Path, output: Output) -> Comm
 
 /// An unsupported feature is an error here too, so that a script can test a model before a run.
 fn inspect_model(file: &ModelFile, decomposition: Option<&Path>, output: Output) -> CommandResult {
-    let ParsedModel { model, logic, warnings } = parse_model_file(file)?;
+    let ParsedModel { model, logic, levels, warnings } = parse_model_file(file)?;
     print_warnings(&warnings);
     let summary = model.compute_summary();
     let mut result = json!(summary);
@@ -79,6 +84,7 @@ fn inspect_model(file: &ModelFile, decomposition: Option<&Path>, output: Output)
     let mut text = summary.to_string();
     for (field, label, count) in [
         ("indicator_count", "Indicators", logic.indicators.len()),
+        ("level_count", "Levels", levels.len()),
         ("sos_count", "SOS", logic.sets.len()),
         ("semicontinuous_count", "Semicont.", logic.semicontinuous.len()),
     ] {

@@ -15,6 +15,7 @@ mod logic;
 mod matrix;
 mod named_solution;
 mod objective;
+mod objective_level;
 mod problem;
 mod read;
 mod solution_encoding;
@@ -42,6 +43,7 @@ pub use locality::order_by_clusters;
 pub use logic::{Condition, Indicator, Logic, OrderedSet, Semicontinuous};
 pub use matrix::{SparseMatrix, SparseVector};
 pub use named_solution::{MatchedSolution, NamedSolution};
+pub use objective_level::ObjectiveLevel;
 pub use problem::{Model, Problem, ProblemBuilder, Sense};
 pub use read::{
     Format, ModelSize, ParsedModel, ReadError, SizeCheck,

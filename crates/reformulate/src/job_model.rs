@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use shunter_model::{
-    Array, Condition, DecodeError, LiteralSides, MAX_ALLOWANCE, Model, NamedSolution, OrderedSet,
-    Problem, add_attachment, decode_attachment, decode_literal_sides,
+    Array, Condition, DecodeError, LiteralSides, MAX_ALLOWANCE, Model, NamedSolution,
+    ObjectiveLevel, OrderedSet, Problem, add_attachment, decode_attachment, decode_literal_sides,
 };
 
-use crate::{ObjectiveLevel, derivations::Derivations};
+use crate::derivations::Derivations;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct JobModel {

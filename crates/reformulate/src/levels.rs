@@ -1,8 +1,7 @@
 //! Prioritized objectives. Each level has its own linear model: the same columns, the level's objective,
 //! and one more row than the previous level, which limits that level's objective.
 
-use serde::{Deserialize, Serialize};
-use shunter_model::{Model, Problem};
+use shunter_model::{Model, ObjectiveLevel, Problem};
 
 use crate::{
     draft::{Draft, Row},
@@ -22,40 +21,12 @@ const MAX_RELATIVE_DUAL: f64 = 1e3;
 /// Those errors move a limit by at most the relative optimality tolerance.
 const MAX_RELATIVE_MARGIN: f64 = 1e-9;
 
-/// An objective that is minimized. Part of the model blob.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ObjectiveLevel {
-    pub name: String,
-    /// `(column, cost)`.
-    pub entries: Vec<(usize, f64)>,
-    pub offset: f64,
-    /// The solver's objective over the user's value of this level: negative for a maximization.
-    /// `entries` and `offset` include its sign, but not its magnitude.
-    pub scale: f64,
-    /// Later levels may worsen this one by the larger of these two.
-    pub absolute_tolerance: f64,
-    pub relative_tolerance: f64,
-}
-
-impl ObjectiveLevel {
-    fn new(name: &str, entries: Vec<(usize, f64)>, offset: f64, scale: f64) -> Self {
-        let name = name.to_owned();
-        Self { name, entries, offset, scale, absolute_tolerance: 0.0, relative_tolerance: 0.0 }
-    }
-
-    /// Returns the solver's objective at the origin, if the column bounds of `problem` allow no lower one.
-    pub fn find_trivial_bound(&self, problem: &Problem) -> Option<f64> {
-        let is_nonnegative =
-            |&entry: &(usize, f64)| entry.1 * get_best_bound(problem, entry) >= 0.0;
-        self.entries.iter().all(is_nonnegative).then(|| self.scale.abs() * self.offset)
-    }
-}
-
 impl Draft {
-    /// Makes the present objective the last level. The sum of `slack_columns` and then `earlier_levels`
-    /// precede it, and the first level becomes the objective.
-    pub fn add_levels(&mut self, slack_columns: &[usize], earlier_levels: &[ObjectiveLevel]) {
-        let mut levels = earlier_levels.to_vec();
+    /// Makes the present objective the last level. The sum of `slack_columns` and then the other
+    /// `file_levels` precede it, and the first level becomes the objective.
+    pub fn add_levels(&mut self, slack_columns: &[usize], file_levels: &[ObjectiveLevel]) {
+        let mut levels = file_levels.to_vec();
+        let last_name = levels.pop().map_or(COST_LEVEL_NAME.to_owned(), |level| level.name);
         if !slack_columns.is_empty() {
             let is_integer = slack_columns.iter().all(|&column| self.columns.is_integer[column]);
             let scale = if is_integer { 1.0 } else { FRACTIONAL_VIOLATION_WEIGHT };
@@ -67,7 +38,7 @@ impl Draft {
         }
         let costs = self.columns.objective.iter().copied().enumerate();
         levels.push(ObjectiveLevel::new(
-            COST_LEVEL_NAME,
+            &last_name,
             costs.filter(|&(_, cost)| cost != 0.0).collect(),
             self.columns.objective_offset,
             self.model.sense.convert_objective(1.0),
@@ -120,15 +91,10 @@ impl JobModel {
     }
 }
 
-fn get_best_bound(problem: &Problem, (column, cost): (usize, f64)) -> f64 {
-    if cost > 0.0 { problem.column_lower[column] } else { problem.column_upper[column] }
-}
-
 /// Returns how much `level` may have gained from the rounding errors of `values`. A limit without this
 /// margin could exclude every exact solution of `problem`.
 fn compute_rounding_margin(problem: &Problem, level: &ObjectiveLevel, values: &[f64]) -> f64 {
-    let is_at_best_bound =
-        |&entry: &(usize, f64)| values[entry.0] == get_best_bound(problem, entry);
+    let is_at_best_bound = |&entry: &(usize, f64)| values[entry.0] == problem.get_best_bound(entry);
     let continuous = level.entries.iter().filter(|entry| !problem.is_integer[entry.0]);
     if continuous.clone().all(is_at_best_bound) {
         return 0.0;

@@ -23,10 +23,9 @@ mod relaxation;
 
 pub use canonical::canonicalize_model;
 pub use job_model::{Evaluation, JobModel, RowViolation};
-pub use levels::ObjectiveLevel;
 pub use penalties::Penalties;
 pub use relaxation::RowPattern;
-use shunter_model::{Logic, Model};
+use shunter_model::{Logic, Model, ObjectiveLevel};
 
 /// With a larger penalty, a sum of penalties would round the costs away.
 pub const MAX_PENALTY: f64 = 1e15;
@@ -38,8 +37,8 @@ pub struct Options {
     pub change_penalty: Option<ChangePenalty>,
     /// Each feasible point must have exactly one feasible choice of the auxiliary columns.
     pub is_counting: bool,
-    /// The objectives that rank before the model's own, from the highest priority on.
-    pub earlier_levels: Vec<ObjectiveLevel>,
+    /// See [`shunter_model::ParsedModel::levels`].
+    pub levels: Vec<ObjectiveLevel>,
 }
 
 /// Charges `penalty` for each unit by which an integer column differs from `reference`.
@@ -57,11 +56,23 @@ pub fn reformulate_model(
     options: &Options,
 ) -> Result<JobModel, String> {
     let has_penalties = !options.relaxed_rows.is_empty() || options.change_penalty.is_some();
-    if logic.is_empty() && !has_penalties && options.earlier_levels.is_empty() {
+    if logic.is_empty() && !has_penalties && options.levels.is_empty() {
         return Ok(JobModel { linear: model, mapping: None, literal_sides: Default::default() });
     }
     if options.is_counting && has_penalties {
         return Err("count cannot be combined with relax_rows or change_penalty".into());
+    }
+    if !options.levels.is_empty() && options.is_counting {
+        return Err("count cannot be combined with several objectives".into());
+    }
+    // The penalty would belong to the last level, so the others would violate its rows at no cost.
+    if !options.levels.is_empty() && options.relaxed_rows.iter().any(|rows| rows.penalty.is_some())
+    {
+        return Err(
+            "relax_rows: a model with several objectives takes no PENALTY; omit it, and the \
+                    violation ranks before them"
+                .into(),
+        );
     }
     let mut draft = draft::Draft::new(model);
     if let Some(change_penalty) = &options.change_penalty {
@@ -70,7 +81,7 @@ pub fn reformulate_model(
     let slack_columns = draft.relax_rows(&options.relaxed_rows, logic)?;
     // This follows the relaxation, because a relaxed row implies no bound.
     let derivations = draft.linearize_logic(logic, options.is_counting)?;
-    draft.add_levels(&slack_columns, &options.earlier_levels);
+    draft.add_levels(&slack_columns, &options.levels);
     draft.mapping.definitions.extend(derivations.map(job_model::Definition::Derivations));
     Ok(draft.into_job_model())
 }

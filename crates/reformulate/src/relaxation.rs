@@ -19,7 +19,7 @@ const MAX_PATTERN_COUNT: usize = 1000;
 #[derive(Clone, Debug)]
 pub struct RowPattern {
     pattern: WildMatch,
-    penalty: Option<f64>,
+    pub(crate) penalty: Option<f64>,
 }
 
 impl FromStr for RowPattern {

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use shunter_client::{ApiError, JobOptions, ModelSummary, Upload};
 use shunter_model::{
-    AllowanceOptions, EXACT_INTEGER_LIMIT, Model, NamedSolution, ParsedModel, add_optional_lists,
+    AllowanceOptions, EXACT_INTEGER_LIMIT, Model, NamedSolution, ObjectiveLevel, ParsedModel,
+    add_optional_lists,
 };
 use shunter_reformulate::{ChangePenalty, Options, canonicalize_model, reformulate_model};
 
@@ -32,7 +33,7 @@ pub fn build_job(
     submission: Submission,
     job_solution: Option<KeyedSolution>,
 ) -> Result<BuiltJob, ApiError> {
-    let ParsedModel { mut model, mut logic, mut warnings } = submission.model;
+    let ParsedModel { mut model, mut logic, levels, mut warnings } = submission.model;
     let fixings = submission.fix.as_ref().map(|fix| parse_fixings(&model, fix, &mut warnings));
     let fixings = fixings.transpose()?.unwrap_or_default();
     let (fixed_count, feasibility_tolerance) =
@@ -48,7 +49,7 @@ pub fn build_job(
     let job_solution =
         job_solution.map(|solution| solution.rename_variables(&model.column_names, &keys));
     let reference = file_solution.as_ref().or(job_solution.as_ref());
-    let options = build_reformulation_options(&submission.options, &model, reference)?;
+    let options = build_reformulation_options(&submission.options, &model, reference, levels)?;
     // The name may come from the file name, which is no part of the model's identity.
     let name = std::mem::take(&mut model.name);
     let mut summary = ModelSummary {
@@ -93,6 +94,7 @@ fn build_reformulation_options(
     options: &JobOptions,
     model: &Model,
     reference: Option<&NamedSolution>,
+    levels: Vec<ObjectiveLevel>,
 ) -> Result<Options, ApiError> {
     let create_penalty = |penalty| -> Result<_, ApiError> {
         let message = "change_penalty needs start, or a start_job that has a solution";
@@ -104,7 +106,7 @@ fn build_reformulation_options(
         relaxed_rows: patterns.collect::<Result<_, _>>().map_err(ApiError::bad_input)?,
         change_penalty: options.change_penalty.map(create_penalty).transpose()?,
         is_counting: options.count,
-        earlier_levels: Vec::new(),
+        levels,
     })
 }
 

@@ -32,7 +32,10 @@ impl Submission {
         let (model, logic) = (self.model.model.encode_blob(), format!("{:?}", self.model.logic));
         self.model.model.name = name;
         let (fix, decomposition) = (get_content(&self.fix), get_content(&self.decomposition));
-        hash_parts(&[&model, logic.as_bytes(), fix, decomposition])
+        let levels = serde_json::to_vec(&self.model.levels).expect("plain data");
+        let mut parts = vec![&model[..], logic.as_bytes(), fix, decomposition];
+        parts.extend((!self.model.levels.is_empty()).then_some(&levels[..]));
+        hash_parts(&parts)
     }
 
     /// Extends `files_hash` by the other inputs of the job's model. Jobs store the result, so a new

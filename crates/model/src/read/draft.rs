@@ -9,10 +9,11 @@ use super::{
     lines::LineReader,
     logic_draft::LogicDraft,
     names::NameTable,
+    objectives::Objective,
     size::ModelSize,
     text::{check_visible, quote_text},
 };
-use crate::{Logic, Model, Problem, Sense, SparseMatrix};
+use crate::{Logic, Model, ObjectiveLevel, Problem, Sense, SparseMatrix};
 
 const MAX_NONZERO_COUNT: usize = 2_000_000_000;
 /// Pairs of an unrestricted count and a further count per stored byte. Compressed real models have
@@ -48,6 +49,8 @@ pub(super) struct ModelDraft {
     /// In the user's sense, like `objective_offset`.
     pub objective: Vec<f64>,
     pub objective_offset: f64,
+    /// In place of those two, for a file with priorities.
+    pub objectives: Vec<Objective>,
     pub column_lower: Vec<f64>,
     pub column_upper: Vec<f64>,
     pub is_integer: Vec<bool>,
@@ -120,6 +123,7 @@ impl ModelDraft {
 
     pub fn count_nonzeros(&self) -> usize {
         self.indices.len()
+            + self.objectives.iter().map(|objective| objective.entries.len()).sum::<usize>()
     }
 
     pub fn get_size(&self) -> ModelSize {
@@ -127,7 +131,7 @@ impl ModelDraft {
         ModelSize {
             row_count: self.row_lower.len() + self.free_rows.count_names(),
             column_count: self.objective.len(),
-            nonzero_count: self.indices.len(),
+            nonzero_count: self.count_nonzeros(),
             row_name_bytes: self.row_names.count_bytes() + self.free_rows.count_bytes(),
             column_name_bytes: self.column_names.count_bytes() + self.logic.set_name_bytes,
             indicator_count: indicators.len(),
@@ -144,7 +148,7 @@ impl ModelDraft {
         lines.check_expansion("rows", row_count as u64, ROW_DENSITY_LIMIT)?;
         let column_count = self.objective.len() as u64;
         lines.check_expansion("columns", column_count, COLUMN_DENSITY_LIMIT)?;
-        lines.check_expansion("nonzeros", self.indices.len() as u64, NONZERO_DENSITY_LIMIT)
+        lines.check_expansion("nonzeros", self.count_nonzeros() as u64, NONZERO_DENSITY_LIMIT)
     }
 
     /// Records that `convention` was applied to `subject`. The first subjects are listed, and the
@@ -172,7 +176,26 @@ impl ModelDraft {
         }
     }
 
-    pub fn build(mut self, file_name: &str, logic: Logic) -> ParsedModel {
+    pub fn get_sense(&self) -> Sense {
+        if self.is_maximization { Sense::Maximize } else { Sense::Minimize }
+    }
+
+    pub fn build(
+        mut self,
+        file_name: &str,
+        logic: Logic,
+        mut levels: Vec<ObjectiveLevel>,
+    ) -> ParsedModel {
+        let sense = self.get_sense();
+        if let Some(last) = levels.last() {
+            self.objective_offset = sense.convert_objective(last.offset);
+            for &(column, cost) in &last.entries {
+                self.objective[column] = sense.convert_objective(cost);
+            }
+        }
+        if levels.len() == 1 {
+            levels.clear();
+        }
         self.starts.push(self.indices.len() as u32);
         let (column_count, row_count) = (self.objective.len(), self.row_lower.len());
         let (dimension, vector_count) = match self.layout {
@@ -191,7 +214,6 @@ impl ModelDraft {
             Layout::ByColumn => (sorted, transposed),
             Layout::ByRow => (transposed, sorted),
         };
-        let sense = if self.is_maximization { Sense::Maximize } else { Sense::Minimize };
         let problem = Problem {
             objective: self.objective.iter().map(|&cost| sense.convert_objective(cost)).collect(),
             objective_offset: sense.convert_objective(self.objective_offset),
@@ -212,7 +234,7 @@ impl ModelDraft {
             row_names: self.row_names.into_strings(),
         };
         let warnings = self.warnings.iter().map(|warning| warning.describe(file_name)).collect();
-        ParsedModel { model, logic, warnings }
+        ParsedModel { model, logic, levels, warnings }
     }
 }
 

@@ -38,7 +38,6 @@ pub(crate) const QUADRATIC: &str = "quadratic terms";
 pub(crate) const SOS_MARKERS: &str = "SOS markers in COLUMNS, unlike an SOS section,";
 pub(crate) const EQUIVALENCE: &str = "reverse and two-way indicator constraints";
 pub(crate) const PARTIAL_INTEGERS: &str = "partial integer variables";
-pub(crate) const MULTIPLE_OBJECTIVES: &str = "prioritized multiple objectives";
 pub(crate) const SCENARIOS: &str = "multiple scenarios";
 pub(crate) const NONLINEAR: &str = "general, conic and piecewise-linear constraints";
 

@@ -12,6 +12,7 @@ mod logic_draft;
 mod lp;
 mod mps;
 mod names;
+mod objectives;
 mod or_library;
 mod size;
 pub(crate) mod solution;
@@ -24,7 +25,7 @@ pub use lp::row_names::get_repeated_label;
 pub use size::{ModelSize, SizeCheck};
 
 use self::{error::ParseError, lines::LineReader};
-use crate::{Logic, Model};
+use crate::{Logic, Model, ObjectiveLevel};
 
 /// A model file format. Any of them may be compressed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -55,15 +56,19 @@ pub struct ParsedModel {
     /// The linear part of the file.
     pub model: Model,
     pub logic: Logic,
+    /// Empty, or at least two objectives from the highest priority on. The last one is that of `model`.
+    pub levels: Vec<ObjectiveLevel>,
     /// Each has the form `FILE:LINE: TEXT`.
     pub warnings: Vec<String>,
 }
 
 /// Reads the linear model at `path`. Without `format`, the content decides between MPS and LP.
 pub fn read_model(path: impl AsRef<Path>, format: Option<Format>) -> Result<Model, ReadError> {
-    let ParsedModel { model, logic, .. } = read_model_with_warnings(&path, format)?;
-    let error = ParseError::refuse_feature("logical constraints");
-    logic.is_empty().then_some(model).ok_or(error.add_location(&path.as_ref().to_string_lossy(), 0))
+    let ParsedModel { model, logic, levels, .. } = read_model_with_warnings(&path, format)?;
+    let error = ParseError::refuse_feature("logical constraints and several objectives");
+    (logic.is_empty() && levels.is_empty())
+        .then_some(model)
+        .ok_or(error.add_location(&path.as_ref().to_string_lossy(), 0))
 }
 
 /// As [`read_model`], for callers that handle logical constraints and show warnings.
@@ -92,17 +97,20 @@ impl ParsedModel {
         format: Option<Format>,
         check_size: SizeCheck,
     ) -> Result<ParsedModel, ReadError> {
-        let (draft, logic) = lines::parse_limited_stream(input, file_name, check_size, |lines| {
-            let mut draft = match format.map_or_else(|| detect_format(lines), Ok)? {
-                Format::Mps => mps::parse_mps(lines),
-                Format::Lp => lp::parse_lp(lines),
-                format => or_library::parse_or_library(lines, format),
-            }?;
-            lines.check_size(draft.get_size())?;
-            let logic = draft.extract_logic()?;
-            Ok((draft, logic))
-        })?;
-        Ok(draft.build(file_name, logic))
+        let (draft, logic, levels) =
+            lines::parse_limited_stream(input, file_name, check_size, |lines| {
+                let mut draft = match format.map_or_else(|| detect_format(lines), Ok)? {
+                    Format::Mps => mps::parse_mps(lines),
+                    Format::Lp => lp::parse_lp(lines),
+                    format => or_library::parse_or_library(lines, format),
+                }?;
+                lines.check_size(draft.get_size())?;
+                let logic = draft.extract_logic()?;
+                let sense = draft.get_sense();
+                let levels = objectives::combine_objectives(&mut draft.objectives, sense)?;
+                Ok((draft, logic, levels))
+            })?;
+        Ok(draft.build(file_name, logic, levels))
     }
 }
 

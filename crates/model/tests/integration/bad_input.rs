@@ -92,13 +92,11 @@ fn unsupported_features_are_refused_by_name() {
         (mps(" S1 s 'MARKER' 'SOSORG'"), "SOS"),
         (mps("INDICATORS\n IFF c x 1"), "reverse"),
         (mps("GENCONS\n MAX g"), "general"),
-        ("ROWS\n N first 2 1 0 0\nENDATA".to_owned(), "prioritized"),
         (lp("+ [ x^2 ] / 2"), "quadratic"),
         (lp("\nst\n x * y <= 1"), "quadratic"),
         (lp("\nst\n c: b = 1 <-> x <= 1"), "reverse"),
         (lp("\nPartial Integers\n x >= 2"), "partial"),
         (lp("\nGeneral Constraints\n g: y = MAX ( x )"), "general"),
-        ("Minimize multi-objectives\n a: Priority=1\n x\nend".to_owned(), "prioritized"),
     ] {
         let error = get_error(&text, None);
         assert!(

@@ -2,7 +2,7 @@
 
 use std::io::Read;
 
-use shunter_model::{Format, ParsedModel, parse_model};
+use shunter_model::{Format, ObjectiveLevel, ParsedModel, parse_model};
 
 const INFINITY: f64 = f64::INFINITY;
 const GUROBI_HEADER: &str = "\\ LP format - for model browsing.\n";
@@ -75,18 +75,12 @@ fn free_keeps_an_upper_bound() {
 }
 
 #[test]
-fn scenarios_and_multiple_objectives_are_refused_by_name() {
+fn scenarios_are_refused_by_name() {
     for header in ["\\\n", GUROBI_HEADER] {
         for section in ["Subject To\n c: x <= 4", "Bounds\n x <= 4", "Generals\n x"] {
             let text = format!("{header}Maximize\n x\n{section}\nScenario a\nBounds\n x <= 2\nEnd");
             assert_refusal(text, 6, "multiple scenarios");
         }
-        assert_refusal(
-            format!("{header}Maximize multi-objectives\n a: Priority=2"),
-            2,
-            "objectives",
-        );
-        assert_refusal(format!("{header}Maximize\na:Priority=2 Weight=1\n x"), 3, "objectives");
         let text = format!(
             "{header}Maximize\n Scenario\nBounds\n Scenario <= 2\nGenerals\n Scenario\nEnd"
         );
@@ -269,4 +263,43 @@ fn compressed_file_is_read_unless_it_is_truncated() {
         assert_eq!(get_first_row(&parse_text(&bytes)), (7.0, INFINITY));
         assert!(parse_model(&bytes[..bytes.len() - 2], "model", None).is_err());
     }
+}
+
+#[test]
+fn objectives_of_one_priority_form_one_level() {
+    let lp = "Maximize multi-objectives\n a: Priority=1 Weight = -0.1\n 3 x + 4\n \
+              b:priority=2 AbsTol=1 \\ comment\n RelTol=0.5\n x + y\n c: Priority=2 AbsTol=2\n - x\nEnd";
+    let mps = "OBJSENSE MAX\nROWS\n N a 1 -0.1 0 0\n N b 2 1 1 0.5\n N c 2 1 2 0\nCOLUMNS\n \
+               x a 3 b 1\n x c -1\n y b 1\nRHS\n RHS a -4\nENDATA";
+    for text in [lp, &format!("{GUROBI_HEADER}{lp}"), &lp.replace(" multi-objectives", ""), mps] {
+        let ParsedModel { model, levels, warnings, .. } = parse_text(text);
+        let first = ObjectiveLevel::new("b + c", vec![(1, -1.0)], 0.0, -1.0);
+        let first = ObjectiveLevel { absolute_tolerance: 2.0, relative_tolerance: 0.5, ..first };
+        assert_eq!(levels, [first, ObjectiveLevel::new("a", vec![(0, 0.3)], 0.4, -1.0)]);
+        assert_eq!((&model.problem.objective[..], warnings.len()), (&[0.3, 0.0][..], 0));
+    }
+    let blended = parse_text("Minimize multi-objectives\n a:\n x\n b: Weight=2\n x + y\nEnd");
+    assert_eq!((&blended.model.problem.objective[..], blended.levels.len()), (&[3.0, 2.0][..], 0));
+}
+
+#[test]
+fn malformed_objectives_are_refused() {
+    for header in ["\\\n", GUROBI_HEADER] {
+        for (objectives, line_number, expected) in [
+            (" a: Priority=2", 3, "truncated"),
+            (" a: Priority=2 x + y\nEnd", 3, "next line"),
+            (" a: AbsTol=-1\n x\nEnd", 3, "tolerances of 0 or more"),
+            (" x\nEnd", 3, "name of an objective"),
+            (" a:\n x\nMinimize\n y\nEnd", 5, "second objective section"),
+            (&" a: Weight=1\n".repeat(101), 103, "limit of 100"),
+        ] {
+            assert_refusal(
+                format!("{header}Maximize multi-objectives\n{objectives}"),
+                line_number,
+                expected,
+            );
+        }
+    }
+    assert_refusal("ROWS\n N first 2 1 0 0\n N second\nENDATA", 3, "all N rows");
+    assert_refusal("ROWS\n N first 2 1 0 0\nCOLUMNS\n x first 1 first 2\nENDATA", 4, "two entries");
 }

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use shunter_client::{ApiError, LevelStatus, Upload};
 use shunter_ledger::{BlobHash, JobRecord, JobSpec, Level};
-use shunter_reformulate::{JobModel, ObjectiveLevel};
+use shunter_model::ObjectiveLevel;
+use shunter_reformulate::JobModel;
 use shunter_tree::is_bound_undercut;
 
 use super::{

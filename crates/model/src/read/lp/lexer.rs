@@ -120,6 +120,13 @@ impl<'a, 'b> Lexer<'a, 'b> {
         self.get_line().get(self.text_end..).unwrap_or_default()
     }
 
+    pub fn get_text_and_rest(&self) -> &[u8] {
+        self.get_line()
+            .get(self.text_start..)
+            .filter(|_| self.token != Token::EndOfFile)
+            .unwrap_or_default()
+    }
+
     pub fn is_unindented(&self) -> bool {
         self.text_start == 0
     }
@@ -184,6 +191,11 @@ impl<'a, 'b> Lexer<'a, 'b> {
 
     pub fn skip_keyword(&mut self, keyword: Keyword) -> ParseResult {
         self.position = keyword.end;
+        self.advance_token()
+    }
+
+    pub fn skip_line(&mut self) -> ParseResult {
+        self.position = usize::MAX;
         self.advance_token()
     }
 

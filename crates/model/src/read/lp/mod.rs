@@ -6,6 +6,7 @@ mod columns;
 mod keywords;
 mod lexer;
 mod logic;
+mod objectives;
 pub(super) mod row_names;
 
 use foldhash::HashMap;
@@ -18,7 +19,7 @@ use self::{
 use super::{
     decimal_sum::DecimalSum,
     draft::{Layout, ModelDraft},
-    error::{MULTIPLE_OBJECTIVES, ParseError, ParseResult, QUADRATIC, SCENARIOS, bail, try_push},
+    error::{ParseError, ParseResult, QUADRATIC, SCENARIOS, bail, try_push},
     lines::LineReader,
     logic_draft::parse_set_order,
     text::{check_bounds, check_coefficient, is_keyword, normalize_bound},
@@ -123,7 +124,9 @@ impl LpParser<'_, '_> {
                 return self.finish_columns();
             }
             if matches!(keyword.section, Section::Minimize | Section::Maximize) {
-                return Err(ParseError::refuse_feature(MULTIPLE_OBJECTIVES));
+                bail!(
+                    "a second objective section; list all objectives after \"Minimize multi-objectives\""
+                );
             }
             while self.get_keyword().is_none() && self.lexer.token != Token::EndOfFile {
                 if self.is_at_scenario() {
@@ -174,6 +177,14 @@ impl LpParser<'_, '_> {
 
     fn is_at_column(&self) -> bool {
         self.lexer.token == Token::Name && self.get_keyword().is_none() && !self.is_at_infinity()
+    }
+
+    fn parse_label(&mut self) -> ParseResult<Option<Vec<u8>>> {
+        if self.lexer.token != Token::Label {
+            return Ok(None);
+        }
+        let label = self.lexer.get_text().to_vec();
+        self.lexer.advance_token().map(|()| Some(label))
     }
 
     fn parse_signs(&mut self) -> ParseResult<f64> {
@@ -263,33 +274,6 @@ impl LpParser<'_, '_> {
         Ok(())
     }
 
-    fn parse_objective(&mut self) -> ParseResult {
-        let is_objective =
-            |keyword: &Keyword| matches!(keyword.section, Section::Minimize | Section::Maximize);
-        let Some(keyword) = self.get_keyword().filter(is_objective) else {
-            return self.lexer.reject_token("Minimize or Maximize (CPLEX LP, not lp_solve LP)");
-        };
-        self.draft.is_maximization = keyword.section == Section::Maximize;
-        self.lexer.skip_keyword(keyword)?;
-        if !self.lexer.starts_line
-            && is_keyword(self.lexer.get_text(), &["multi", "multi-objectives"])
-        {
-            return Err(ParseError::refuse_feature(MULTIPLE_OBJECTIVES));
-        }
-        if self.lexer.token == Token::Label {
-            self.lexer.advance_token()?;
-        }
-        let (text, rest) = (self.lexer.get_text(), self.lexer.get_rest());
-        if text.starts_with(b"Priority=") || text == b"Priority" && rest.starts_with(b"=") {
-            return Err(self.lexer.locate_error(ParseError::refuse_feature(MULTIPLE_OBJECTIVES)));
-        }
-        self.draft.objective_offset = check_coefficient(self.parse_expression(false)?.to_f64())?;
-        for (column, cost) in &self.terms {
-            self.draft.objective[*column] = check_coefficient(cost.to_f64())?;
-        }
-        Ok(())
-    }
-
     /// Parses `[LIMIT RELATION] EXPRESSION [RELATION LIMIT]` with at least one relation.
     fn parse_statement(&mut self, has_label: bool) -> ParseResult<Statement> {
         let mut interval = Interval::default();
@@ -344,10 +328,7 @@ impl LpParser<'_, '_> {
             }
             Some((section, _)) => section == Section::Bounds && !self.lexer.is_generated,
         };
-        let label = (self.lexer.token == Token::Label).then(|| self.lexer.get_text().to_vec());
-        if label.is_some() {
-            self.lexer.advance_token()?;
-        }
+        let label = self.parse_label()?;
         let row = self.draft.row_lower.len();
         let mut statement = self.parse_statement(label.is_some())?;
         if self.lexer.token == Token::Implies {

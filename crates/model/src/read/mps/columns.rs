@@ -36,6 +36,12 @@ impl MpsParser {
                     let count = column as u32 + 1;
                     std::mem::replace(&mut self.last_column_counts[row], count) == count
                 }
+                RowTarget::Prioritized(index) => {
+                    let entries = &mut self.draft.objectives[index].entries;
+                    let has_entry = entries.last().is_some_and(|entry| entry.0 == column);
+                    try_push(entries, (column, check_coefficient(value)?))?;
+                    has_entry
+                }
                 RowTarget::Dropped => false,
             };
             if is_duplicate {

@@ -16,10 +16,11 @@ use self::{
 use super::{
     decimal_sum::add_decimals,
     draft::ModelDraft,
-    error::{MULTIPLE_OBJECTIVES, ParseError, ParseResult, bail, try_push},
+    error::{ParseError, ParseResult, bail, try_push},
     escapes::parse_escape_comment,
     lines::LineReader,
     names::PREFETCH_BATCH_SIZE,
+    objectives::add_objective,
     text::{
         check_bounds, check_coefficient, check_line_spacing, check_visible, decode_text,
         is_keyword, normalize_bound, parse_number, quote_text, split_words,
@@ -45,6 +46,8 @@ const UNIT_THRESHOLD_WARNING: &str = "an SC bound without an LO bound has the th
 #[derive(Clone, Copy)]
 enum RowTarget {
     Objective,
+    /// An index into the objectives of a file with priorities.
+    Prioritized(usize),
     Dropped,
     Constraint(usize),
 }
@@ -231,9 +234,10 @@ impl MpsParser {
         let &[kind @ (b'N' | b'L' | b'G' | b'E')] = kind.to_ascii_uppercase().as_slice() else {
             bail!("row type {} is not N, L, G or E", quote_text(kind));
         };
-        if kind == b'N' && rest.len() == 4 && rest.iter().all(|field| parse_number(field).is_ok()) {
-            return Err(ParseError::refuse_feature(MULTIPLE_OBJECTIVES));
-        }
+        let numbers =
+            rest.iter().map_while(|field| parse_number(field).ok().filter(|_| kind == b'N'));
+        let attributes = <[f64; 4]>::try_from(Vec::from_iter(numbers)).ok();
+        let rest = &rest[attributes.map_or(0, |attributes| attributes.len())..];
         if let Some(field) = rest.first().filter(|field| !is_comment(field)) {
             bail!("unexpected field {} after row {}", quote_text(field), quote_text(name));
         }
@@ -241,9 +245,19 @@ impl MpsParser {
             bail!("row {} is defined twice", quote_text(name));
         }
         if kind == b'N' {
+            if self.draft.free_rows.count_names() > 0
+                && attributes.is_some() == self.draft.objectives.is_empty()
+            {
+                bail!(
+                    "row {}: either all N rows have a priority, a weight and two tolerances, or none has",
+                    quote_text(name)
+                );
+            }
             self.draft.free_rows.insert_name(name)?;
             self.draft.encoding.check_text(name)?;
-            if **self.objective_name.get_or_insert_with(|| name.into()) != *name {
+            if let Some(attributes) = attributes {
+                add_objective(&mut self.draft.objectives, name, attributes)?;
+            } else if **self.objective_name.get_or_insert_with(|| name.into()) != *name {
                 self.draft.add_warning(FREE_ROW_WARNING, self.line_number, name);
             }
             return Ok(());
@@ -261,7 +275,10 @@ impl MpsParser {
             return Some(RowTarget::Constraint(row));
         }
         let is_objective = self.objective_name.as_deref() == Some(name);
-        self.draft.free_rows.find_index(name)?;
+        let index = self.draft.free_rows.find_index(name)?;
+        if index < self.draft.objectives.len() {
+            return Some(RowTarget::Prioritized(index));
+        }
         Some(if is_objective { RowTarget::Objective } else { RowTarget::Dropped })
     }
 
@@ -302,6 +319,9 @@ impl MpsParser {
             match (row, self.section) {
                 (RowTarget::Constraint(row), _) => {
                     self.set_row_value(row, normalize_bound(value))?
+                }
+                (RowTarget::Prioritized(index), Section::RightHandSide) => {
+                    self.draft.objectives[index].offset = 0.0 - check_coefficient(value)?;
                 }
                 (RowTarget::Objective, Section::RightHandSide) => {
                     self.draft.objective_offset = 0.0 - check_coefficient(value)?;

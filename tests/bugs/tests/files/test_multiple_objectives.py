@@ -1,0 +1,46 @@
+"""Prioritized objectives, in the files that Gurobi, CPLEX and Xpress write."""
+
+from pathlib import Path
+
+import pytest
+
+from support.readers import run_shunter
+
+INPUT_DIRECTORY = Path(__file__).parent / "data/multiple_objectives"
+
+
+def solve_levels(directory, name, *options):
+    _, job, _ = run_shunter(directory, "solve", INPUT_DIRECTORY / name, *options)
+    assert job.get("status") == "optimal", job
+    assert job["objective"] == job["levels"][-1]["objective"]
+    return {level["name"]: level["objective"] for level in job["levels"]}
+
+
+@pytest.mark.parametrize("name", ["gurobi.lp", "xpress.lp", "control.mps"])
+def test_two_levels(directory, name):
+    assert list(solve_levels(directory, name).values()) == [10, 2]
+
+
+@pytest.mark.parametrize("name", ["blended_gurobi.lp", "blended_gurobi.mps", "blended_cplex.lp"])
+def test_weights_constants_and_tolerances(directory, name):
+    """Gurobi 13 also ends with 8 freight trains, 3 passenger trains and 20.5 crews."""
+    assert solve_levels(directory, name) == {"tonnes": 20, "seats + wear": 4, "staffing": -24.5}
+
+
+def test_violation_ranks_before_all_objectives(directory):
+    (directory / "fix.sol").write_text("passenger 10\ncrews 14\n")
+    options = ["--fix", directory / "fix.sol", "--relax-rows", "staff"]
+    expected = {"violation": 1, "tonnes": 10, "seats + wear": 20, "staffing": -18}
+    assert solve_levels(directory, "blended_cplex.lp", *options) == expected
+
+
+def test_operations_that_would_drop_a_level_are_refused(directory):
+    for command, *options in [
+        ["solve", "--relax-rows", "paths=5"],
+        ["solve", "--count"],
+        ["convert", directory / "model.mps"],
+    ]:
+        exit_code, error, _ = run_shunter(
+            directory, command, INPUT_DIRECTORY / "gurobi.lp", *options
+        )
+        assert exit_code == 2 and "several objectives" in error["message"], error
