@@ -28,6 +28,17 @@ def test_solve_passes_start_fix_cutoff_and_deadline(small_model, endless_model, 
     assert shunter.solve(endless_model, deadline=deadline, **location).job.status == "time_limit"
 
 
+def test_solve_passes_the_feasibility_tolerance(tmp_path, location):
+    model = tmp_path / "thirds.lp"
+    model.write_text("Min\n x\nst\n whole: 0.333333 x >= 1\nGeneral\n x\nEnd\n")
+    assert shunter.solve(model, **location).values == {"x": 3}
+    assert shunter.solve(model, feasibility_tolerance=0, **location).values == {"x": 4}
+
+    with pytest.raises(shunter.ShunterError, match=r"0 to 0\.01") as raised:
+        shunter.solve(model, feasibility_tolerance=0.5, **location)
+    assert raised.value.code == "bad_input"
+
+
 def test_solve_passes_the_decomposition_file(tmp_path, location):
     model, blocks = tmp_path / "regions.lp", tmp_path / "regions.dec"
     model.write_text("Min\n x + y\nst\n north: 2 x >= 1\n south: 2 y >= 3\nGeneral\n x y\nEnd\n")

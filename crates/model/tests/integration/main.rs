@@ -2,6 +2,7 @@
 
 mod ambiguous_text;
 mod bad_input;
+mod blob_lists;
 mod conversion;
 mod decomposition_files;
 mod dialects;
