@@ -1,5 +1,7 @@
 # Tolerances in presolve, propagation and cuts
 
+[canonical-model.md](canonical-model.md) describes the design that replaced these tolerances.
+
 ## Problem
 
 `5657.206 a + 68845.32 c - 5036.611 b = 13769064` holds at c = 200, and presolve proved it infeasible: the quotient

@@ -5,9 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use shunter_model::{
-    AllowanceOptions, Array, Logic, MAX_ALLOWANCE, Problem, apply_allowances, describe_conflict,
-};
+use shunter_model::{AllowanceOptions, Array, Logic, Problem, apply_allowances, describe_conflict};
 use shunter_presolve::{Mode, Options, presolve};
 use shunter_reformulate::JobModel;
 use shunter_relax::{Limits, LpStatus, Simplex};
@@ -16,7 +14,9 @@ use crate::relaxation::PRIMAL_TOLERANCE_FACTOR;
 
 /// After this long, a conflict keeps its remaining redundant constraints.
 const FILTER_TIMEOUT: Duration = Duration::from_secs(10);
-const SMALL_CONFLICT_NOTE: &str = "; they conflict by at most 1e-6 each, so a larger --feasibility-tolerance may admit a solution";
+/// A coefficient that is rounded to 6 places causes this error at a value of 20.
+const SMALL_CONFLICT_LIMIT: f64 = 1e-5;
+const SMALL_CONFLICT_NOTE: &str = "; they conflict by at most 1e-5 each, so a larger --feasibility-tolerance may admit a solution";
 
 /// Returns the message and the rows of an infeasible job. `method` proved that `rows` of its linear model conflict.
 pub fn explain_conflict(
@@ -41,7 +41,7 @@ pub fn explain_conflict(
     (describe_conflict(method, &model.linear.row_names, &rows) + note, rows)
 }
 
-/// Returns whether the proof that `rows` conflict fails once each of them gets a further 1e-6.
+/// Returns whether the proof that `rows` conflict fails once each of them gets a further [`SMALL_CONFLICT_LIMIT`].
 fn is_conflict_small(
     problem: &Problem,
     rows: &[usize],
@@ -49,7 +49,7 @@ fn is_conflict_small(
 ) -> bool {
     let subsystem = problem.extract_subsystem(rows, &problem.column_lower, &problem.column_upper);
     let options =
-        AllowanceOptions { feasibility_tolerance: Some(MAX_ALLOWANCE), fixings: Vec::new() };
+        AllowanceOptions { feasibility_tolerance: Some(SMALL_CONFLICT_LIMIT), fixings: Vec::new() };
     !is_infeasible(&apply_allowances(&subsystem, &Logic::default(), &options).0)
         && is_infeasible(&subsystem)
 }

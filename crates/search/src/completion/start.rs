@@ -4,10 +4,7 @@ use shunter_acceptance::accept_solution;
 use shunter_model::Problem;
 use shunter_tree::get_optimality_tolerance;
 
-use super::{
-    accept_vertex, complete_solution, get_negligible_gap, is_objective_accurate,
-    optimize_completion,
-};
+use super::{accept_vertex, complete_solution, get_negligible_gap, optimize_completion};
 use crate::accurate_lp::AccurateResult;
 
 /// An accepted solution with the integer values of a start.
@@ -20,7 +17,7 @@ pub struct CompletedStart {
     pub is_within_limit: bool,
 }
 
-/// Keeps `values` if they are a solution with an accurate objective. `None` proves nothing.
+/// Keeps `values` if they are a solution, and their completion confirms its objective. `None` proves nothing.
 pub fn complete_start(
     problem: &Problem,
     mut values: Vec<f64>,
@@ -28,10 +25,12 @@ pub fn complete_start(
     should_stop: &dyn Fn() -> bool,
 ) -> Option<CompletedStart> {
     let given_objective = accept_solution(problem, &mut values).ok();
-    let mut solution = match given_objective.filter(|_| is_objective_accurate(problem, &values)) {
-        Some(objective) => (objective, values),
-        None => complete_solution(problem, values, should_stop)?,
-    };
+    let mut solution = complete_solution(problem, values.clone(), should_stop)?;
+    if let Some(given) =
+        given_objective.filter(|&given| solution.0 <= given + get_negligible_gap(given))
+    {
+        solution = (given, values);
+    }
     let limit = objective_limit.unwrap_or(f64::INFINITY);
     let meets_limit = |(objective, values): &(f64, Vec<f64>)| {
         *objective <= limit || problem.is_objective_within(values, limit)
