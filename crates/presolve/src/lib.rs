@@ -42,6 +42,7 @@ mod sparsification;
 mod structure;
 mod substitution;
 mod symmetry;
+mod total_ranges;
 mod working;
 
 use std::sync::atomic::AtomicBool;

@@ -1,13 +1,17 @@
 //! Arithmetic that is exact on decimal numbers, and otherwise bounds its error.
 //!
-//! An `f64` stands for the decimal number of at most 15 digits that rounds to it, if there is one.
-//! So `0.3 - 0.1` is `0.2` without error, and a reduced row is as accurate as the user's own.
+//! An `f64` stands for the shortest decimal number that rounds to it. Results of up to 15 digits are exact,
+//! so `0.3 - 0.1` is `0.2` without error, and a reduced row is as accurate as the user's own.
 
 use std::ops::{Add, Div, Mul, Neg, Sub};
 
 use shunter_defects::Defect;
-use shunter_model::{EXACT_INTEGER_LIMIT, is_integer};
+use shunter_model::{EXACT_INTEGER_LIMIT, add_decimals, is_integer};
 
+use crate::activity::NEGLIGIBLE_ERROR;
+
+/// A sum below this share of its terms is worth the time of arbitrary precision.
+const CANCELLATION_SHARE: f64 = 0.01;
 const MAX_PLACE_COUNT: u32 = 12;
 /// Distinct decimal numbers with a smaller mantissa round to distinct `f64` values.
 const MANTISSA_LIMIT: f64 = 1e15;
@@ -86,7 +90,7 @@ pub fn is_multiple(value: f64, divisor: f64) -> bool {
         || is_integer(value / divisor) && (Number::from(value) / divisor).error == 0.0
 }
 
-/// An exact result lies within `error` of a number that rounds to `value`.
+/// An exact result lies within `error` of the number that `value` stands for.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Number {
     pub value: f64,
@@ -163,7 +167,14 @@ impl<T: Into<Self>> Add<T> for Number {
             sum.into()
         } else {
             let error = f64::EPSILON * (left.abs().midpoint(right.abs()) + sum.abs());
-            Self::apply_operation([left, right], Decimal::add_decimal, sum, error)
+            let result = Self::apply_operation([left, right], Decimal::add_decimal, sum, error);
+            // After a cancellation, the digits beyond the 15th would be most of the error.
+            if result.error > NEGLIGIBLE_ERROR && sum.abs() < CANCELLATION_SHARE * left.abs() {
+                let value = add_decimals(left, right);
+                Self { value, error: f64::EPSILON * value.abs() }
+            } else {
+                result
+            }
         };
         result.add_error(self.error + other.error)
     }
@@ -253,6 +264,13 @@ mod tests {
         assert_eq!(Number::from(68_845.32) * 200.0, 13_769_064.0.into());
         assert_eq!(Number::from(0.194) / 0.097, 2.0.into());
         assert_eq!(Number::from(f64::INFINITY) - Number::from(1.0) / 3.0, f64::INFINITY.into());
+    }
+
+    #[test]
+    fn cancellation_keeps_the_digits_of_a_long_number() {
+        let difference = Number::from(2e9) - 1_999_999_996.320_086_5;
+        assert_eq!(difference.value, 3.679_913_5);
+        assert!(difference.error < 1e-15);
     }
 
     #[test]

@@ -16,6 +16,8 @@ const DENOMINATORS: [f64; 4] = [1.0, 60.0, 6720.0, 240_000.0];
 
 /// Coefficient tightening creates no smaller coefficient.
 const MIN_EXCESS: f64 = 1e-3;
+/// With more decimal places, the exact scaling of a side could overflow.
+const MAX_SIDE_PLACE_COUNT: i32 = 22;
 
 /// Returns a multiplier that turns `values` into coprime integers, up to representation error.
 pub fn find_integral_scale(values: impl Iterator<Item = f64> + Clone) -> Option<(f64, f64)> {
@@ -50,12 +52,13 @@ fn scale_upper_side(side: f64, shift: f64, denominator: f64, divisor: f64) -> f6
     } else if (shift, denominator, divisor) == (0.0, 1.0, 1.0) {
         return side.floor();
     }
-    let Some(Decimal { mantissa, place_count }) = Decimal::from_float(side) else {
+    let shunter_model::Decimal { mantissa, exponent } = shunter_model::Decimal::from_f64(side);
+    if !(-MAX_SIDE_PLACE_COUNT..=0).contains(&exponent) {
         return derive_bound(0.0, divisor / denominator, side + shift, true);
-    };
+    }
     // Only the remainder is rounded, so that a large side admits no further integers.
-    let (numerator, step) =
-        (mantissa * denominator as i128, divisor as i128 * 10i128.pow(place_count));
+    let numerator = i128::from(mantissa) * denominator as i128;
+    let step = divisor as i128 * 10i128.pow(exponent.unsigned_abs());
     let fraction = numerator.rem_euclid(step) as f64 / step as f64;
     let carry = match shift {
         0.0 => 0.0,
@@ -119,7 +122,7 @@ impl WorkingProblem<'_> {
     }
 
     /// Returns whether the column bounds imply `sign * a x <= side`, up to a negligible rounding error.
-    fn is_side_redundant(&self, row: usize, activity: &RowActivity, sign: f64) -> bool {
+    pub fn is_side_redundant(&self, row: usize, activity: &RowActivity, sign: f64) -> bool {
         let (side, row_error) = (self.rows[row].get_side(sign), self.rows[row].error);
         let maximum = activity.get_maximum_bound(sign);
         let sum_error = activity.get_minimum(-sign).finite_part.get_error();

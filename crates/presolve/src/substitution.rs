@@ -280,6 +280,9 @@ impl WorkingProblem<'_> {
                 self.remove_slack_column(column);
                 continue;
             }
+            if self.is_cost_total(column) && self.convert_total_range_to_equality(column) {
+                activities.invalidate_column(self, column);
+            }
             let pivots = self.list_pivot_rows(column);
             if pivots.is_empty()
                 || self.is_switch(column)
@@ -360,7 +363,7 @@ impl WorkingProblem<'_> {
     }
 
     /// Returns whether `row` implies the upper bound of `direction * x`, up to its outward rounding.
-    fn implies_bound(
+    pub fn implies_bound(
         &mut self,
         row: usize,
         activity: &RowActivity,

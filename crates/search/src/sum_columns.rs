@@ -12,6 +12,8 @@ use crate::sources::relax_cost_totals;
 const MIN_TERM_COUNT: usize = 3;
 /// A model with more such rows is a network, whose LP the further rows would only slow down.
 const MAX_UNBOUNDED_SUM_COUNT: usize = 200;
+/// Branching enumerates the values of narrower columns quickly enough.
+const MIN_WIDE_RANGE: f64 = 50.0;
 
 /// `(column, coefficient)`.
 type Terms = Vec<(usize, f64)>;
@@ -40,7 +42,7 @@ pub(crate) fn append_sum_columns(presolved: &mut Presolved, sums: &[SparseVector
 }
 
 /// Appends a column for the sum of the unbounded integer columns of each row in which they can cancel, and
-/// for each such sum that several rows imply.
+/// for each such sum that several rows imply. Wide columns count too in [`find_balance_sum`].
 /// A branch on one of them can leave the LP's objective unchanged for ever, and one on the sum cannot.
 pub(crate) fn append_unbounded_sums(presolved: &mut Presolved) {
     let Presolved { problem, is_implied_integer, row_blocks, cardinality_column, .. } = presolved;
@@ -51,7 +53,13 @@ pub(crate) fn append_unbounded_sums(presolved: &mut Presolved) {
         relaxation.as_ref().is_some_and(|relaxation| relaxation.is_total(column))
     };
     let rows = (0..problem.row_count()).filter(|&row| !problem.get_row(row).iter().any(is_total));
-    let (rows, mut sums): (Vec<_>, Vec<_>) = rows.filter_map(find_sum).unzip();
+    let mut row_sums = Vec::from_iter(rows.clone().filter_map(find_sum));
+    let balance_sums = rows.filter_map(|row| Some((row, find_balance_sum(problem, row)?)));
+    let balance_sums = Vec::from_iter(balance_sums.filter(|&(row, _)| find_sum(row).is_none()));
+    if row_sums.len() + balance_sums.len() <= MAX_UNBOUNDED_SUM_COUNT {
+        row_sums.extend(balance_sums);
+    }
+    let (rows, mut sums): (Vec<_>, Vec<_>) = row_sums.into_iter().unzip();
     for terms in implied::find_implied_sums(problem) {
         let negated = Terms::from_iter(terms.iter().map(|&(column, value)| (column, -value)));
         if sums.len() < MAX_UNBOUNDED_SUM_COUNT
@@ -101,6 +109,25 @@ fn find_unbounded_sum(problem: &Problem, is_implied_integer: &[bool], row: usize
     let replacement = is_exact.then_some((row, divisor / denominator));
     let terms = terms.iter().map(|&(column, value)| (column, scale(value).round())).collect();
     (!is_redundant).then_some(Sum { terms, replacement })
+}
+
+/// Returns the sum of the wide integer columns of an equation, if they have one weight and their sum cannot
+/// meet its side. A branch on one of them only moves the fraction to the next, for each of its values.
+fn find_balance_sum(problem: &Problem, row: usize) -> Option<Sum> {
+    problem.is_narrow_row(row).then_some(())?;
+    let is_wide = |&(column, _): &(usize, f64)| {
+        problem.is_integer[column]
+            && problem.column_upper[column] - problem.column_lower[column] >= MIN_WIDE_RANGE
+    };
+    let (terms, others): (Terms, Terms) = problem.get_row(row).iter().partition(is_wide);
+    let weight = terms.get(1)?.1.abs();
+    (terms.iter().all(|term| term.1.abs() == weight)
+        && !is_integer(problem.row_upper[row] / weight)
+        && others.iter().any(|term| !problem.is_integer[term.0]))
+    .then(|| Sum {
+        terms: terms.iter().map(|&(column, value)| (column, value.signum())).collect(),
+        replacement: Some((row, weight)),
+    })
 }
 
 /// `sums` has the columns of `presolved`.

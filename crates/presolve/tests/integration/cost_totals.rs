@@ -4,7 +4,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_acceptance::accept_solution;
 use shunter_model::{Problem, ProblemBuilder};
-use shunter_presolve::CostRelaxation;
+use shunter_presolve::{CostRelaxation, Mode, Options, presolve};
 
 const TERM_COUNT: usize = 1200;
 const INFINITY: f64 = f64::INFINITY;
@@ -90,5 +90,41 @@ fn vehicle_counts_and_excess_columns_are_no_totals() {
             builder.add_row(-INFINITY, side, entries);
         }
         assert_eq!(CostRelaxation::from_problem(&builder.build()), None);
+    }
+}
+
+#[test]
+fn total_with_an_allowance_is_substituted_unless_its_bound_can_bind() {
+    const COLUMN_COUNT: usize = 12_000;
+    const ALLOWANCE: f64 = 9.99e-7;
+    for (sign, has_demand) in [(1.0, true), (-1.0, true), (1.0, false), (-1.0, false)] {
+        let (mut builder, mut random) =
+            (ProblemBuilder::default(), Xoshiro256PlusPlus::seed_from_u64(1));
+        let mut terms = Vec::from_iter((0..COLUMN_COUNT).map(|_| {
+            let cost = f64::from(random.random_range(1_000_000..9_000_000)) / 1e6;
+            (builder.add_column(0.0, 0.0, 1.0, true), cost)
+        }));
+        let limit = sign * INFINITY;
+        let total = builder.add_column(sign, limit.min(0.0), limit.max(0.0), false);
+        terms.push((total, -sign));
+        builder.add_row(-ALLOWANCE, ALLOWANCE, terms);
+        for row in 0..COLUMN_COUNT {
+            let mut entries =
+                [0, 1, 5, 17].map(|shift| ((row + shift) % COLUMN_COUNT, 1.0)).to_vec();
+            if !has_demand {
+                entries.push((builder.add_column(3.0, 0.0, 1.0, true), 1.0));
+            }
+            builder.add_row(1.0, INFINITY, entries);
+        }
+        let options = Options::new(Mode::Full);
+        let presolved = presolve(&builder.build(), &options, &Default::default()).unwrap();
+        let has_total = (0..presolved.problem.column_count())
+            .any(|column| presolved.postsolve.get_original_column(column) == Some(total));
+        assert_eq!(has_total, !has_demand, "sign={sign}");
+        let values = presolved.postsolve.restore_solution(&presolved.problem.column_upper);
+        if has_demand {
+            let objective = presolved.problem.compute_objective(&presolved.problem.column_upper);
+            assert!((sign * values[total] - objective).abs() < 1e-8, "sign={sign}");
+        }
     }
 }

@@ -55,6 +55,14 @@ fn narrow_ranges_and_domains_keep_their_amplified_optimum() {
 }
 
 #[test]
+fn count_keeps_a_row_whose_rounding_error_spans_an_integer() {
+    let text = "min; x; st; 95.1 x - 79.9 y <= 797886485859276;
+        bounds; 10000000000000 <= x <= 10000000000003; y = 1916314319661; general; x y";
+    let reduced = run_presolve(text, Mode::CountPreserving).unwrap().problem;
+    assert!(reduced.row_count() == 1 || reduced.column_upper[0] == 1e13 + 1.0, "{reduced:?}");
+}
+
+#[test]
 fn nearly_redundant_rows_and_bounds_still_bind() {
     for (text, expected) in [
         ("min; -1e6 x - 2e6 y; st; x + y <= 1.9999999995; bounds; x <= 1; y <= 1", -2999999.9995),

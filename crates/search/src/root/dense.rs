@@ -82,7 +82,13 @@ fn is_precision_sufficient(problem: &Problem) -> bool {
         !problem.is_integer[column]
             && problem.get_column(column).values.iter().any(|value| value.abs() > 1e5)
     };
-    let is_big_m_unresolved = has_big_m_row(problem) && has_wide_integer_column(problem)
+    let is_unbounded_integer = |column: usize| {
+        problem.is_integer[column]
+            && (problem.column_upper[column] - problem.column_lower[column]).is_infinite()
+    };
+    let is_big_m_unresolved = has_big_m_row(problem)
+        && (has_wide_integer_column(problem)
+            || (0..problem.column_count()).any(is_unbounded_integer))
         || has_row_with_several_big_m_terms(problem);
     !has_huge_bound(problem)
         && !has_huge_penalty(problem)
