@@ -36,6 +36,8 @@ impl RoundedPoint {
     ) -> Self {
         let (mut values, mut fractional_columns, mut integers) = (vec![], vec![], vec![]);
         for (column, (value, penalty)) in iterate.zip(penalties).enumerate() {
+            // A diverged iterate overflows, and an infinite bound would not limit it.
+            let value = if value.is_finite() { value } else { 0.0 };
             let is_fractional = penalty.is_fractional(value);
             let mut value =
                 f64::from(value).max(model.column_lower[column]).min(model.column_upper[column]);
