@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 LIST_DIRECTORY = Path(__file__).resolve().parent.parent / "lists"
+CANONICAL_OPTIMA_PATH = Path(__file__).parents[1] / "lists" / "canonical_optima.csv"
 
 
 class UsageError(Exception):
@@ -19,6 +20,8 @@ class Reference:
 
     status: str
     objective: float | None
+    # How far the allowances of the canonical model move `objective` from the published value.
+    allowance_gain: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -37,10 +40,14 @@ def read_catalog(directory: Path) -> dict[Path, Instance]:
     catalog_path = directory / "optima.csv"
     if not catalog_path.exists():
         return {}
+    canonical_rows = csv.DictReader(CANONICAL_OPTIMA_PATH.read_text().splitlines())
+    canonical_optima = {row["file"]: float(row["objective"]) for row in canonical_rows}
     catalog = {}
     for row in csv.DictReader(catalog_path.read_text().splitlines()):
         path = (directory / row["file"]).resolve()
         reference = Reference(row["status"], float(row["objective"]) if row["objective"] else None)
+        if (optimum := canonical_optima.get(row["file"])) is not None:
+            reference = Reference(row["status"], optimum, abs(optimum - float(row["objective"])))
         name = re.sub(r"(\.(mps|lp|txt|gz))+$", "", row["file"])
         catalog[path] = Instance(name, path, row["format"], reference)
     return catalog

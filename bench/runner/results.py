@@ -107,7 +107,13 @@ class Checker:
             errors.append(f"objective={objective} on an infeasible model")
         if expected == "unbounded" and bound is not None:
             errors.append(f"bound={bound} on an unbounded model")
-        if best is not None and bound is not None and self.is_better(best, bound):
+        # A peer bounds the literal model.
+        gain = self.reference.allowance_gain if self.reference and result.is_peer else 0.0
+        if (
+            best is not None
+            and bound is not None
+            and self.is_better(best, bound - self.sign * gain)
+        ):
             errors.append(f"bound={bound} excludes the feasible objective {best}")
         optimum = self.reference.objective if self.reference and expected == "optimal" else None
         if optimum is not None and objective is not None and self.is_better(objective, optimum):

@@ -27,6 +27,14 @@ def test_valid_answers_pass():
     assert find_errors("time_limit", None, None, None) == ""
 
 
+@pytest.mark.parametrize(("solver", "is_valid"), [("highs", True), ("shunter", False)])
+def test_only_a_peer_may_bound_the_literal_model(solver, is_valid):
+    checker = Checker(parse_numbers(KNAPSACK, "pisinger"), Reference("optimal", 1e10, 1.0))
+    result = Result("knapsack", solver, 1, 10.0, 0.0, "time_limit", 1.0, None, 1e10 - 1)
+    checker.check_claims(result)
+    assert (not result.errors) == is_valid
+
+
 @pytest.mark.parametrize(
     ("answer", "expected"),
     [

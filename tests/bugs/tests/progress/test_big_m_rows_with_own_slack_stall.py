@@ -5,8 +5,6 @@
 
 import random
 
-import pytest
-
 from support.cpu_time import solve_within_cpu_limit
 
 EXPECTED_OBJECTIVE = 555.35752
@@ -36,7 +34,6 @@ def format_model(big_m):
     return "\n".join([*lines, "Binaries", *binaries, "End", ""])
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="The bound stalls")
 def test_big_m_rows_with_own_slack_stall(directory, is_control):
     model_path = directory / "model.lp"
     model_path.write_text(format_model(1000 if is_control else 10**9))

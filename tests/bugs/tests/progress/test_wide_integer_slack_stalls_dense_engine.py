@@ -5,8 +5,6 @@
 
 import itertools
 
-import pytest
-
 from support.solves import solve_model
 
 RELEASE_TIMES = [43100, 49500, 14600, 22900]
@@ -52,6 +50,5 @@ def test_wide_integer_slack_stalls_dense_engine(directory, is_control):
     assert_schedule_is_solved(directory, upper_bound, upper_bound)
 
 
-@pytest.mark.xfail(reason="An infinite range does not count as wide", raises=AssertionError)
 def test_unbounded_integer_slack_stalls_dense_engine(directory, is_control):
     assert_schedule_is_solved(directory, 10**6 if is_control else 10**8, "inf")
