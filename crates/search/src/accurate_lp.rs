@@ -5,7 +5,9 @@ use shunter_relax::{Basis, CertifiedBound, ExactResult, Limits, LpStatus, Simple
 
 /// The factor on the changes in each round of refinement, which divides the primal tolerance of 1e-7.
 /// A power of two rounds nothing.
-const MAGNIFICATIONS: [f64; 3] = [1.0, (1u64 << 17) as f64, (1u64 << 34) as f64];
+const MAGNIFICATIONS: [f64; 3] = [1.0, (1u64 << 24) as f64, (1u64 << 48) as f64];
+/// The simplex method cannot meet its tolerance if the magnified rounding error of a value exceeds this.
+const MAX_MAGNIFIED_ERROR: f64 = 1e4;
 /// Bounds the error of a decimal sum in twice the working precision, relative to its terms and their count.
 const DECIMAL_SUM_ERROR: f64 = 8.0 * f64::EPSILON * f64::EPSILON;
 
@@ -82,6 +84,9 @@ pub(crate) fn refine_solution(
     let mut basis = basis.map(|basis| basis.select_variables(&Vec::from_iter(variables.map(Some))));
     let mut result = AccurateResult::Undecided;
     for magnification in MAGNIFICATIONS {
+        let largest_value = columns.iter().map(|&column| values[column].abs()).fold(1.0, f64::max);
+        let max_magnification = MAX_MAGNIFIED_ERROR / (f64::EPSILON * largest_value);
+        let magnification = magnification.min(max_magnification.log2().floor().exp2().max(1.0));
         let mut lp = Simplex::new(&build_change_problem(problem, &values, &columns, magnification));
         basis.iter().for_each(|basis| lp.set_basis(basis));
         let status = lp.solve(&Limits { should_stop: Some(should_stop), ..Limits::default() });

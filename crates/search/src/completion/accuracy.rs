@@ -11,6 +11,9 @@ pub(super) const ROUNDING_ERROR: f64 = 2.0 * f64::EPSILON;
 /// A larger violation is no floating-point noise, so a chain of rows may have amplified it.
 const ABSOLUTE_NOISE: f64 = 1e-14;
 const RELATIVE_NOISE: f64 = 1e-12;
+/// The rounding error of a row with terms of about 1e6. An unused penalty column would make any error look
+/// costly, and each candidate would then take an LP.
+const ORDINARY_ROUNDING_ERROR: f64 = 1e-9;
 
 pub(super) struct RowViolation {
     pub row: usize,
@@ -51,6 +54,10 @@ pub(super) fn compute_row_magnitude(problem: &Problem, row: usize, values: &[f64
 
 fn iterate_continuous_columns(problem: &Problem) -> impl Iterator<Item = usize> {
     (0..problem.column_count()).filter(|&column| !problem.is_integer[column])
+}
+
+fn find_largest_cost(component: &Problem) -> f64 {
+    component.objective.iter().fold(0.0, |largest, cost| cost.abs().max(largest))
 }
 
 /// Yields the rows with a continuous column that `values` violates, also by mere rounding error.
@@ -97,17 +104,22 @@ impl ErrorBudget {
         }
     }
 
-    /// Returns false if large terms of the objective cancel, so that the rounding of `values` changes it.
+    /// Returns false if the mere rounding of large `values` changes the objective, directly or through a row.
     pub fn covers_rounding(&self, component: &Problem, values: &[f64]) -> bool {
         let costs = component.objective.iter().copied().enumerate();
-        ROUNDING_ERROR * sum_continuous_magnitudes(component, costs, values) <= self.rounding_error
+        let term_error = ROUNDING_ERROR * sum_continuous_magnitudes(component, costs, values);
+        let row_errors = iterate_violations(component, values)
+            .map(|violation| violation.amount - violation.get_excess());
+        let row_error = row_errors.fold(0.0, f64::max);
+        term_error <= self.rounding_error
+            && (row_error <= ORDINARY_ROUNDING_ERROR
+                || row_error * find_largest_cost(component) <= self.rounding_error)
     }
 
     /// Also values the violations, at the largest cost and the largest coefficient of a continuous column.
     pub fn covers_errors(&self, component: &Problem, values: &[f64]) -> bool {
-        let (mut largest_cost, mut largest_coefficient) = (0.0, 1.0);
+        let (largest_cost, mut largest_coefficient) = (find_largest_cost(component), 1.0);
         for column in iterate_continuous_columns(component) {
-            largest_cost = component.objective[column].abs().max(largest_cost);
             let magnitudes = component.get_column(column).values.iter().map(|value| value.abs());
             largest_coefficient = magnitudes.fold(largest_coefficient, f64::max);
         }

@@ -81,3 +81,16 @@ fn accepted_point_without_an_exact_completion_is_refused() {
     assert_eq!(complete_solution(&problem, values.clone(), &|| false), None);
     assert!(matches!(optimize_completion(&problem, values, &|| false), AccurateResult::Infeasible));
 }
+
+#[test]
+fn large_component_gains_nothing_from_the_rounding_of_epoch_times() {
+    let mut builder = ProblemBuilder::default();
+    let time = builder.add_column(0.0, 1_700_000_011.5, 1.8e9, false);
+    let delay = builder.add_column(42.0, 0.0, f64::INFINITY, false);
+    builder.add_row(f64::NEG_INFINITY, 1_700_000_011.0, [(time, 1.0), (delay, -1.0)]);
+    for _ in 0..OPTIMIZED_NONZERO_COUNT {
+        builder.add_row(0.0, 9.0, [(delay, 1.0)]);
+    }
+    let (_, values) = repair_start(&builder.build(), vec![1_700_000_011.5, 0.5 - 5e-7]);
+    assert_eq!(values[delay], 0.5);
+}

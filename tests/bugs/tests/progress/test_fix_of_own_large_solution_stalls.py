@@ -14,10 +14,10 @@ DATA_DIRECTORY = Path(__file__).parent / "data/fix_of_own_large_solution_stalls"
 
 
 def solve_with_fixings(directory, name, is_control):
-    """Returns the job, and the log of its residual LPs."""
+    """Returns the job, and the log of its completions."""
     command = [get_binary(), "solve", DATA_DIRECTORY / f"{name}.lp.gz", "--threads=1"]
     command += [] if is_control else ["--fix", DATA_DIRECTORY / f"{name}.fix"]
-    levels = "shunter_search::residual=trace"
+    levels = "shunter_search::completion=trace"
     environment = {**os.environ, "TMPDIR": str(directory), "SHUNTER_LOG": levels}
     process = subprocess.run(
         [*command, "--json", "--quiet"],
@@ -37,5 +37,5 @@ def test_root_lp_closes_job_with_large_fixings(directory, is_control):
 def test_large_fixings_need_no_rational_proof(directory, is_control):
     job, log = solve_with_fixings(directory, "infeasible_residual", is_control)
     assert job["status"] == "optimal"
-    assert is_control or "status=Infeasible needs_proof=false" in log
-    assert "status=Infeasible needs_proof=true" not in log
+    assert is_control or "is_converged=true" in log
+    assert "is_converged=false" not in log

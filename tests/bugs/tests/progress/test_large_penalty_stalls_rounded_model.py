@@ -5,15 +5,12 @@ With --control, the penalty is 1e6.
 
 from pathlib import Path
 
-import pytest
-
 from support.cpu_time import solve_within_cpu_limit
 
 CPU_SECONDS = 30
 MODEL_PATH = Path(__file__).parent / "data/large_penalty_stalls_rounded_model/model.mps"
 
 
-@pytest.mark.xfail(reason="The search stalls for some seeds", raises=AssertionError, strict=False)
 def test_large_penalty_stalls_rounded_model(directory, is_control):
     options = ["--relax-rows", "*=1e6" if is_control else "*=1e15", "--relax-rows", "*1=10"]
     options += ["--threads", 1, "--seed", 1]

@@ -1,4 +1,4 @@
-"""Under a strict rule, a solution's component of hundreds of columns is solved in rational arithmetic.
+"""A solution's component of hundreds of columns is solved in rational arithmetic.
 
 --control omits the start.
 """
@@ -30,8 +30,8 @@ def solve_until_rational_completion(directory, model_name, *options):
     with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True, env=environment) as process:
         try:
             for line in process.stderr:
-                refinement_count += "is_refined=true" in line
-                if "is_refined=false" in line:
+                refinement_count += "is_converged=true" in line
+                if "is_converged=false" in line:
                     return None, refinement_count
             return json.load(process.stdout)["status"], refinement_count
         finally:
