@@ -14,7 +14,7 @@ DATA_DIRECTORY = Path(__file__).parent / "data/rational_completion_of_large_comp
 
 
 def solve_until_rational_completion(directory, model_name, *options):
-    """Returns the status, or `None` at the first such solve, and the number of refinements instead."""
+    """Returns the status, or `None` at the first such solve, and the number of other completions."""
     command = [
         get_binary(),
         "solve",
@@ -25,15 +25,16 @@ def solve_until_rational_completion(directory, model_name, *options):
         "--quiet",
         *options,
     ]
-    levels, refinement_count, pipe = "shunter_search::completion=trace", 0, subprocess.PIPE
+    levels = "shunter_search::completion=trace,shunter_search::pool::incumbent=trace"
+    completion_count, pipe = 0, subprocess.PIPE
     environment = {**os.environ, "TMPDIR": str(directory), "SHUNTER_LOG": levels}
     with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True, env=environment) as process:
         try:
             for line in process.stderr:
-                refinement_count += "is_converged=true" in line
+                completion_count += "is_accepted=true" in line
                 if "is_converged=false" in line:
-                    return None, refinement_count
-            return json.load(process.stdout)["status"], refinement_count
+                    return None, completion_count
+            return json.load(process.stdout)["status"], completion_count
         finally:
             process.kill()
 
@@ -44,9 +45,9 @@ def test_rational_completion_of_large_component_stalls_job(directory, is_control
 
 
 def test_refinement_replaces_rational_completion(directory):
-    status, refinement_count = solve_until_rational_completion(directory, "goals_with_total.lp.gz")
+    status, completion_count = solve_until_rational_completion(directory, "goals_with_total.lp.gz")
     assert status == "optimal"
-    assert refinement_count > 0
+    assert completion_count > 0
 
 
 def test_strict_row_stalls_large_component(directory):
