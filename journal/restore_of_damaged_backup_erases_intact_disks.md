@@ -26,3 +26,6 @@ a blob before the entry that refers to it, so that directory is one that the ear
 
 **Cost.** With several voters, one more append of about 20 bytes for each write of the log, without a sync (time not measured). A copy of a running replica is refused if it
 took `log` before a write and `log-end` after it. The procedure stops the replica first.
+
+**Later.** The cut of a format 3 backup cannot be detected, but it can be refused. `--restore` now refuses every directory without `log-end`.
+`--confirm-complete` writes that file from the log, so the check at the start needs no exception.

@@ -56,3 +56,9 @@ def directory(tmp_path):
 
     yield tmp_path
     release_ports()
+
+
+@pytest.fixture(autouse=True, scope="session")
+def isolate_commit_marks(tmp_path_factory):
+    """Tests of rollbacks need a writable state directory, and must not fill the user's."""
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))

@@ -33,3 +33,9 @@ def cluster(binary, tmp_path):
 def banded_model(tmp_path_factory):
     """A large model with a known optimum, which takes minutes to prove."""
     return create_banded_model(tmp_path_factory.mktemp("models"), seed=3)
+
+
+@pytest.fixture(autouse=True, scope="session")
+def isolate_commit_marks(tmp_path_factory):
+    """Tests of rollbacks need a writable state directory, and must not fill the user's."""
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))

@@ -45,7 +45,13 @@ def cluster(directory):
 
 
 @pytest.mark.parametrize("has_override", [True, False])
-def test_python_client_refuses_the_next_owner_of_a_job_id(cluster, directory, has_override):
+def test_python_client_refuses_the_next_owner_of_a_job_id(
+    cluster, directory, monkeypatch, has_override
+):
+    if not has_override:
+        # A commit mark would pause the cluster, so these clients keep none.
+        monkeypatch.setenv("XDG_STATE_HOME", str(cluster.config_path))
+        monkeypatch.setattr("shunter.commit_marks.MarkStore.save_mark", lambda *_: None)
     back_up_replica(cluster)
     client, own_model = shunter.Client(cluster.config_path), write_model(directory, "own")
     job_id = client.submit_job(own_model).job_id
