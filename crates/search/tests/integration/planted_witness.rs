@@ -10,12 +10,12 @@ use shunter_presolve::CliqueTable;
 use shunter_relax::{Limits, LpStatus, Simplex};
 use shunter_search::Witness;
 
-/// The seeds below 30,000 whose point presolve excludes if it ignores its rounding errors.
+/// Seeds on which the rounding errors of presolve are unusually large.
 const ROUNDING_SEEDS: [u64; 6] = [17231, 17237, 22355, 24617, 25247, 28961];
 
 /// Returns the sum of the results of `check`, which panics on a failure.
 fn check_models(check: fn(PlantedModel) -> usize) -> usize {
-    let seed_count = std::env::var("SHUNTER_SEED_COUNT").map_or(2000, |text| text.parse().unwrap());
+    let seed_count = std::env::var("SHUNTER_SEED_COUNT").map_or(3000, |text| text.parse().unwrap());
     let (mut total, mut failed_seeds) = (0, Vec::new());
     for seed in (0..seed_count).chain(ROUNDING_SEEDS) {
         let planted = generate_planted_model(seed);
