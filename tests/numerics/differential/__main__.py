@@ -47,7 +47,8 @@ def main() -> None:
     first_seed = arguments.first_seed
     seeds = arguments.seeds or range(first_seed, first_seed + arguments.seed_count)
     seeds = [seed for seed in seeds if not arguments.kind or get_kind(seed) in arguments.kind]
-    with Pool(len(os.sched_getaffinity(0))) as pool:
+    # A short solve waits for the disk for about half of its time.
+    with Pool(2 * len(os.sched_getaffinity(0))) as pool:
         counts = pool.map(partial(report_seed, arguments), seeds, chunksize=1)
     trial_count, failure_count = map(sum, zip(*counts, strict=True))
     print(f"{len(seeds)} seeds, {trial_count} solves, {failure_count} failures")

@@ -1,0 +1,29 @@
+"""The binary gives the oracle's answer in each trial of the seeded comparison."""
+
+from pathlib import Path
+
+import pytest
+
+from differential.seeds import check_model
+from generators.kinds import generate_model, get_kind
+from oracle.mps import parse_mps
+
+# The last ones have failed: by a start, by a violation of 1e-17, or by a stall.
+SEEDS = [*range(250), 287, 1967, 2091, 100_900, 101_545, 101_624, 101_691, 102_381]
+# Models of the kind `edge` whose answers have depended on the search.
+EDGE_PATHS = sorted(Path(__file__).parents[1].glob("cases/edge/*.mps"))
+
+
+def list_failures(model, seed):
+    return [str(failure) for failure in check_model(model, seed)[1]]
+
+
+@pytest.mark.parametrize("seed", SEEDS, ids=lambda seed: f"{get_kind(seed)}-{seed}")
+def test_generated_model(seed):
+    assert list_failures(generate_model(seed), seed) == []
+
+
+@pytest.mark.parametrize("path", EDGE_PATHS, ids=lambda path: path.stem)
+def test_stored_edge_model(path):
+    for seed in range(10):
+        assert list_failures(parse_mps(path.read_text()), seed) == []
