@@ -80,10 +80,15 @@ async fn serve_connection(coordinator: Coordinator, mut connection: Connection) 
             connection.writer.send(&admission).await?;
             serve_worker(&coordinator, &term, connection, admission.member_addresses).await
         }
-        Request::CommitRoot { boot_id, .. } | Request::SubmitPresolve { boot_id, .. }
+        Request::CommitRoot { boot_id, .. }
+        | Request::StoreCertificate { boot_id, .. }
+        | Request::SubmitPresolve { boot_id, .. }
             if boot_id != coordinator.shared.boot_id =>
         {
             Err(io::Error::other("another process has admitted the sender of this blob"))
+        }
+        Request::StoreCertificate { is_durable, .. } => {
+            coordinator.hold_blob(connection, is_durable).await
         }
         Request::FetchBlob(hash) => coordinator.serve_blob(hash, &mut connection.writer).await,
         Request::CommitRoot { run_id, kind, version, bound, .. } => {

@@ -2,12 +2,18 @@
 
 use std::{
     io,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
+use parking_lot::Mutex;
 use shunter_ledger::BlobHash;
-use shunter_protocol::{PackedBlob, send_blob};
-use shunter_transport::FrameWriter;
+use shunter_protocol::{PackedBlob, receive_blob, send_blob};
+use shunter_transport::{Connection, FrameWriter};
+use tokio::time::timeout;
 
 use crate::{Coordinator, blob_cells::BlobCells};
 
@@ -15,10 +21,14 @@ use crate::{Coordinator, blob_cells::BlobCells};
 const RETAINED_BLOB_COUNT: usize = 6;
 /// For fewer workers, compression takes about as long as the transfers that it shortens.
 const MIN_WORKER_COUNT_TO_COMPRESS: usize = 4;
+/// Replicas keep a blob that no entry names for longer than this. Its sender then repeats the upload.
+const MAX_HOLD_DURATION: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(crate) struct ServedBlobs {
     blobs: BlobCells<PackedBlob, RETAINED_BLOB_COUNT>,
+    /// See [`Coordinator::hold_blob`].
+    held_blobs: Mutex<Vec<Weak<PackedBlob>>>,
     sent_byte_count: AtomicU64,
 }
 
@@ -44,6 +54,24 @@ impl Coordinator {
         self.shared.served_blobs.sent_byte_count.load(Relaxed)
     }
 
+    /// Receives a blob, and serves it from memory while `connection` is open.
+    pub(crate) async fn hold_blob(
+        &self,
+        mut connection: Connection,
+        is_durable: bool,
+    ) -> io::Result<()> {
+        let (packed, blob) = receive_blob(&mut connection.reader).await?;
+        if let Some(blob) = is_durable.then_some(blob) {
+            self.put_blob(blob).await.map_err(io::Error::other)?;
+        }
+        let (packed, held_blobs) = (Arc::new(packed), &self.shared.served_blobs.held_blobs);
+        held_blobs.lock().retain(|blob| blob.strong_count() > 0);
+        held_blobs.lock().push(Arc::downgrade(&packed));
+        connection.writer.send(&()).await?;
+        _ = timeout(MAX_HOLD_DURATION, connection.reader.receive_payload()).await;
+        Ok(())
+    }
+
     pub(crate) async fn serve_blob(
         &self,
         hash: BlobHash,
@@ -52,7 +80,15 @@ impl Coordinator {
         let served = &self.shared.served_blobs;
         let load_blob = async || self.get_blob(hash).await.map_err(io::Error::other);
         let is_shared = self.get_summary().worker_count >= MIN_WORKER_COUNT_TO_COMPRESS;
-        let blob = if is_shared || served.contains_blob(hash) {
+        let held = served
+            .held_blobs
+            .lock()
+            .iter()
+            .filter_map(Weak::upgrade)
+            .find(|blob| blob.hash == hash);
+        let blob = if let Some(blob) = held {
+            Arc::unwrap_or_clone(blob)
+        } else if is_shared || served.contains_blob(hash) {
             let compress = async || PackedBlob::compress_blob(hash, load_blob().await?).await;
             served.blobs.get_cell(hash).get_or_try_init(compress).await?.clone()
         } else {

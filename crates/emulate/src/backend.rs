@@ -12,7 +12,9 @@ use shunter_model::decode_solution;
 use shunter_protocol::{MemberStatus, Team};
 use shunter_task::Job;
 use shunter_tree::{Branch, Decision, Frontier, ObjectiveLattice, Statistics};
-use shunter_worker::{PreparedJob, Search, SearchBackend, SearchEvent, SearchSetup};
+use shunter_worker::{
+    CertificateEvaluator, PreparedJob, Search, SearchBackend, SearchEvent, SearchSetup,
+};
 use tokio::{
     sync::Notify,
     time::{Instant, timeout_at},
@@ -21,7 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Fault, Monitor, Region, SyntheticTree,
-    tasks::{EmulatedTasks, RestartObserver},
+    tasks::{BoundFault, EmulatedTasks, RestartObserver},
     threads::Threads,
 };
 
@@ -34,6 +36,7 @@ pub struct EmulatedBackend {
     pub speed: f64,
     /// Every presolve and every search fails at its start. Default: false.
     pub is_broken: bool,
+    pub bound_fault: Option<BoundFault>,
     pub monitor: Arc<Monitor>,
     /// For checkers. Receives the seed of the tree. Default: does nothing.
     pub on_restart_request: RestartObserver,
@@ -53,6 +56,7 @@ impl EmulatedBackend {
         Self {
             speed,
             is_broken: false,
+            bound_fault: None,
             monitor: Arc::default(),
             on_restart_request: Arc::new(|_| {}),
             latest_tree: Arc::default(),
@@ -100,7 +104,12 @@ impl SearchBackend for EmulatedBackend {
         let tree = self.load_tree(setup.model.clone())?;
         let has_tasks = tree.parameters.has_tasks && !setup.cutoff_rule.is_counting;
         let tasks = has_tasks.then(|| {
-            Arc::new(EmulatedTasks::new(&setup, self.speed, self.on_restart_request.clone()))
+            Arc::new(EmulatedTasks::new(
+                &setup,
+                self.speed,
+                self.bound_fault,
+                self.on_restart_request.clone(),
+            ))
         });
         let threads =
             Arc::new(Mutex::new(Threads::new(tree, setup, self.speed, self.monitor.clone())));
@@ -208,6 +217,10 @@ impl Search for EmulatedSearch {
 
     fn set_team(&self, team: &Team) {
         self.get_job().inspect(|job| job.set_assignment(team.assignment));
+    }
+
+    fn create_certificate_evaluator(&self) -> CertificateEvaluator {
+        self.tasks.as_ref().expect("only a member evaluates").0.create_certificate_evaluator()
     }
 
     fn get_job(&self) -> Option<&Job> {

@@ -17,4 +17,5 @@ mod walk;
 
 pub use backend::{EmulatedBackend, EmulatedSearch};
 pub use monitor::Monitor;
+pub use tasks::BoundFault;
 pub use tree::{Fault, Region, SyntheticTree, TreeParameters};

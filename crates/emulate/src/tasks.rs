@@ -8,8 +8,8 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_policy::{Recipient, Report, TaskKind};
 use shunter_protocol::MemberStatus;
-use shunter_task::Job;
-use shunter_worker::{SearchEvent, SearchSetup};
+use shunter_task::{BoundOffer, Job};
+use shunter_worker::{CertificateEvaluator, SearchEvent, SearchSetup};
 use tokio::time::sleep;
 
 use crate::{Region, fixings::exchange_fixings, threads::Threads};
@@ -18,29 +18,37 @@ const TASK_DURATION: Duration = Duration::from_millis(200);
 /// The bound after `n` rounds is this distance, divided by `n`, below the optimum.
 const FIRST_ROUND_SLACK: f64 = 50_000.0;
 const RESTART_PROBABILITY: f64 = 0.1;
+const BOUND_ERROR: f64 = 2.0 * FIRST_ROUND_SLACK;
+
+/// The numbers that a worker with bad memory gets wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BoundFault {
+    HighClaims,
+    HighEvaluations,
+    LowEvaluations,
+}
 
 pub type RestartObserver = Arc<dyn Fn(u64) + Send + Sync>;
 
 pub(crate) struct EmulatedTasks {
     pub job: Job,
-    root_bound: Mutex<f64>,
+    bound_fault: Option<BoundFault>,
     speed: f64,
     seed: u64,
     on_restart_request: RestartObserver,
 }
 
 impl EmulatedTasks {
-    pub fn new(setup: &SearchSetup, speed: f64, on_restart_request: RestartObserver) -> Self {
+    pub fn new(
+        setup: &SearchSetup,
+        speed: f64,
+        bound_fault: Option<BoundFault>,
+        on_restart_request: RestartObserver,
+    ) -> Self {
         let events = setup.events.clone();
         let on_event = move |event| _ = events.send(SearchEvent::Task(event));
         let job = Job::new(setup.thread_count, false, on_event);
-        Self {
-            job,
-            root_bound: f64::NEG_INFINITY.into(),
-            speed,
-            seed: setup.seed,
-            on_restart_request,
-        }
+        Self { job, bound_fault, speed, seed: setup.seed, on_restart_request }
     }
 
     pub fn get_status(&self) -> MemberStatus {
@@ -52,7 +60,16 @@ impl EmulatedTasks {
             ..Report::default()
         };
         report.usage[TaskKind::Tree].thread_seconds = thread_count as f32;
-        MemberStatus { report, busy_thread_count: 0, root_bound: *self.root_bound.lock() }
+        MemberStatus { report, busy_thread_count: 0 }
+    }
+
+    pub fn create_certificate_evaluator(&self) -> CertificateEvaluator {
+        let error = match self.bound_fault {
+            Some(BoundFault::HighEvaluations) => BOUND_ERROR,
+            Some(BoundFault::LowEvaluations) => -BOUND_ERROR,
+            Some(BoundFault::HighClaims) | None => 0.0,
+        };
+        Box::new(move |certificate| f64::from_bits(decode_number(certificate)) + error)
     }
 
     pub async fn run_tasks(self: Arc<Self>, threads: Arc<Mutex<Threads>>) {
@@ -67,7 +84,11 @@ impl EmulatedTasks {
                 round_count =
                     1 + state.map_or(0, |state| decode_number(&state.payload)).max(round_count);
                 let bound = tree.get_optimum() - FIRST_ROUND_SLACK / round_count as f64;
-                *self.root_bound.lock() = bound;
+                let is_corrupt = self.bound_fault == Some(BoundFault::HighClaims);
+                let claim = if is_corrupt { bound + BOUND_ERROR } else { bound };
+                job.queue_offer(BoundOffer::new(claim, move || {
+                    (claim, bound.to_le_bytes().to_vec().into())
+                }));
                 let payload = round_count.to_le_bytes().repeat(tree.parameters.presolved_bytes / 8);
                 job.publish_state(TaskKind::Relax, bound, payload.into());
             }

@@ -55,8 +55,8 @@ pub enum Action {
     ReportOutage(JobId, Outage),
     Fail(JobId, String),
     CommitRoot(JobId, TaskKind, RootPart),
-    /// Raises every open leaf to a certified bound on all feasible points, which assumes no cutoff.
-    RaiseBound(JobId, f64),
+    /// Raises the bound of the job. The leaves keep their own bounds, unless it prunes them all.
+    RaiseBound(JobId, crate::ConfirmedBound),
     /// Replaces the tree of `tree_epoch` with one open leaf that keeps its bound.
     RestartTree {
         job: JobId,
@@ -219,6 +219,7 @@ impl Command {
             Action::CommitSolution(_, incumbent) | Action::CommitInexactSolution(_, incumbent) => {
                 incumbent.list_blobs()
             }
+            Action::RaiseBound(_, bound) => Vec::from_iter(bound.certificate),
             Action::CommitRoot(_, _, part) => vec![part.blob],
             Action::ArchiveAudit { archive, .. } => vec![archive.blob],
             Action::UpgradeJob(_, upgrade) => vec![upgrade.model],

@@ -85,7 +85,13 @@ impl Job {
     pub fn list_blobs(&self) -> Vec<BlobHash> {
         let root_blobs = self.root.parts.values().flatten().map(|part| part.blob);
         let level_blobs = self.suspended_levels.values().flat_map(Job::list_blobs);
-        self.record.list_blobs().into_iter().chain(root_blobs).chain(level_blobs).collect()
+        self.record
+            .list_blobs()
+            .into_iter()
+            .chain(root_blobs)
+            .chain(self.root.confirmed_bound.and_then(|bound| bound.certificate))
+            .chain(level_blobs)
+            .collect()
     }
 
     /// Returns the sequence number of the next batch that applies for `worker`.
@@ -363,6 +369,13 @@ impl Job {
     /// Brings the bound, the tree and the status of a running job up to date after a command.
     pub(crate) fn settle_job(&mut self, unix_ms: u64) {
         self.apply_trivial_bound();
+        let exact_rule = CutoffRule { gap: 0.0, ..self.record.get_cutoff_rule() };
+        if exact_rule
+            .get_cutoff(self.record.get_objective())
+            .prunes(self.root.get_confirmed_bound())
+        {
+            self.raise_leaf_bounds(self.root.get_confirmed_bound());
+        }
         self.raise_bound();
         // A job that has reached its gap keeps its leaves, so that it can resume with a smaller one.
         if !self.is_gap_reached() {
@@ -471,7 +484,8 @@ impl Job {
     fn raise_bound(&mut self) {
         if let Some(tree) = self.tree.as_ref().filter(|_| !self.record.spec.options.is_counting) {
             let rule = self.record.get_cutoff_rule();
-            let bound = rule.compute_job_bound(tree.get_lowest_bound(), self.lowest_cutoff);
+            let open_bound = tree.get_lowest_bound().max(self.root.get_confirmed_bound());
+            let bound = rule.compute_job_bound(open_bound, self.lowest_cutoff);
             self.record.bound = self.record.bound.max(bound);
         }
     }

@@ -143,7 +143,7 @@ impl Ledger {
             Action::UpgradeJob(id, upgrade) => {
                 return Ok(self.get_running_job_mut(id)?.apply_upgrade(upgrade));
             }
-            Action::RaiseBound(id, bound) => self.get_running_job_mut(id)?.raise_leaf_bounds(bound),
+            Action::RaiseBound(id, bound) => self.get_running_job_mut(id)?.root.commit_bound(bound),
             Action::Tick => {}
             Action::BeginTerm(term_id) => self.commits.begin_term(term_id),
             Action::RecordRollback(rollback) => self.commits.rollback = Some(rollback),

@@ -45,5 +45,5 @@ pub use record::{
     Incumbent, JobOptions, JobRecord, JobSpec, JobStatus, RULE_VERSION, Start, StartOutcome,
 };
 pub use request::{ChangeKind, NewJob, Operation, Request, RequestKey};
-pub use root_state::{RootPart, RootState};
+pub use root_state::{ConfirmedBound, RootPart, RootState};
 pub use starts::CheckedStart;

@@ -16,6 +16,21 @@ pub struct RootPart {
     pub bound: f64,
 }
 
+/// A bound on all feasible points whose certificate was evaluated again. It assumes no cutoff.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConfirmedBound {
+    pub bound: f64,
+    /// Only an audited job keeps it. Its content is opaque.
+    pub certificate: Option<BlobHash>,
+}
+
+impl From<f64> for ConfirmedBound {
+    fn from(bound: f64) -> Self {
+        Self { bound, certificate: None }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RootState {
@@ -23,6 +38,8 @@ pub struct RootState {
     pub parts: ByKind<Option<RootPart>>,
     /// The restarts of the tree so far. It is part of every leaf id.
     pub tree_epoch: u64,
+    #[serde(default)]
+    pub confirmed_bound: Option<ConfirmedBound>,
 }
 
 impl RootState {
@@ -38,15 +55,27 @@ impl RootState {
         is_successor
     }
 
-    /// Returns the part that the audit export reads.
-    pub fn get_audited_part(&self) -> Option<RootPart> {
-        self.parts[TaskKind::Decompose]
+    pub(crate) fn commit_bound(&mut self, confirmed: ConfirmedBound) {
+        if confirmed.bound > self.get_confirmed_bound() {
+            self.confirmed_bound = Some(confirmed);
+        }
+    }
+
+    pub fn get_confirmed_bound(&self) -> f64 {
+        self.confirmed_bound.map_or(f64::NEG_INFINITY, |confirmed| confirmed.bound)
+    }
+
+    /// Returns the blob that the audit export reads. The state of the decomposition includes a certificate.
+    pub fn get_certificate(&self) -> Option<BlobHash> {
+        let state = self.parts[TaskKind::Decompose].map(|part| part.blob);
+        self.confirmed_bound.map_or(state, |confirmed| confirmed.certificate)
     }
 
     /// Drops the parts of a job that cannot resume, except the one that its audit export reads.
     pub(crate) fn release_parts(&mut self, is_audited: bool) {
+        let is_part_exported = is_audited && self.confirmed_bound.is_none();
         for (kind, part) in &mut self.parts {
-            part.take_if(|_| !is_audited || kind != TaskKind::Decompose);
+            part.take_if(|_| !is_part_exported || kind != TaskKind::Decompose);
         }
     }
 }

@@ -24,6 +24,9 @@ pub enum Request {
     SubmitPresolve { boot_id: u64, run_id: RunId, lattice: Option<ObjectiveLattice> },
     /// Followed by a root state as a blob. The reply tells whether it is now the current one.
     CommitRoot { boot_id: u64, run_id: RunId, kind: TaskKind, version: u64, bound: f64 },
+    /// Followed by the certificate of a bound as a blob. The reply is `()`. The leader then serves the blob
+    /// until this connection closes. Only a durable one can be named in the ledger.
+    StoreCertificate { boot_id: u64, is_durable: bool },
 }
 
 /// The commits that the state of a worker's job depends on.

@@ -23,7 +23,8 @@ pub use connection::{
     WorkerDescription,
 };
 pub use sharing::{
-    MemberStatus, SharingReport, SharingUpdate, TaskMessage, Team, VectorEncoding, VectorUpdate,
+    CertificateBound, MemberStatus, SharingReport, SharingUpdate, TaskMessage, Team,
+    VectorEncoding, VectorUpdate,
 };
 pub use shunter_ledger::RunId;
 pub use solution::decode_incumbent;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shunter_ledger::RootPart;
+use shunter_ledger::{BlobHash, RootPart};
 use shunter_policy::{Assignment, ByKind, Recipient, Report, TaskKind};
 
 /// From a worker. Each may be lost with its connection.
@@ -17,6 +17,10 @@ pub enum SharingReport {
     Messages(Vec<TaskMessage<Recipient>>),
     /// Only the combiner of the tree is heard.
     RestartTree,
+    /// Follows [`crate::Request::StoreCertificate`]. [`SharingUpdate::ReleaseCertificate`] answers it.
+    ClaimedBound(CertificateBound),
+    /// Answers [`SharingUpdate::EvaluateCertificate`].
+    EvaluatedBound(CertificateBound),
 }
 
 /// From the leader.
@@ -25,6 +29,17 @@ pub enum SharingUpdate {
     Vector(VectorUpdate),
     Team(Box<Team>),
     Messages(Vec<TaskMessage<usize>>),
+    /// The worker fetches this blob from the leader.
+    EvaluateCertificate(BlobHash),
+    /// The claim of this certificate is decided, so its submission and its evaluations end.
+    ReleaseCertificate(BlobHash),
+}
+
+/// The bound on all feasible points that one worker has computed for a certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CertificateBound {
+    pub blob: BlobHash,
+    pub bound: f64,
 }
 
 /// The vector of a committed solution, in the original columns.
@@ -46,15 +61,13 @@ pub enum VectorEncoding {
 pub struct MemberStatus {
     pub report: Report,
     pub busy_thread_count: u32,
-    /// Certified for every feasible point, so it assumes no cutoff.
-    pub root_bound: f64,
 }
 
 /// The assignment of one member, and what is known of the root.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Team {
     pub assignment: Assignment,
-    /// The highest [`MemberStatus::root_bound`].
+    /// A copy of the confirmed bound, for decisions that prove nothing.
     pub root_bound: f64,
     #[serde(with = "shunter_policy::by_kind")]
     pub root_parts: ByKind<Option<RootPart>>,

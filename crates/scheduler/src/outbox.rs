@@ -39,7 +39,6 @@ impl Outbox {
 
     /// Counts a wrong result or an error against a worker, but not against its leaves. The worker
     /// discards its search.
-    #[expect(dead_code)]
     pub fn report_fault(&mut self, connection: ConnectionId, reason: String) {
         self.faults.push((connection, reason));
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shunter_coordinator::{Coordinator, CoordinatorConfig, RampUp, SchedulerConfig};
-use shunter_emulate::EmulatedBackend;
+use shunter_emulate::{BoundFault, EmulatedBackend};
 use shunter_encoding::decode_stored;
 use shunter_ledger::{
     Action, ChangeKind, Command, JobChange, JobOptions, JobRecord, JobSpec, JobStatus, Ledger,
@@ -82,6 +82,8 @@ pub struct SolveWorkload {
     jobs: Arc<[PlannedJob]>,
     scheduler_config: SchedulerConfig,
     has_broken_worker: bool,
+    /// If present, the broken worker searches, but gets bounds wrong.
+    bound_fault: Option<BoundFault>,
     history: Arc<Mutex<History>>,
 }
 
@@ -102,6 +104,13 @@ impl Workload for SolveWorkload {
             ..SchedulerConfig::default()
         };
         let has_broken_worker = context.draw_bool(0.3);
+        let faults =
+            [BoundFault::HighClaims, BoundFault::HighEvaluations, BoundFault::LowEvaluations];
+        let bound_fault = context
+            .draw_item(&faults)
+            .copied()
+            .filter(|_| !has_broken_worker && context.draw_bool(0.4));
+        let has_broken_worker = has_broken_worker || bound_fault.is_some();
         if has_broken_worker {
             scheduler_config.failure_timeout = FAILURE_TIMEOUT;
         }
@@ -111,6 +120,7 @@ impl Workload for SolveWorkload {
             jobs,
             scheduler_config,
             has_broken_worker,
+            bound_fault,
             history: Arc::new(Mutex::new(history)),
         }
     }
@@ -222,7 +232,10 @@ impl SolveWorkload {
         tokio::spawn(self.clone().preempt_worker(shutdown.clone()));
         let mut backend =
             EmulatedBackend::new(self.context.draw_log_uniform(25..400) as f64 / 100.0);
-        backend.is_broken = boot.host == BROKEN_WORKER_HOST;
+        if boot.host == BROKEN_WORKER_HOST {
+            (backend.is_broken, backend.bound_fault) =
+                (self.bound_fault.is_none(), self.bound_fault);
+        }
         let (history, start_times) =
             (self.history.clone(), self.history.lock().checker.list_running_times());
         backend.on_restart_request = Arc::new(move |tree_seed| {

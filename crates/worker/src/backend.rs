@@ -9,6 +9,8 @@ use shunter_task::{Job, JobEvent};
 use shunter_tree::{Branch, CutoffRule, Decision, Frontier, ObjectiveLattice, Statistics};
 
 pub type EventSender = tokio::sync::mpsc::UnboundedSender<SearchEvent>;
+/// Returns the bound that a certificate proves. It can take a pass over the model.
+pub type CertificateEvaluator = Box<dyn FnOnce(&[u8]) -> f64 + Send>;
 
 #[derive(Clone, Debug)]
 pub enum SearchEvent {
@@ -116,6 +118,8 @@ pub trait Search: Send + 'static {
     }
 
     fn set_team(&self, _team: &Team) {}
+
+    fn create_certificate_evaluator(&self) -> CertificateEvaluator;
 
     /// Returns what receives the messages and root states of other processes.
     fn get_job(&self) -> Option<&Job> {

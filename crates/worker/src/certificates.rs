@@ -6,7 +6,8 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use shunter_ledger::BlobHash;
 use shunter_protocol::{
-    CertificateBound, PackedBlob, Request, RunId, SharingReport, ToCoordinator, receive_blob, send_blob,
+    CertificateBound, PackedBlob, Request, RunId, SharingReport, ToCoordinator, receive_blob,
+    send_blob,
 };
 use shunter_task::{BoundOffer, Job};
 use shunter_transport::run_blocking;
@@ -46,10 +47,12 @@ impl Certificates {
     pub fn submit_due_offer(&mut self, job: &Job, cutoff: Cutoff, now: Instant) {
         self.paused_until.take_if(|time| now >= *time);
         if self.submission.is_none()
-            && let Some(offer) = job.take_offer_if(|bound| self.paused_until.is_none() || cutoff.prunes(bound))
+            && let Some(offer) =
+                job.take_offer_if(|bound| self.paused_until.is_none() || cutoff.prunes(bound))
         {
             let (sender, releases) = mpsc::unbounded_channel();
-            let task = submit_offer(self.blobs.clone(), self.run_id, offer, job.is_audited(), releases);
+            let task =
+                submit_offer(self.blobs.clone(), self.run_id, offer, job.is_audited(), releases);
             self.submission = Some((AbortOnDropHandle::new(tokio::spawn(task)), sender));
         }
     }
@@ -79,7 +82,9 @@ impl Certificates {
                 Err(error) => tracing::debug!(%error, "cannot fetch a certificate"),
             }
         };
-        self.evaluations.entry(blob).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(evaluation)));
+        self.evaluations
+            .entry(blob)
+            .or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(evaluation)));
     }
 
     pub fn release_certificate(&mut self, blob: BlobHash) {

@@ -10,6 +10,7 @@
 mod backend;
 mod blob_cache;
 mod blob_store;
+mod certificates;
 mod config;
 mod job_tasks;
 mod link;
@@ -21,7 +22,9 @@ mod shared_blobs;
 mod shell;
 mod solver;
 
-pub use backend::{EventSender, PreparedJob, Search, SearchBackend, SearchEvent, SearchSetup};
+pub use backend::{
+    CertificateEvaluator, EventSender, PreparedJob, Search, SearchBackend, SearchEvent, SearchSetup,
+};
 pub use config::{WorkerConfig, WorkerError};
 pub use shell::run_worker;
 pub use solver::SolverBackend;

@@ -20,8 +20,8 @@ use shunter_transport::run_blocking;
 use shunter_tree::{Branch, Decision, Frontier, Statistics};
 
 use crate::{
-    EventSender, PreparedJob, Search, SearchBackend, SearchEvent, SearchSetup,
-    memory::measure_memory,
+    CertificateEvaluator, EventSender, PreparedJob, Search, SearchBackend, SearchEvent,
+    SearchSetup, memory::measure_memory,
 };
 
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -163,19 +163,24 @@ impl Search for SolverSearch {
         Some(MemberStatus {
             report: self.pool.take_report()?,
             busy_thread_count: self.pool.get_busy_thread_count() as u32,
-            root_bound: self.pool.get_unconditional_bound(),
         })
     }
 
     fn set_team(&self, team: &Team) {
-        if let Some(job) = self.get_job().filter(|_| team.is_audited) {
-            let parts = team.root_parts;
-            job.set_audited_bounds(
-                parts.map(|_, part| part.map_or(f64::NEG_INFINITY, |part| part.bound)),
-            );
+        if let Some(job) = self.get_job() {
+            job.set_audited(team.is_audited);
+            job.record_bound(team.root_bound);
         }
-        self.pool.adopt_remote_bound(team.root_bound);
         self.pool.set_assignment(team.assignment);
+    }
+
+    fn create_certificate_evaluator(&self) -> CertificateEvaluator {
+        let prepared = self.config.prepared.clone();
+        Box::new(move |certificate| {
+            let evaluate = || prepared.evaluate_certificate(certificate).get_value();
+            // A certificate with an invalid index proves nothing.
+            catch_unwind(AssertUnwindSafe(evaluate)).unwrap_or(f64::NEG_INFINITY)
+        })
     }
 
     fn get_job(&self) -> Option<&Job> {

@@ -5,23 +5,22 @@ use futures::Stream;
 use serde::Serialize;
 use serde_json::{Value, json};
 use shunter_client::{ApiError, JobStatus};
-use shunter_decompose::read_certificate;
 use shunter_ledger::{AuditLog, BlobHash, Job, JobRecord};
 use shunter_model::{Array, Model, Problem, Sense, list_mps_column_names, write_solution};
-use shunter_search::{Prepared, presolve_proof};
+use shunter_search::Prepared;
 use shunter_tree::{LeafId, Refinement, SubtreeNode};
 use tokio::{runtime::Handle, sync::Semaphore};
 
 use super::{
     Service,
-    audit_decomposition::convert_certificate,
+    audit_certificate::convert_certificate,
     parse_job_id,
     solution::format_text,
     status::cap_bound,
     streaming::{MpsText, stream_output},
 };
 
-const AUDIT_FORMAT_VERSION: u32 = 2;
+const AUDIT_FORMAT_VERSION: u32 = 3;
 
 /// Bounds the memory that the models of exports occupy. Further requests wait.
 static EXPORT_PERMITS: Semaphore = Semaphore::const_new(2);
@@ -32,7 +31,7 @@ struct AuditSnapshot {
     root_id: Option<LeafId>,
     refinements: AuditLog,
     open_leaves: Vec<(LeafId, f64)>,
-    decomposition_blob: Option<BlobHash>,
+    certificate_blob: Option<BlobHash>,
 }
 
 #[derive(Serialize)]
@@ -68,8 +67,10 @@ pub(super) enum AuditLine {
         bound: Value,
     },
     Decomposition(Value),
+    DualCertificate(Value),
     End {
         decomposition_count: usize,
+        dual_certificate_count: usize,
         refinement_count: usize,
         open_leaf_count: usize,
     },
@@ -93,25 +94,21 @@ impl Service {
         let job = self.complete_status(record)?;
         let model = self.load_model(record).await?;
         let values = self.load_values(record).await?;
-        let (mut presolved, mut implied_integers) = (None, Vec::new());
+        let mut prepared = None;
         if let Some(hash) = record.presolved_blob {
             let blob = Array::from_owner(self.get_blob(hash).await?);
-            let prepared = Prepared::decode(blob).map_err(ApiError::failed)?;
-            (presolved, implied_integers) =
-                (Some(prepared.get_problem().clone()), prepared.list_implied_integers());
+            prepared = Some(Prepared::decode(blob).map_err(ApiError::failed)?);
         }
-        let mut decomposition_state = None;
-        if let Some(hash) = snapshot.decomposition_blob {
-            decomposition_state = Some(self.get_blob(hash).await?);
+        let mut certificate = None;
+        if let Some(hash) = snapshot.certificate_blob {
+            certificate = Some(self.get_blob(hash).await?);
         }
         let service = self.clone();
         Ok(stream_output(move |output| {
             let _permit = permit;
-            let certificate = (decomposition_state.zip(presolved.as_ref()))
-                .and_then(|(state, problem)| read_certificate(&state, problem, presolve_proof));
-            let decomposition = certificate
-                .map(|certificate| convert_certificate(certificate, &implied_integers))
-                .transpose()?;
+            let certificate = (certificate.zip(prepared.as_ref()))
+                .map_or(Ok(None), |(payload, prepared)| convert_certificate(&payload, prepared))?;
+            let presolved = prepared.map(|prepared| prepared.get_problem().clone());
             // The solution needs the names of `original_mps`.
             let column_names = list_mps_column_names(&model.linear).into_iter().collect();
             let original = Model { column_names, ..model.linear.clone() };
@@ -134,7 +131,7 @@ impl Service {
             };
             let load_archive = |hash| Handle::current().block_on(service.get_blob(hash));
             let archives = snapshot.refinements.iter_blobs().map(load_archive);
-            encode_lines(header, archives, &snapshot, decomposition, output)
+            encode_lines(header, archives, &snapshot, certificate, output)
         }))
     }
 }
@@ -146,7 +143,7 @@ fn take_snapshot(job: &Job) -> AuditSnapshot {
         root_id: job.get_root_id(),
         refinements: job.audit_log.clone(),
         open_leaves: tree.iter().flat_map(|tree| tree.iter_leaves()).collect(),
-        decomposition_blob: job.root.get_audited_part().map(|part| part.blob),
+        certificate_blob: job.root.get_certificate(),
     }
 }
 
@@ -154,12 +151,13 @@ fn encode_lines(
     header: AuditLine,
     archives: impl Iterator<Item = Result<Bytes, ApiError>>,
     snapshot: &AuditSnapshot,
-    decomposition: Option<Value>,
+    certificate: Option<AuditLine>,
     output: &mut dyn std::io::Write,
 ) -> Result<(), ApiError> {
     let open_leaves = snapshot.open_leaves.iter().map(convert_open_leaf);
     let end = AuditLine::End {
-        decomposition_count: decomposition.iter().count(),
+        decomposition_count: matches!(certificate, Some(AuditLine::Decomposition(_))).into(),
+        dual_certificate_count: matches!(certificate, Some(AuditLine::DualCertificate(_))).into(),
         refinement_count: snapshot.refinements.refinement_count(),
         open_leaf_count: snapshot.open_leaves.len(),
     };
@@ -173,7 +171,7 @@ fn encode_lines(
         let archived = AuditLog::decode_archive(&archive?).map_err(ApiError::failed)?;
         archived.iter().map(convert_refinement).try_for_each(&mut write_line)?;
     }
-    let lines = refinements.chain(open_leaves).chain(decomposition.map(AuditLine::Decomposition));
+    let lines = refinements.chain(open_leaves).chain(certificate);
     lines.chain([end]).try_for_each(write_line)
 }
 

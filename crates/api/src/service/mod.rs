@@ -1,7 +1,7 @@
 //! The operations of the API, without HTTP. An embedded solve calls them directly.
 
 mod audit;
-mod audit_decomposition;
+mod audit_certificate;
 mod change;
 mod cluster;
 mod detail;

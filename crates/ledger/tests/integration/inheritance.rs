@@ -51,7 +51,7 @@ fn create_stored_job(options: JobOptions) -> Ledger {
         Operation::Submit(NewJob { rule_version: 0, ..NewJob::from_spec(spec) }),
     );
     apply_action(&mut ledger, create_presolve());
-    apply_action(&mut ledger, Action::RaiseBound(JOB, STORED_BOUND));
+    apply_action(&mut ledger, Action::RaiseBound(JOB, STORED_BOUND.into()));
     ledger
 }
 
@@ -131,7 +131,7 @@ fn start_that_refutes_the_stored_result_leaves_a_search_to_run() {
         (Action::Tick, JobStatus::Running),
         (Operation::Cancel(JOB).into(), JobStatus::Cancelled),
         (Action::CommitSolution(JOB, create_solution(STORED_BOUND)), JobStatus::Failed),
-        (Action::RaiseBound(JOB, f64::INFINITY), JobStatus::Failed),
+        (Action::RaiseBound(JOB, f64::INFINITY.into()), JobStatus::Failed),
     ] {
         let mut ledger = create_stored_job(JobOptions::default());
         apply_action(&mut ledger, last_action);
@@ -151,7 +151,7 @@ fn solution_of_the_second_search_withdraws_the_stored_bound() {
     close_root(&mut ledger, 0);
     apply_action(&mut ledger, create_upgrade());
     apply_action(&mut ledger, create_presolve());
-    apply_action(&mut ledger, Action::RaiseBound(JOB, 10.0));
+    apply_action(&mut ledger, Action::RaiseBound(JOB, 10.0.into()));
     for (objective, expected_bound) in [(120.0, STORED_BOUND), (50.0, 10.0)] {
         apply_action(&mut ledger, Action::CommitSolution(JOB, create_solution(objective)));
         let record = get_record(&ledger);

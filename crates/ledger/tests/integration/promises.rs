@@ -225,13 +225,33 @@ fn a_root_state_is_replaced_only_by_its_successor_and_outlives_a_cancel() {
 }
 
 #[test]
-fn a_root_bound_raises_every_leaf_and_can_end_the_job() {
+fn a_confirmed_bound_keeps_its_certificate_and_is_not_copied_into_leaves() {
+    let mut fixture = Fixture::start_job(JobOptions { is_audited: true, ..JobOptions::default() });
+    fixture.refine_best_leaf(&[SPLIT, Open { bound: 3.0 }, Open { bound: 5.0 }], NO_CUTOFF);
+    let certificates = [6.0_f64, 7.0, 4.0].map(|bound| {
+        let blob = BlobHash::hash_bytes(&bound.to_le_bytes());
+        let confirmed = shunter_ledger::ConfirmedBound { bound, certificate: Some(blob) };
+        fixture.apply(Action::RaiseBound(JOB, confirmed)).unwrap();
+        blob
+    });
+    assert_eq!(
+        certificates.map(|blob| fixture.0.list_blobs().contains(&blob)),
+        [false, true, false]
+    );
+    let tree = fixture.0.get_job(JOB).unwrap().tree.as_ref().unwrap();
+    assert_eq!((fixture.get_record().bound, tree.get_lowest_bound()), (7.0, 3.0));
+    fixture.apply(Action::RaiseBound(JOB, f64::INFINITY.into())).unwrap();
+    assert_eq!(fixture.get_record().status, JobStatus::Infeasible);
+}
+
+#[test]
+fn a_confirmed_bound_can_end_the_job() {
     let mut fixture = Fixture::start_job(JobOptions::default());
     fixture.refine_best_leaf(&[SPLIT, Open { bound: 3.0 }, Open { bound: 5.0 }], NO_CUTOFF);
     fixture.commit_solution(9.0);
-    fixture.apply(Action::RaiseBound(JOB, 6.0)).unwrap();
+    fixture.apply(Action::RaiseBound(JOB, 6.0.into())).unwrap();
     assert_eq!((fixture.get_record().bound, fixture.get_record().open_node_count), (6.0, 2));
-    fixture.apply(Action::RaiseBound(JOB, 8.5)).unwrap();
+    fixture.apply(Action::RaiseBound(JOB, 8.5.into())).unwrap();
     let record = fixture.get_record();
     assert_eq!((record.status, record.open_node_count), (JobStatus::Optimal, 0));
 }
@@ -259,7 +279,7 @@ fn a_restart_keeps_the_bound_and_refuses_the_leaves_of_the_old_tree() {
 fn a_solution_that_needs_the_tolerance_cannot_undercut_the_bound() {
     let mut fixture = Fixture::start_job(JobOptions::default());
     fixture.commit_solution(9.0);
-    fixture.apply(Action::RaiseBound(JOB, 6.0)).unwrap();
+    fixture.apply(Action::RaiseBound(JOB, 6.0.into())).unwrap();
     let incumbent = fixture.get_record().incumbent.clone().unwrap();
     let replies = [5.5, 7.0].map(|objective| {
         let solution = Incumbent { objective, is_exactly_feasible: false, ..incumbent.clone() };
@@ -274,7 +294,7 @@ fn a_solution_that_needs_the_tolerance_cannot_undercut_the_bound() {
 fn a_solution_that_needs_the_tolerance_does_not_lower_the_reported_bound() {
     let mut fixture = Fixture::start_job(JobOptions::default());
     fixture.commit_solution(9.0);
-    fixture.apply(Action::RaiseBound(JOB, 6.0)).unwrap();
+    fixture.apply(Action::RaiseBound(JOB, 6.0.into())).unwrap();
     let incumbent = fixture.get_record().incumbent.clone().unwrap();
     let solution = Incumbent { objective: 6.0 - 4e-7, is_exactly_feasible: false, ..incumbent };
     fixture.apply(Action::CommitInexactSolution(JOB, solution)).unwrap();
@@ -303,7 +323,7 @@ fn a_large_integral_objective_is_proven_and_refuted_exactly() {
         (BOUND - 1.0, JobStatus::Failed),
     ] {
         let mut fixture = Fixture::start_job(JobOptions::default());
-        fixture.apply(Action::RaiseBound(JOB, BOUND)).unwrap();
+        fixture.apply(Action::RaiseBound(JOB, BOUND.into())).unwrap();
         fixture.commit_solution(objective);
         assert_eq!(fixture.get_record().status, expected_status);
     }
@@ -321,9 +341,9 @@ fn an_unsolvable_root_with_a_ray_is_infeasible_or_unbounded() {
 fn audit_archive_is_kept_with_its_tree_and_applies_to_no_other() {
     let mut fixture = Fixture::start_job(JobOptions { is_audited: true, ..JobOptions::default() });
     let get_log = |fixture: &Fixture| fixture.0.get_job(JOB).unwrap().audit_log.clone();
-    fixture.apply(Action::RaiseBound(JOB, 1.0)).unwrap();
+    fixture.refine_best_leaf(&[Open { bound: 1.0 }], NO_CUTOFF);
     let (archive, _) = get_log(&fixture).encode_archive();
-    fixture.apply(Action::RaiseBound(JOB, 2.0)).unwrap();
+    fixture.refine_best_leaf(&[Open { bound: 2.0 }], NO_CUTOFF);
     let action = Action::ArchiveAudit { job: JOB, tree_epoch: 0, archive };
     let command = Command { unix_ms: 0, run_id: None, clocks: Vec::new(), action: action.clone() };
     assert_eq!(command.list_blobs(), [archive.blob]);

@@ -58,7 +58,7 @@ impl Fixture {
         let lattice = Some(ObjectiveLattice { step: 1.0, offset: 0.0 });
         let blob = BlobHash::hash_bytes(b"presolved");
         fixture.apply(Action::Prepare(JOB, Preparation::Presolved { blob, lattice })).unwrap();
-        fixture.apply(Action::RaiseBound(JOB, 100.0)).unwrap();
+        fixture.apply(Action::RaiseBound(JOB, 100.0.into())).unwrap();
         fixture
     }
 

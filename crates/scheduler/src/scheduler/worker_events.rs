@@ -126,7 +126,12 @@ impl Scheduler {
             }
             ToCoordinator::Sharing(id, report) => {
                 if let Some(active) = self.job.as_mut().filter(|_| Some(id) == run_id) {
-                    active.sharing.handle_report(connection, report, self.now, &mut self.metrics);
+                    active.sharing.handle_report(
+                        (connection, description.cache_id),
+                        report,
+                        self.now,
+                        (&mut self.outbox, &mut self.metrics),
+                    );
                 }
             }
             ToCoordinator::StartProcessed { run_id, .. } if ledger.has_switched_level(run_id) => {}

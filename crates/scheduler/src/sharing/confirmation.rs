@@ -70,12 +70,18 @@ impl Confirmations {
     pub fn handle_claim(&mut self, author: ConnectionId, certificate: CertificateBound) {
         if self.claims.get(&author).is_none_or(|claim| claim.certificate != certificate) {
             let (pending, backup_delay) = (BTreeSet::new(), FIRST_BACKUP_DELAY);
-            let claim = Claim { certificate, pending, dissent: None, backup_at: None, backup_delay };
+            let claim =
+                Claim { certificate, pending, dissent: None, backup_at: None, backup_delay };
             self.claims.insert(author, claim);
         }
     }
 
-    pub fn handle_evaluation(&mut self, confirmer: ConnectionId, result: CertificateBound, outbox: &mut Outbox) {
+    pub fn handle_evaluation(
+        &mut self,
+        confirmer: ConnectionId,
+        result: CertificateBound,
+        outbox: &mut Outbox,
+    ) {
         self.claims.retain(|&author, claim| {
             if claim.certificate.blob != result.blob || !claim.pending.remove(&confirmer) {
                 return true;
@@ -83,8 +89,11 @@ impl Confirmations {
             let bounds = [claim.certificate.bound, result.bound];
             let known = self.confirmed.map_or(f64::NEG_INFINITY, |confirmed| confirmed.bound);
             // An author never overrules another worker.
-            if (confirmer != author || claim.dissent.is_none()) && bounds.iter().all(|&bound| bound > known) {
-                self.confirmed = Some(CertificateBound { bound: bounds[0].min(bounds[1]), ..result });
+            if (confirmer != author || claim.dissent.is_none())
+                && bounds.iter().all(|&bound| bound > known)
+            {
+                self.confirmed =
+                    Some(CertificateBound { bound: bounds[0].min(bounds[1]), ..result });
             }
             let is_decided = claim.judge_result(author, (confirmer, result.bound), outbox);
             if is_decided {
@@ -123,7 +132,9 @@ impl Confirmations {
             let confirmer = claim.select_confirmer(author, &self.members);
             claim.pending.extend(confirmer);
             // Without a further candidate the requests are repeated, since a download may have failed.
-            for &connection in claim.pending.iter().filter(|&&other| confirmer.is_none_or(|new| new == other)) {
+            for &connection in
+                claim.pending.iter().filter(|&&other| confirmer.is_none_or(|new| new == other))
+            {
                 let update = SharingUpdate::EvaluateCertificate(claim.certificate.blob);
                 outbox.send_message(connection, ToWorker::Sharing(update));
             }
@@ -140,7 +151,11 @@ impl Confirmations {
 impl Claim {
     /// Prefers another machine, and then a worker that answers in time. Returns the author only if no other
     /// member can still answer.
-    fn select_confirmer(&self, author: ConnectionId, members: &BTreeMap<ConnectionId, Member>) -> Option<ConnectionId> {
+    fn select_confirmer(
+        &self,
+        author: ConnectionId,
+        members: &BTreeMap<ConnectionId, Member>,
+    ) -> Option<ConnectionId> {
         let author_cache_id = members.get(&author).map(|member| member.cache_id);
         let is_candidate = |connection: ConnectionId| {
             connection != author
@@ -148,15 +163,23 @@ impl Claim {
                 && self.dissent.is_none_or(|(dissenter, _)| dissenter != connection)
         };
         (members.iter().filter(|(connection, _)| is_candidate(**connection)))
-            .min_by_key(|(_, member)| (Some(member.cache_id) == author_cache_id, member.timeout_count))
+            .min_by_key(|(_, member)| {
+                (Some(member.cache_id) == author_cache_id, member.timeout_count)
+            })
             .map(|(&connection, _)| connection)
             .or(self.pending.is_empty().then_some(author))
     }
 
     /// Reports a worker that two others or its own result contradict. Returns whether the claim is decided.
-    fn judge_result(&mut self, author: ConnectionId, (confirmer, result): (ConnectionId, f64), outbox: &mut Outbox) -> bool {
+    fn judge_result(
+        &mut self,
+        author: ConnectionId,
+        (confirmer, result): (ConnectionId, f64),
+        outbox: &mut Outbox,
+    ) -> bool {
         let claimed = self.certificate.bound;
-        let is_supported = result >= claimed || result >= claimed - get_optimality_tolerance(claimed);
+        let is_supported =
+            result >= claimed || result >= claimed - get_optimality_tolerance(claimed);
         match (is_supported, self.dissent) {
             (true, None) => {}
             (true, Some((_, other_result))) if confirmer == author => tracing::warn!(

@@ -1,6 +1,7 @@
 //! What the workers of one run share besides the tree. Its loss costs only time.
 
 mod announcement;
+mod confirmation;
 mod messages;
 mod restarts;
 mod team;
@@ -48,16 +49,25 @@ impl Sharing {
 
     pub fn handle_report(
         &mut self,
-        connection: ConnectionId,
+        (connection, cache_id): (ConnectionId, u64),
         report: SharingReport,
         now: Duration,
-        metrics: &mut SchedulerMetrics,
+        (outbox, metrics): (&mut Outbox, &mut SchedulerMetrics),
     ) {
         match report {
             SharingReport::RequestVector { held_objective } => {
                 self.vectors.add_request(connection, held_objective);
             }
-            SharingReport::Status(status) => self.team.update_member(connection, &status, now),
+            SharingReport::Status(status) => {
+                self.team.update_member(connection, &status, now);
+                self.team.confirmations.add_member(connection, cache_id);
+            }
+            SharingReport::ClaimedBound(claim) => {
+                self.team.confirmations.handle_claim(connection, claim)
+            }
+            SharingReport::EvaluatedBound(result) => {
+                self.team.confirmations.handle_evaluation(connection, result, outbox)
+            }
             SharingReport::RestartTree => self.team.request_restart(connection),
             SharingReport::Messages(messages) => {
                 let Some(sender_index) = self.team.policy.get_process_index(connection) else {
@@ -96,6 +106,7 @@ impl Sharing {
             outbox.push_output(Output::EncodeVector(run_id, request));
         }
         metrics.sent_vector_bytes += self.vectors.answer_requests(now, outbox);
+        self.team.confirmations.advance(worker_count, now, outbox);
         self.team.advance(job, blobs, now, outbox);
         self.messages.flush_batches(worker_count, now, outbox);
     }

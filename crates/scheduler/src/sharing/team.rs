@@ -4,24 +4,20 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use shunter_defects::{Defect, is_enabled};
-use shunter_ledger::{Action, Job, RootPart};
+use shunter_ledger::{Action, ConfirmedBound, Job, RootPart};
 use shunter_policy::{ByKind, Policy, TaskKind};
-use shunter_protocol::{MemberStatus, SharingUpdate, Team, ToWorker};
+use shunter_protocol::{CertificateBound, MemberStatus, SharingUpdate, Team, ToWorker};
 
-use super::{announcement::Announcement, restarts::RestartGuard};
+use super::{announcement::Announcement, confirmation::Confirmations, restarts::RestartGuard};
 use crate::{ConnectionId, blobs::BlobTracker, outbox::Outbox};
 
 /// After a failover, the members keep their roles for this long, while the others return.
 const INHERITANCE_DELAY: Duration = Duration::from_millis(1500);
-const MIN_BOUND_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct TeamState {
     pub policy: Policy<ConnectionId>,
     busy_thread_counts: BTreeMap<ConnectionId, u32>,
-    root_bound: f64,
-    /// When `root_bound` is to be proposed, if it has not been.
-    propose_at: Option<Duration>,
-    proposed_at: Duration,
+    pub confirmations: Confirmations,
     is_restart_requested: bool,
     restart_guard: RestartGuard,
     latest_parts: ByKind<Option<RootPart>>,
@@ -30,7 +26,8 @@ pub(super) struct TeamState {
 
 impl TeamState {
     pub fn new(job: &Job, is_inherited: bool, now: Duration) -> Self {
-        let mut policy = Policy::new(if is_inherited { now + INHERITANCE_DELAY } else { now });
+        let inherited_until = if is_inherited { now + INHERITANCE_DELAY } else { now };
+        let mut policy = Policy::new(inherited_until);
         if job.record.levels.current_index > 0 {
             policy.record_later_level();
         }
@@ -41,9 +38,7 @@ impl TeamState {
         Self {
             policy,
             busy_thread_counts: BTreeMap::new(),
-            root_bound: f64::NEG_INFINITY,
-            propose_at: None,
-            proposed_at: now,
+            confirmations: Confirmations::new(inherited_until),
             is_restart_requested: false,
             restart_guard: RestartGuard::default(),
             latest_parts: ByKind::default(),
@@ -59,10 +54,6 @@ impl TeamState {
     ) {
         self.policy.handle_report(connection, &status.report, now);
         self.busy_thread_counts.insert(connection, status.busy_thread_count);
-        if status.root_bound > self.root_bound {
-            self.root_bound = status.root_bound;
-            self.propose_at = Some(self.proposed_at + MIN_BOUND_INTERVAL);
-        }
     }
 
     pub fn request_restart(&mut self, connection: ConnectionId) {
@@ -71,6 +62,7 @@ impl TeamState {
 
     pub fn remove_member(&mut self, connection: ConnectionId, now: Duration) {
         self.policy.remove_process(connection, now);
+        self.confirmations.remove_member(connection);
         self.busy_thread_counts.remove(&connection);
     }
 
@@ -103,10 +95,15 @@ impl TeamState {
         if has_new_part {
             self.policy.request_update();
         }
-        let root_bound = self.root_bound;
-        if self.propose_at.take_if(|time| now >= *time).is_some() && root_bound > record.bound {
-            self.proposed_at = now;
-            outbox.propose_action(Action::RaiseBound(record.id, root_bound));
+        let (root_bound, is_audited) = (root.get_confirmed_bound(), record.spec.options.is_audited);
+        if let Some(CertificateBound { blob, bound }) = self.confirmations.take_confirmed_bound()
+            && bound > record.bound
+        {
+            let certificate = is_audited.then_some(blob);
+            outbox.propose_action(Action::RaiseBound(
+                record.id,
+                ConfirmedBound { bound, certificate },
+            ));
         }
         for (connection, mut assignment) in
             self.policy.poll_assignments(record.bound, record.get_objective(), now)
@@ -118,7 +115,6 @@ impl TeamState {
                 true => latest,
                 false => self.announcements[kind].part,
             });
-            let is_audited = record.spec.options.is_audited;
             let team = Box::new(Team { assignment, root_bound, root_parts, is_audited });
             outbox.send_message(connection, ToWorker::Sharing(SharingUpdate::Team(team)));
         }
@@ -126,6 +122,6 @@ impl TeamState {
 
     pub fn poll_timeout(&self) -> Option<Duration> {
         let timeouts = self.announcements.values().filter_map(Announcement::poll_timeout);
-        timeouts.chain(self.policy.poll_timeout()).chain(self.propose_at).min()
+        timeouts.chain(self.policy.poll_timeout()).chain(self.confirmations.poll_timeout()).min()
     }
 }

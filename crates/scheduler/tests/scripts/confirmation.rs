@@ -2,7 +2,9 @@
 
 use shunter_ledger::{BlobHash, JobOptions};
 use shunter_policy::Report;
-use shunter_protocol::{CertificateBound, MemberStatus, SharingReport, SharingUpdate, ToCoordinator, ToWorker};
+use shunter_protocol::{
+    CertificateBound, MemberStatus, SharingReport, SharingUpdate, ToCoordinator, ToWorker,
+};
 
 use crate::fixture::{Fixture, RUN};
 
@@ -38,7 +40,10 @@ impl Fixture {
     /// Returns the job's bound afterwards.
     fn send_evaluation(&mut self, connection: u32, bound: f64) -> f64 {
         let result = CertificateBound { blob: get_certificate_hash(), bound };
-        self.send_message(connection, ToCoordinator::Sharing(RUN, SharingReport::EvaluatedBound(result)));
+        self.send_message(
+            connection,
+            ToCoordinator::Sharing(RUN, SharingReport::EvaluatedBound(result)),
+        );
         self.ledger.get_job(RUN.job_id).unwrap().record.bound
     }
 
@@ -46,7 +51,8 @@ impl Fixture {
         let expected = ToWorker::Sharing(create_update(get_certificate_hash()));
         let mut recipients = Vec::new();
         for (&connection, inbox) in &mut self.inboxes {
-            recipients.extend(inbox.extract_if(.., |message| *message == expected).map(|_| connection));
+            recipients
+                .extend(inbox.extract_if(.., |message| *message == expected).map(|_| connection));
         }
         recipients
     }

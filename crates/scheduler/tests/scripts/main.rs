@@ -1,6 +1,7 @@
 //! Fault scripts against the scheduler and a real ledger, with scripted workers and no I/O.
 
 mod assumed_state;
+mod confirmation;
 mod crashes;
 mod failures;
 mod fixture;

@@ -11,7 +11,7 @@ use crate::fixture::{Fixture, RUN, create_branching, create_load, create_report,
 fn add_member(fixture: &mut Fixture, connection: u32) {
     fixture.add_idle_worker(connection, connection.into());
     let report = Report { thread_count: 1, ..Report::default() };
-    let status = MemberStatus { report, busy_thread_count: 1, root_bound: f64::NEG_INFINITY };
+    let status = MemberStatus { report, busy_thread_count: 1 };
     fixture.send_message(
         connection,
         ToCoordinator::Sharing(RUN, SharingReport::Status(status.into())),

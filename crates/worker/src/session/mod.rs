@@ -311,7 +311,8 @@ impl<S: Search> Session<S> {
             SearchEvent::Task(JobEvent::RestartTree) => {
                 self.send_sharing_report(SharingReport::RestartTree)
             }
-            SearchEvent::RootBoundRaised | SearchEvent::Task(JobEvent::PublishState { .. }) => {}
+            SearchEvent::RootBoundRaised
+            | SearchEvent::Task(JobEvent::PublishState { .. } | JobEvent::BoundOffered) => {}
             SearchEvent::UnboundedRay => self.findings.set_unbounded_ray(),
             SearchEvent::Conflict(conflict) => {
                 self.conflict = Some(conflict.clone());

@@ -70,6 +70,7 @@ impl<S: Search> Session<S> {
     pub(super) fn handle_sharing_update(&mut self, update: SharingUpdate, now: Instant) {
         match update {
             SharingUpdate::Team(team) => self.set_team(&team),
+            SharingUpdate::EvaluateCertificate(_) | SharingUpdate::ReleaseCertificate(_) => {}
             SharingUpdate::Messages(messages) => {
                 let Some(job) = self.search.get_job() else { return };
                 for TaskMessage { kind, peer: sender_index, payload } in messages {
@@ -85,6 +86,10 @@ impl<S: Search> Session<S> {
                 self.set_incumbent(update.objective, values);
             }
         }
+    }
+
+    pub fn get_search(&self) -> &S {
+        &self.search
     }
 
     pub fn set_team(&mut self, team: &Team) {

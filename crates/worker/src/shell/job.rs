@@ -12,6 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Shell;
 use crate::{
     Search, SearchBackend, SearchEvent,
+    certificates::Certificates,
     job_tasks::{self, TaskResult},
     memory::measure_memory,
     root_states::RootStates,
@@ -25,6 +26,7 @@ pub(super) struct JobState<S> {
     pub presolve_task: Option<AbortOnDropHandle<Option<ToCoordinator>>>,
     tasks: JoinSet<TaskResult<S>>,
     root_states: RootStates,
+    certificates: Certificates,
     /// Read only once `session` exists.
     events: mpsc::UnboundedReceiver<SearchEvent>,
     pub session: Option<Session<S>>,
@@ -59,6 +61,16 @@ impl<B: SearchBackend> Shell<B> {
             (ToWorker::Sharing(SharingUpdate::Team(team)), Some(job)) => {
                 job.root_states.follow_team(*team);
                 job.update_team();
+            }
+            (
+                ToWorker::Sharing(SharingUpdate::EvaluateCertificate(blob)),
+                Some(JobState { session: Some(session), certificates, .. }),
+            ) => {
+                certificates
+                    .start_evaluation(blob, session.get_search().create_certificate_evaluator());
+            }
+            (ToWorker::Sharing(SharingUpdate::ReleaseCertificate(blob)), Some(job)) => {
+                job.certificates.release_certificate(blob)
             }
             (ToWorker::RepairStart(hash), Some(job)) => {
                 let start = self.blobs.get_blob(hash);
@@ -140,6 +152,7 @@ impl<B: SearchBackend> Shell<B> {
             ));
         }
         self.job = Some(JobState {
+            certificates: Certificates::new(description.run_id, self.blobs.clone()),
             root_states: RootStates::new(description.run_id, self.blobs.clone()),
             description,
             known_since,
@@ -258,6 +271,14 @@ impl<S: Search> JobState<S> {
         }
     }
 
+    /// Returns when the next offer may be due.
+    pub fn submit_due_offer(&mut self, now: Instant) -> Option<Instant> {
+        let session = self.session.as_ref()?;
+        let cutoff = self.description.cutoff_rule.get_cutoff(session.get_objective());
+        self.certificates.submit_due_offer(session.get_search().get_job()?, cutoff, now);
+        self.certificates.poll_timeout()
+    }
+
     /// Cancel safe. A panic of a task propagates.
     pub async fn receive_event(&mut self) -> JobEvent<S> {
         loop {
@@ -273,6 +294,11 @@ impl<S: Search> JobState<S> {
                     Err(error) => assert!(error.is_cancelled(), "a job task panicked: {error}"),
                 },
                 Some((kind, state)) = self.root_states.receive_state() => return JobEvent::RootState(kind, state),
+                Some(result) = self.certificates.finish_submission() => {
+                    // An offer may have arrived during the submission.
+                    let event = result.map_or_else(SearchEvent::Failed, |()| SearchEvent::Task(TaskEvent::BoundOffered));
+                    return JobEvent::Search(event);
+                }
                 else => std::future::pending::<()>().await,
             }
         }

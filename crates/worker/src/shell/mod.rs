@@ -206,9 +206,10 @@ impl<B: SearchBackend> Shell<B> {
             return None;
         }
         let session_timeout = self.get_session().and_then(|session| session.poll_timeout());
+        let offer_at = self.job.as_mut().and_then(|job| job.submit_due_offer(now));
         let memory_check_at = self.memory_guard.as_ref().map(|guard| guard.check_at);
         Some(
-            [session_timeout, memory_check_at, self.suspend_at, exit_at]
+            [session_timeout, offer_at, memory_check_at, self.suspend_at, exit_at]
                 .into_iter()
                 .flatten()
                 .fold(link_timeout, Instant::min),
