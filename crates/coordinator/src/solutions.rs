@@ -10,6 +10,7 @@ use shunter_model::{
 use shunter_protocol::decode_incumbent;
 use shunter_reformulate::Penalties;
 use shunter_transport::run_blocking;
+use shunter_tree::is_bound_undercut;
 
 use crate::{Coordinator, CoordinatorError};
 
@@ -55,6 +56,10 @@ impl Coordinator {
                 Err(violations) => return Ok(SolutionOutcome::Infeasible(violations)),
             };
         let objective = incumbent.objective;
+        // The worker would otherwise wait for ever with a cutoff that no commit justifies.
+        if offered_objective.is_some_and(|offered| is_bound_undercut(objective, offered)) {
+            return Ok(SolutionOutcome::Infeasible(Vec::new()));
+        }
         // The scheduler commits one solution at a time, so waiting would also block the next job.
         let _shared = tokio::select! {
             biased;

@@ -27,12 +27,19 @@ pub(crate) struct Vertex {
     pub objective_correction: f64,
     /// No feasible point is better than the unrounded one by more than this.
     pub duality_gap: f64,
+    /// Whether a later round of refinement ended with a ray that it could not certify.
+    pub has_uncertified_ray: bool,
 }
 
 impl Vertex {
     /// Describes a point that needs no rounding, and about whose optimality nothing is known.
     pub fn from_values(values: Vec<f64>) -> Self {
-        Self { values, objective_correction: 0.0, duality_gap: f64::INFINITY }
+        Self {
+            values,
+            objective_correction: 0.0,
+            duality_gap: f64::INFINITY,
+            has_uncertified_ray: false,
+        }
     }
 
     /// Returns the objective of the unrounded point.
@@ -56,9 +63,11 @@ pub(crate) fn solve_rationally(
     should_stop: &dyn Fn() -> bool,
 ) -> AccurateResult {
     match ExactResult::solve_with_correction(problem, should_stop) {
-        (ExactResult::Optimal(values), objective_correction) => {
-            AccurateResult::Optimal(Vertex { values, objective_correction, duality_gap: 0.0 })
-        }
+        (ExactResult::Optimal(values), objective_correction) => AccurateResult::Optimal(Vertex {
+            objective_correction,
+            duality_gap: 0.0,
+            ..Vertex::from_values(values)
+        }),
         (ExactResult::Infeasible, _) => AccurateResult::Infeasible,
         (ExactResult::Unbounded(values), _) => AccurateResult::Unbounded(values),
         (ExactResult::Interrupted, _) => AccurateResult::Undecided,
@@ -97,7 +106,12 @@ pub(crate) fn refine_solution(
                 return AccurateResult::Infeasible;
             }
             LpStatus::Interrupted | LpStatus::Unbounded => break,
-            _ => continue,
+            _ => {
+                if let AccurateResult::Optimal(vertex) = &mut result {
+                    vertex.has_uncertified_ray |= status == LpStatus::Infeasible;
+                }
+                continue;
+            }
         }
         let (mut objective_change, mut magnitude, mut objective_correction) = (0.0, 0.0, 0.0);
         for (&column, change) in columns.iter().zip(lp.get_column_values()) {
@@ -113,8 +127,8 @@ pub(crate) fn refine_solution(
             let error = (columns.len() + 4) as f64 * f64::EPSILON * magnitude;
             (objective_change - bound.get_value() / magnification).max(0.0) + error
         });
-        let values = values.clone();
-        result = AccurateResult::Optimal(Vertex { values, objective_correction, duality_gap });
+        let vertex = Vertex::from_values(values.clone());
+        result = AccurateResult::Optimal(Vertex { objective_correction, duality_gap, ..vertex });
     }
     result
 }

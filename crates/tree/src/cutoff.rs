@@ -2,9 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-/// A bound for the exactly feasible points can pass, by this many steps, a lattice point that is attained
-/// within the feasibility tolerance.
-const MARGIN_STEPS: f64 = 2e-3;
 /// `f64` represents every integer up to 2^53.
 const MAX_EXACT_INTEGER: f64 = (1u64 << 53) as f64;
 
@@ -191,21 +188,6 @@ impl CutoffRule {
         Cutoff { value, threshold }
     }
 
-    /// Lowers `bound` to a lattice point that it passes by less than `MARGIN_STEPS`.
-    pub fn cover_lattice_margin(&self, bound: f64) -> f64 {
-        let round_up =
-            |lattice: Rounding| lattice.round_up(bound - MARGIN_STEPS * lattice.get_step());
-        self.get_lattice(bound).map_or(bound, round_up).min(bound)
-    }
-
-    /// Returns the threshold of `cutoff` for the engines, which includes `MARGIN_STEPS`.
-    pub fn get_engine_threshold(&self, cutoff: Cutoff) -> f64 {
-        cutoff.threshold
-            + self
-                .get_lattice(cutoff.value)
-                .map_or(0.0, |lattice| MARGIN_STEPS * lattice.get_step())
-    }
-
     /// Raises `bound` to the next attainable objective value.
     pub fn round_bound(&self, bound: f64) -> f64 {
         self.get_lattice(bound).map_or(bound, |lattice| lattice.round_up(bound))
@@ -316,7 +298,7 @@ mod tests {
                     let point = (offset as i128 + index * step as i128) as f64;
                     let cutoff = rule.get_cutoff(Some(point));
                     assert!(cutoff.prunes(point) && !cutoff.prunes(point - step), "{point}");
-                    assert!(rule.get_engine_threshold(cutoff) < point);
+                    assert!(cutoff.threshold < point);
                     assert!(rule.proves_optimal(point, point));
                     assert!(!rule.proves_optimal(point, point - step));
                     assert_eq!(rule.compute_job_bound(point, f64::INFINITY), point);

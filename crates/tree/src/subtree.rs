@@ -84,14 +84,6 @@ impl Subtree {
         &self.0
     }
 
-    pub fn map_open_bounds(&mut self, map: impl Fn(f64) -> f64) {
-        for node in &mut self.0 {
-            if let SubtreeNode::Open { bound } = node {
-                *bound = map(*bound);
-            }
-        }
-    }
-
     pub fn count_open_leaves(&self) -> usize {
         self.0.iter().filter(|node| matches!(node, SubtreeNode::Open { .. })).count()
     }

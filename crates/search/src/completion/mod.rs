@@ -183,6 +183,7 @@ fn optimize_component(
     let is_converged = match &refined {
         AccurateResult::Optimal(vertex) => {
             target_gap.is_none_or(|target_gap| vertex.duality_gap <= target_gap)
+                && !vertex.has_uncertified_ray
                 && has_only_rounding_error(component, &vertex.values)
         }
         result => matches!(result, AccurateResult::Infeasible),

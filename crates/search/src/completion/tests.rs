@@ -94,3 +94,20 @@ fn large_component_gains_nothing_from_the_rounding_of_epoch_times() {
     let (_, values) = repair_start(&builder.build(), vec![1_700_000_011.5, 0.5 - 5e-7]);
     assert_eq!(values[delay], 0.5);
 }
+
+/// The balance rows of this Markov chain are dependent only up to 1e-17.
+#[test]
+fn component_that_is_infeasible_by_less_than_an_ulp_is_refused() {
+    let text = "min\n a + b + c + d + e\nst\n\
+        -0.28888888888888886 a + b - 0.2459016393442623 c - 0.47368421052631576 e = 0\n\
+        a - 0.3611111111111111 b - 0.29545454545454547 d = 0\n\
+        -0.08888888888888889 a - 0.25 b + 0.6229508196721312 c - 0.5227272727272727 d \
+        - 0.3684210526315789 e = 0\n\
+        d - 0.15789473684210525 e = 0\n\
+        -0.6222222222222222 a - 0.3888888888888889 b - 0.3770491803278688 c \
+        - 0.18181818181818182 d + e = 0\n\
+        a + b + c + d + e = 1\nend\n";
+    let problem = shunter_model::parse_model(text.as_bytes(), "model", None).unwrap().model.problem;
+    let result = optimize_completion(&problem, vec![0.2; 5], &|| false);
+    assert!(matches!(result, AccurateResult::Infeasible));
+}
