@@ -126,8 +126,7 @@ impl<'a> JobWatcher<'a> {
         }
         if let Some(path) = &self.result.solution
             && job.has_solution()
-            && last_status
-                .is_none_or(|last| job.compute_solution_rank() != last.compute_solution_rank())
+            && last_status.is_none_or(|last| job.has_other_solution(last))
         {
             let solution = source.fetch_solution(&self.job_id).await?;
             self.check_solution_kept(&solution.job)?;

@@ -28,6 +28,12 @@ impl JobStatus {
         self.compute_solution_rank()[0].is_finite()
     }
 
+    /// Returns whether the best solution may differ from that of the `earlier` status.
+    pub fn has_other_solution(&self, earlier: &Self) -> bool {
+        self.objective != earlier.objective
+            || !self.levels.is_empty() && self.revision != earlier.revision
+    }
+
     /// Returns a key that is lexicographically lower for a better solution of this job.
     pub fn compute_solution_rank(&self) -> Vec<f64> {
         let levels = self.levels.iter().map(|level| (level.objective, level.is_maximization));

@@ -84,6 +84,8 @@ pub enum Action {
     /// Changes no job. The coordinators pause while they run in the history of the rollback.
     RecordRollback(Rollback),
     SwitchLevel(JobId, LevelSwitch),
+    /// A solution of the running guide, with the objective of its level.
+    CommitGuidedSolution(JobId, Incumbent),
 }
 
 /// New limits for a job.
@@ -222,6 +224,7 @@ impl Command {
             Action::CommitRoot(_, _, part) => vec![part.blob],
             Action::ArchiveAudit { archive, .. } => vec![archive.blob],
             Action::UpgradeJob(_, upgrade) => vec![upgrade.model],
+            Action::CommitGuidedSolution(_, solution) => solution.list_blobs(),
             Action::SwitchLevel(_, switch) => switch.list_blobs(),
             Action::ReplicateBlob(hash) => vec![*hash],
             _ => Vec::new(),

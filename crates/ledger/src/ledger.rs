@@ -137,6 +137,9 @@ impl Ledger {
                 return Ok(self.get_running_job_mut(id)?.discard_inherited_search());
             }
             Action::ReplicateBlob(_) => {}
+            Action::CommitGuidedSolution(id, solution) => {
+                return Ok(self.get_running_job_mut(id)?.commit_guided_solution(solution, unix_ms));
+            }
             Action::SwitchLevel(id, switch) => {
                 return Ok(self.get_running_job_mut(id)?.switch_level(switch, unix_ms));
             }

@@ -9,10 +9,13 @@
 //! - A switch raises the epoch, and no command of an earlier epoch applies after it.
 //! - A job is optimal only if all its levels are.
 
+mod guide;
+
 use std::mem::{replace, swap};
 
 use serde::{Deserialize, Serialize};
 
+use self::guide::Guide;
 use crate::{
     BlobHash, CheckedStart, Incumbent, Job, JobOptions, JobRecord, JobStatus, Reply, StartOutcome,
 };
@@ -36,6 +39,8 @@ pub struct Level {
     pub progress_seconds: f64,
     /// The objective minus the bound at that time.
     pub progress_distance: Option<f64>,
+    #[serde(default)]
+    pub has_had_guide: bool,
 }
 
 /// The default is that of a job with one objective.
@@ -45,6 +50,9 @@ pub struct Levels {
     /// The incumbent, the bound and the time of the current level are those of its last suspension.
     states: Vec<Level>,
     pub current_index: usize,
+    /// Set while the search of the job is the guide of the current level.
+    #[serde(default)]
+    pub guide: Option<Guide>,
     /// The job's epoch and running time at the last switch.
     pub first_epoch: u64,
     switch_seconds: f64,
@@ -57,7 +65,7 @@ pub struct Levels {
 #[serde(deny_unknown_fields)]
 pub struct LevelSwitch {
     pub index: usize,
-    /// For a level that has not begun.
+    /// For a level or a guide that has not begun.
     pub setup: Option<LevelSetup>,
 }
 
@@ -66,7 +74,8 @@ pub struct LevelSwitch {
 pub struct LevelSetup {
     pub model: BlobHash,
     /// The objective of the previous level that `model` assumes. The switch is ignored if that has changed.
-    pub previous_objective: f64,
+    /// `None` if `model` is that of a guide for the current level.
+    pub previous_objective: Option<f64>,
     /// A solution of `model`.
     pub solution: Option<Incumbent>,
     /// The points that a worker has to complete or repair for `model`.
@@ -84,11 +93,18 @@ impl Level {
             running_seconds: 0.0,
             progress_seconds: 0.0,
             progress_distance: None,
+            has_had_guide: false,
         }
     }
 
     pub fn get_objective(&self) -> Option<f64> {
         self.incumbent.as_ref().map(|incumbent| incumbent.objective)
+    }
+
+    fn record_progress(&mut self, seconds: f64, distance: f64) {
+        if self.progress_distance.is_none_or(|last| distance < PROGRESS_FRACTION * last) {
+            (self.progress_seconds, self.progress_distance) = (seconds, Some(distance));
+        }
     }
 
     pub fn is_proven(&self) -> bool {
@@ -118,10 +134,23 @@ impl Levels {
         self.is_at_last_level() && self.states[..self.current_index].iter().all(Level::is_proven)
     }
 
+    /// Returns the level whose incumbent and bound are those of the job's search.
+    fn get_searched_index(&self) -> Option<usize> {
+        self.guide.is_none().then_some(self.current_index)
+    }
+
     pub(crate) fn iter_blobs(&self) -> impl Iterator<Item = BlobHash> {
-        let others = self.states.iter().enumerate().filter(|entry| entry.0 != self.current_index);
+        let others = self
+            .states
+            .iter()
+            .enumerate()
+            .filter(|entry| Some(entry.0) != self.get_searched_index());
         let solutions = others.flat_map(|(_, level)| &level.incumbent);
-        let models = self.states.iter().filter_map(|level| level.model);
+        let models = self
+            .states
+            .iter()
+            .filter_map(|level| level.model)
+            .chain(self.guide.map(|guide| guide.model));
         solutions
             .flat_map(Incumbent::list_blobs)
             .chain(models)
@@ -148,7 +177,9 @@ impl JobRecord {
     pub fn list_levels(&self) -> Vec<Level> {
         let mut states = self.levels.states.clone();
         if let Some(level) = states.get_mut(self.levels.current_index) {
-            (level.incumbent, level.bound) = (self.incumbent.clone(), self.bound);
+            if self.levels.guide.is_none() {
+                (level.incumbent, level.bound) = (self.incumbent.clone(), self.bound);
+            }
             level.running_seconds = self.compute_level_seconds();
         }
         states
@@ -157,7 +188,8 @@ impl JobRecord {
     /// Returns the model that the incumbent, the bound and the presolve result refer to.
     pub fn get_search_model(&self) -> BlobHash {
         let level = self.levels.states.get(self.levels.current_index);
-        level.and_then(|level| level.model).unwrap_or(self.spec.model)
+        let guide_model = self.levels.guide.map(|guide| guide.model);
+        guide_model.or(level.and_then(|level| level.model)).unwrap_or(self.spec.model)
     }
 
     /// Returns the options of the current search. The gap and the cutoff apply only to the last level.
@@ -170,7 +202,10 @@ impl JobRecord {
 
     /// Returns the solution that clients get: the incumbent of the last level that has one.
     pub fn get_best_solution(&self) -> Option<&Incumbent> {
-        let (states, index) = (&self.levels.states, self.levels.current_index);
+        let (states, index) = (&self.levels.states, self.levels.get_searched_index());
+        let Some(index) = index else {
+            return states.iter().flat_map(|level| &level.incumbent).last();
+        };
         let earlier = states.iter().take(index).flat_map(|level| &level.incumbent);
         let later = states.iter().skip(index + 1).flat_map(|level| &level.incumbent);
         earlier.chain(&self.incumbent).chain(later).last()
@@ -211,30 +246,37 @@ impl JobRecord {
 impl Job {
     /// Returns the search of the level with `index`, if that has begun. Only the job has the state that all levels share.
     pub fn get_level_search(&self, index: usize) -> Option<&Job> {
-        let is_current = index == self.record.levels.current_index;
+        let is_current = Some(index) == self.record.levels.get_searched_index();
         is_current.then_some(self).or(self.suspended_levels.get(&index))
     }
 
     pub(crate) fn switch_level(&mut self, switch: LevelSwitch, unix_ms: u64) -> Reply {
         let (LevelSwitch { index, setup }, levels) = (switch, self.record.list_levels());
         let Some(setup) = setup else { return self.resume_level(index) };
+        if setup.previous_objective.is_none() {
+            return self.begin_guide(index, setup, unix_ms);
+        }
         if index == 0
             || levels.iter().position(|level| level.model.is_none()) != Some(index)
-            || levels[index - 1].get_objective() != Some(setup.previous_objective)
+            || levels[index - 1].get_objective() != setup.previous_objective
         {
             return Reply::Ignored;
         }
-        let record = &self.record;
-        let (spec, submitted_unix_ms) = (record.spec.clone(), record.submitted_unix_ms);
-        let record = JobRecord::new(record.id, spec, record.rule_version, submitted_unix_ms);
-        self.replace_search(index, Job::new(record));
+        self.begin_search(index, setup.unrepaired_starts);
         self.record.levels.states[index].model = Some(setup.model);
-        self.record.levels.unrepaired_starts = setup.unrepaired_starts;
-        self.level_epoch = self.record.epoch;
         if let Some(solution) = setup.solution {
             self.commit_solution(solution, unix_ms);
         }
         Reply::Done
+    }
+
+    fn begin_search(&mut self, index: usize, unrepaired_starts: Vec<BlobHash>) {
+        let record = &self.record;
+        let (spec, submitted_unix_ms) = (record.spec.clone(), record.submitted_unix_ms);
+        let record = JobRecord::new(record.id, spec, record.rule_version, submitted_unix_ms);
+        self.replace_search(index, Job::new(record));
+        self.record.levels.unrepaired_starts = unrepaired_starts;
+        self.level_epoch = self.record.epoch;
     }
 
     fn resume_level(&mut self, index: usize) -> Reply {
@@ -245,19 +287,25 @@ impl Job {
 
     /// Suspends the current search, and makes `search` that of the level with `index`.
     fn replace_search(&mut self, index: usize, search: Job) {
-        let (states, old_index) = (self.record.list_levels(), self.record.levels.current_index);
+        let (mut states, old_index) = (self.record.list_levels(), self.record.levels.current_index);
+        let is_guide = self.record.levels.guide.is_some();
         let mut suspended = replace(self, search);
         self.take_shared_state(&mut suspended);
-        if states[old_index].is_proven() {
+        if states[old_index].is_proven() && !is_guide {
             suspended.close_optimal_search();
             suspended.release_finished_search();
         }
-        self.suspended_levels.insert(old_index, suspended);
+        if is_guide {
+            states[old_index].progress_distance = None;
+        } else {
+            self.suspended_levels.insert(old_index, suspended);
+        }
         let record = &mut self.record;
         record.epoch += 1;
         record.levels = Levels {
             states,
             current_index: index,
+            guide: None,
             first_epoch: record.epoch,
             switch_seconds: record.running_seconds,
             unrepaired_starts: Vec::new(),
@@ -281,7 +329,9 @@ impl Job {
 
     /// Call this when the current level has a better incumbent.
     pub(crate) fn discard_later_levels(&mut self) {
-        let Levels { states, current_index, .. } = &mut self.record.levels;
+        let Levels { states, current_index, guide: None, .. } = &mut self.record.levels else {
+            return;
+        };
         if !self.suspended_levels.split_off(current_index).is_empty() {
             states[*current_index].progress_distance = None;
             let later_levels = states[*current_index + 1..].iter_mut();
@@ -312,7 +362,8 @@ impl Job {
     /// A bound without an incumbent would count as a result of the workers.
     pub(crate) fn apply_trivial_bound(&mut self) {
         let JobRecord { levels, incumbent: Some(_), bound, .. } = &mut self.record else { return };
-        if let Some(level) = levels.states.get(levels.current_index) {
+        if let Some(level) = levels.get_searched_index().and_then(|index| levels.states.get(index))
+        {
             *bound = bound.max(level.trivial_bound);
         }
     }
@@ -325,15 +376,16 @@ impl Job {
         unix_ms: u64,
     ) -> Option<JobStatus> {
         use JobStatus::{Failed, GapLimit, Optimal, TimeLimit};
+        if self.record.levels.guide.is_some() {
+            return self.settle_guide(search_status?, unix_ms);
+        }
         let record = &mut self.record;
         let Some(objective) = record.get_objective().filter(|_| !record.levels.is_empty()) else {
             return search_status;
         };
         let (seconds, distance) = (record.compute_level_seconds(), objective - record.bound);
         let level = &mut record.levels.states[record.levels.current_index];
-        if level.progress_distance.is_none_or(|last| distance < PROGRESS_FRACTION * last) {
-            (level.progress_seconds, level.progress_distance) = (seconds, Some(distance));
-        }
+        level.record_progress(seconds, distance);
         level.outcome =
             search_status.filter(|status| matches!(status, Optimal | GapLimit | Failed));
         let Some(outcome) = level.outcome else { return search_status };

@@ -4,6 +4,7 @@
 use shunter_model::{Model, ObjectiveLevel, Problem};
 
 use crate::{
+    MAX_PENALTY,
     draft::{Draft, Row},
     job_model::{Definition, JobModel},
 };
@@ -20,6 +21,11 @@ pub(crate) const MIN_VIOLATION: f64 = 1e-6 / FRACTIONAL_VIOLATION_WEIGHT;
 const MAX_RELATIVE_DUAL: f64 = 1e3;
 /// Those errors move a limit by at most the relative optimality tolerance.
 const MAX_RELATIVE_MARGIN: f64 = 1e-9;
+
+/// A level is sparse if at most this fraction of the user's columns has a cost in it.
+const MAX_SPARSE_FRACTION: f64 = 0.1;
+/// In a guide, each cost of the level is at least this multiple of every other cost.
+const GUIDE_COST_RATIO: f64 = 1e3;
 
 impl Draft {
     /// Makes the present objective the last level. The sum of `slack_columns` and then the other
@@ -65,6 +71,37 @@ impl JobModel {
             _ => None,
         });
         levels.unwrap_or_default()
+    }
+
+    /// Returns the later level with the most costs, if the level with `level_index` is sparse and has fewer.
+    pub fn find_guiding_level(&self, level_index: usize) -> Option<&ObjectiveLevel> {
+        let column_count = self.get_user_column_count();
+        let count_costs = |level: &&ObjectiveLevel| {
+            level.entries.iter().filter(|entry| entry.0 < column_count).count()
+        };
+        let (level, later_levels) = self.get_levels()[level_index..].split_first()?;
+        let (count, guiding) = (count_costs(&level), later_levels.iter().max_by_key(count_costs)?);
+        (count < count_costs(&guiding) && count as f64 <= MAX_SPARSE_FRACTION * column_count as f64)
+            .then_some(guiding)
+    }
+
+    /// Returns `self`, the model of the level with `level_index`, with a weighted sum of that level and its
+    /// guiding level as the objective. The weight proves nothing: it only steers the heuristics.
+    pub fn build_guide(&self, level_index: usize) -> Self {
+        let problem = &self.linear.problem;
+        let costs = self.find_guiding_level(level_index).map_or(&[][..], |level| &level.entries);
+        let largest_cost = costs.iter().map(|entry| entry.1.abs()).fold(0.0, f64::max);
+        let magnitudes = problem.objective.iter().map(|cost| cost.abs()).filter(|&cost| cost > 0.0);
+        let weight = (GUIDE_COST_RATIO * largest_cost
+            / magnitudes.clone().fold(f64::INFINITY, f64::min))
+        .min(MAX_PENALTY / magnitudes.fold(1.0, f64::max));
+        let weight = 10f64.powi(weight.max(1.0).log10().ceil() as i32);
+        let mut objective = Vec::from_iter(problem.objective.iter().map(|cost| weight * cost));
+        costs.iter().for_each(|&(column, cost)| objective[column] += cost);
+        let mut guide = self.clone();
+        (guide.linear.problem.objective, guide.linear.problem.objective_offset) =
+            (objective.into(), 0.0);
+        guide
     }
 
     /// Returns the model of the level after `level_index`, which is that of `self`. `values` is the best

@@ -6,13 +6,14 @@ use shunter_client::{
     ApiError, JobHistory, JobOptions, JobState, JobStatus, ModelSummary, Outage, ProgressPoint,
     StartMatch, StartOutcome, StartReport, UtilizationPoint,
 };
-use shunter_ledger::{self as ledger, History, Inheritance, JobRecord, Level};
+use shunter_ledger::{self as ledger, History, Incumbent, Inheritance, JobRecord, Level};
 use shunter_model::Sense;
 
 use super::{
     detail::build_detail,
     estimate::estimate_completion,
     levels::{LevelSummary, describe_levels, describe_unproven_level},
+    request::hash_parts,
 };
 
 /// Workers report thread time in batches, so shorter means would be noisy.
@@ -76,15 +77,16 @@ pub fn get_revision(record: &JobRecord) -> String {
     format!("{}-{}", convert_state(record.status), get_solution_key(record))
 }
 
-/// Identifies the best solution among those of its job: by its objective, and that of each earlier level.
+/// Identifies the best solution among those of its job, and the objectives that it has.
 pub fn get_solution_key(record: &JobRecord) -> String {
-    let mut objectives = Vec::from_iter(record.list_levels().iter().map(Level::get_objective));
-    if objectives.is_empty() {
-        objectives.push(record.get_objective());
+    if record.levels.is_empty() {
+        return format!("{:x}", record.get_objective().map_or(u64::MAX, f64::to_bits));
     }
-    let format_bits =
-        |objective: Option<f64>| format!("{:x}", objective.map_or(u64::MAX, f64::to_bits));
-    Vec::from_iter(objectives.into_iter().map(format_bits)).join("-")
+    // A guide can replace a solution without a change of any objective.
+    let objectives = Vec::from_iter(record.list_levels().iter().map(Level::get_objective));
+    let Incumbent { base_blob, difference, .. } =
+        record.get_best_solution().cloned().unwrap_or_default();
+    hash_parts(&[format!("{objectives:?} {base_blob:?}").as_bytes(), &difference]).to_string()
 }
 
 /// Returns the committed part of a job's status. The leader adds its soft state.

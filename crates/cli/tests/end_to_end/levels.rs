@@ -286,3 +286,24 @@ fn starts_reach_each_level_without_a_worker() {
     cluster.run_json("submit model.lp --relax-rows demand --start-job 1 --replace");
     cluster.wait_for_status("2", |job| get_rank(job) == [0.0, 30.0]);
 }
+
+/// A model of this size begins with a guide. Its weight is too small for the fee, so it prefers a violation.
+#[test]
+fn weight_of_a_guide_does_not_change_the_optimum() {
+    let sandbox = Sandbox::new();
+    let mut text = String::from("min\n fee\nst\n rent: fee - 500000 trucks >= 0\n");
+    (0..20_000).for_each(|row| text += &format!(" pad{row}: a{row} + b{row} - trucks <= 1\n"));
+    text += " room: load - 99.99999 trucks <= 0\n demand: load >= 100\nbounds\n fee free\ngenerals\n trucks\nend\n";
+    let solve_text = |text: &str| {
+        sandbox.write_file("model.lp", text);
+        sandbox.run_json("solve model.lp --relax-rows demand --threads 1")
+    };
+    assert_optimum(&solve_text(&text), [0.0, 1e6]);
+    let unbounded_guide =
+        text.replace("fee - 500000 trucks", "fee + 1e8 load").replace(">= 100", "<= 100");
+    assert_optimum(&solve_text(&unbounded_guide), [0.0, -1e10]);
+    assert_eq!(
+        solve_text(&text.replace(" room:", " none: trucks <= -1\n room:"))["status"],
+        "infeasible"
+    );
+}

@@ -86,10 +86,27 @@ impl Fixture {
 
     fn begin_second_level(&mut self, previous_objective: f64, objective: f64) -> Reply {
         let (model, solution) = (hash_model(previous_objective), Some(create_solution(objective)));
-        let setup =
-            LevelSetup { model, previous_objective, solution, unrepaired_starts: Vec::new() };
+        let setup = LevelSetup {
+            model,
+            previous_objective: Some(previous_objective),
+            solution,
+            unrepaired_starts: Vec::new(),
+        };
         let reply = self
             .apply_action(Action::SwitchLevel(JOB, LevelSwitch { index: 1, setup: Some(setup) }));
+        self.apply_action(create_preparation());
+        reply
+    }
+
+    fn begin_guide(&mut self) -> Reply {
+        let (previous_objective, solution, unrepaired_starts) = Default::default();
+        let setup = Some(LevelSetup {
+            model: hash_model(0.5),
+            previous_objective,
+            solution,
+            unrepaired_starts,
+        });
+        let reply = self.apply_action(Action::SwitchLevel(JOB, LevelSwitch { index: 0, setup }));
         self.apply_action(create_preparation());
         reply
     }
@@ -221,4 +238,32 @@ fn start_counts_only_for_the_level_that_it_was_checked_against() {
     fixture.add_start(5.0, 1.0);
     assert_eq!(fixture.list_objectives(), [Some(4.0), None]);
     assert_eq!(fixture.get_record().starts.last().unwrap().outcome, StartOutcome::Pending);
+}
+
+#[test]
+fn guide_gives_its_level_solutions_but_no_bound() {
+    let mut fixture = Fixture::start_job(JobOptions::default());
+    fixture.raise_bound(2.0);
+    assert_eq!(fixture.begin_guide(), Reply::Done);
+    fixture.commit_solution(4100.0);
+    assert_eq!(fixture.get_record().get_best_objective(), Some(5.0));
+    let tie = Incumbent { column_count: 7, ..create_solution(4.0) };
+    for solution in [create_solution(4.0), tie.clone(), create_solution(4.5)] {
+        fixture.apply_action(Action::CommitGuidedSolution(JOB, solution));
+    }
+    fixture.raise_bound(4100.0);
+    fixture.apply_action(Action::ReportUnboundedRay(JOB));
+    for has_guide in [true, false] {
+        let (record, blobs) = (fixture.get_record(), fixture.0.list_blobs());
+        assert_eq!((record.status, record.get_best_solution()), (JobStatus::Running, Some(&tie)));
+        assert_eq!((record.list_levels()[0].bound, record.list_levels()[0].outcome), (2.0, None));
+        assert!(blobs.contains(&tie.base_blob.unwrap()));
+        assert_eq!(blobs.contains(&hash_model(0.5)), has_guide);
+        if has_guide {
+            fixture.return_to_level(0);
+        }
+    }
+    assert_eq!(fixture.begin_guide(), Reply::Ignored);
+    let late_solution = Action::CommitGuidedSolution(JOB, create_solution(3.0));
+    assert_eq!(fixture.apply_action(late_solution), Reply::Ignored);
 }

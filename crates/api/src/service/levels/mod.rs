@@ -26,6 +26,9 @@ pub struct LevelSummary {
     scale: f64,
     /// The bound that follows from the column bounds alone, in the solver's units.
     trivial_bound: Option<f64>,
+    /// Whether the costs of a later level can guide this one.
+    #[serde(default)]
+    has_guiding_level: bool,
 }
 
 impl LevelSummary {
@@ -79,6 +82,7 @@ pub fn summarize_levels(model: &JobModel) -> Vec<LevelSummary> {
     let summarize_level = |(number, level): (usize, &ObjectiveLevel)| LevelSummary {
         name: level.name.clone(),
         scale: level.scale,
+        has_guiding_level: model.find_guiding_level(number - 1).is_some(),
         // The last level needs a tree, from which the status under a gap or cutoff follows.
         trivial_bound: level
             .find_trivial_bound(&model.linear.problem)

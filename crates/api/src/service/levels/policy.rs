@@ -11,6 +11,13 @@ const STALL_FACTOR: f64 = 2.0;
 /// A suspended level continues only if a new limit leaves it this multiple of the time that it has had.
 const RETURN_FACTOR: f64 = 3.0;
 
+/// From this size on, solutions come from first-order dives, which do not converge without costs.
+const MIN_GUIDED_NONZERO_COUNT: usize = 50_000;
+/// A guide also lowers the costs of the later levels, so it gets this multiple of an equal share of the time.
+const GUIDE_SHARE_FACTOR: f64 = 4.0;
+/// At this relative gap of its guide, the level's own search gains more.
+const GUIDE_GAP: f64 = 0.02;
+
 pub struct LevelPolicy<'a> {
     pub levels: &'a [Level],
     pub current_index: usize,
@@ -27,21 +34,47 @@ impl LevelPolicy<'_> {
         (0..last_index).find(|&index| self.needs_time(index)).unwrap_or(last_index)
     }
 
+    /// Returns whether the current level should begin its guide, given that it can have one.
+    pub fn is_guide_due(&self) -> bool {
+        self.nonzero_count >= MIN_GUIDED_NONZERO_COUNT
+            && !self.levels[self.current_index].has_had_guide
+            && self.levels.get(self.current_index + 1).is_some_and(|next| next.model.is_none())
+            && self.select_level() == self.current_index
+    }
+
+    /// Returns whether the guide of the current level, which has the relative gap `guide_gap`, should go on.
+    pub fn needs_guide_time(&self, guide_gap: f64) -> bool {
+        let level = &self.levels[self.current_index];
+        level.get_objective().is_none_or(|objective| {
+            objective > level.bound
+                && guide_gap > GUIDE_GAP
+                && self.is_within_time(
+                    self.current_index,
+                    1.0 / GUIDE_SHARE_FACTOR,
+                    guide_gap <= self.gap,
+                )
+        })
+    }
+
     fn needs_time(&self, index: usize) -> bool {
         let (level, later_levels) = (&self.levels[index], &self.levels[index + 1..]);
         let Some(objective) = level.get_objective() else { return true };
         if self.gap == 0.0 && later_levels.last().is_some_and(|last| last.outcome.is_some()) {
             return !level.is_proven();
         }
-        let seconds = level.running_seconds;
         let factor = if index == self.current_index { 1.0 } else { RETURN_FACTOR };
-        let has_used_share = factor * seconds * later_levels.len() as f64 >= self.remaining_seconds;
         let is_within_gap = objective - level.bound <= self.gap * objective.abs();
-        let has_stalled = seconds >= STALL_FACTOR * level.progress_seconds;
+        level.outcome.is_none() && self.is_within_time(index, factor, is_within_gap)
+    }
+
+    /// The time of the level counts `factor` times against its share.
+    fn is_within_time(&self, index: usize, factor: f64, is_within_gap: bool) -> bool {
+        let Level { running_seconds: seconds, progress_seconds, .. } = self.levels[index];
+        let later_count = self.levels.len() - index - 1;
+        let has_stalled = seconds >= STALL_FACTOR * progress_seconds;
         let min_seconds = MIN_SECONDS + MIN_SECONDS_PER_NONZERO * self.nonzero_count as f64;
-        !(level.outcome.is_some()
-            || has_used_share
-            || seconds >= min_seconds && (is_within_gap || has_stalled))
+        factor * seconds * (later_count as f64) < self.remaining_seconds
+            && (seconds < min_seconds || !(is_within_gap || has_stalled))
     }
 }
 
@@ -96,6 +129,25 @@ mod tests {
             let policy = LevelPolicy { gap, nonzero_count, ..create_policy(&levels) };
             assert_eq!(policy.select_level(), expected, "{seconds}, {gap}, {nonzero_count}");
         }
+    }
+
+    #[test]
+    fn guide_of_a_large_model_runs_until_its_gap_or_its_share() {
+        let mut levels = create_levels(30.0, 29.0);
+        assert!(!create_policy(&levels).is_guide_due());
+        let policy = LevelPolicy { nonzero_count: 100_000, ..create_policy(&levels) };
+        assert!(policy.is_guide_due());
+        for (guide_gap, remaining_seconds, expected) in
+            [(0.5, 8.0, true), (0.5, 7.0, false), (0.01, 99.0, false)]
+        {
+            assert_eq!(
+                LevelPolicy { remaining_seconds, ..policy }.needs_guide_time(guide_gap),
+                expected
+            );
+        }
+        (levels[0].bound, levels[0].has_had_guide) = (100.0, true);
+        let policy = LevelPolicy { nonzero_count: 100_000, ..create_policy(&levels) };
+        assert!(!policy.is_guide_due() && !policy.needs_guide_time(0.5));
     }
 
     #[test]

@@ -2,19 +2,26 @@
 
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use jiff::Timestamp;
 use shunter_acceptance::accept_solution;
 use shunter_client::ApiError;
 use shunter_coordinator::{CoordinatorError, LedgerMachine};
-use shunter_ledger::{Action, BlobHash, Incumbent, JobRecord, Level, LevelSetup, LevelSwitch};
+use shunter_ledger::{
+    Action, BlobHash, Incumbent, JobRecord, Level, LevelSetup, LevelSwitch, RunId,
+};
 use shunter_model::{Array, Problem, decode_row_blocks, decode_solution, encode_solution};
+use shunter_reformulate::JobModel;
 use shunter_search::complete_start;
 use shunter_transport::run_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::policy::LevelPolicy;
 use crate::service::{
-    Service, change::convert_deadline, error::convert_error, status::JobMetadata,
+    Service,
+    change::convert_deadline,
+    error::convert_error,
+    status::{JobMetadata, compute_gap},
 };
 
 /// The time of a level also passes between commits.
@@ -24,7 +31,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 impl Service {
     /// Never returns.
     pub(in crate::service) async fn switch_levels(self) {
-        let mut changes = self.coordinator.subscribe_changes();
+        let (mut changes, mut published) = (self.coordinator.subscribe_changes(), None);
         let find_job = |state: &LedgerMachine| {
             let record = &state.0.get_running_job()?.record;
             (!record.levels.is_empty()).then(|| record.clone())
@@ -35,7 +42,7 @@ impl Service {
                 changes.changed().await.expect("the coordinator holds the sender");
                 continue;
             };
-            if let Err(error) = self.update_level(&record).await {
+            if let Err(error) = self.update_level(&record, &mut published).await {
                 tracing::warn!(job = record.id.0, %error, "cannot switch the objective level; retrying");
                 sleep(RETRY_DELAY).await;
             }
@@ -43,24 +50,55 @@ impl Service {
         }
     }
 
-    async fn update_level(&self, record: &JobRecord) -> Result<(), ApiError> {
-        let (job, index) = (record.id, self.select_level(record)?);
-        if index == record.levels.current_index {
-            return Ok(());
+    /// `published` is the last solution of a guide that its level has got.
+    async fn update_level(
+        &self,
+        record: &JobRecord,
+        published: &mut Option<(RunId, f64)>,
+    ) -> Result<(), ApiError> {
+        let (job, run_id) = (record.id, record.get_run_id());
+        if let Some(solution) = record.levels.guide.and(record.incumbent.as_ref())
+            && *published != Some((run_id, solution.objective))
+        {
+            let action = Action::CommitGuidedSolution(
+                job,
+                self.convert_guided_solution(record, solution).await?,
+            );
+            self.propose_level_action(run_id, action).await?;
+            *published = Some((run_id, solution.objective));
         }
+        let Some((index, is_guide)) = self.select_search(record)? else { return Ok(()) };
         // Frequent improvements would otherwise outdate each new model before its commit.
         let _exclusive = self.coordinator.get_solution_lock(job).write_owned().await;
-        let setup = self.prepare_level(&self.read_record(job).await?, index).await?;
-        let action = Action::SwitchLevel(job, LevelSwitch { index, setup });
-        match self.coordinator.propose_in_run(Some(record.get_run_id()), action).await {
-            // The ledger refuses a switch only after a change of the job.
+        let setup = self.prepare_search(&self.read_record(job).await?, index, is_guide).await?;
+        self.propose_level_action(run_id, Action::SwitchLevel(job, LevelSwitch { index, setup }))
+            .await
+    }
+
+    async fn propose_level_action(&self, run_id: RunId, action: Action) -> Result<(), ApiError> {
+        match self.coordinator.propose_in_run(Some(run_id), action).await {
+            // The ledger refuses the action only after a change of the job.
             Ok(_) | Err(CoordinatorError::Ledger(_)) => Ok(()),
             Err(error) => Err(convert_error(error)),
         }
     }
 
-    fn select_level(&self, record: &JobRecord) -> Result<usize, ApiError> {
-        let nonzero_count = JobMetadata::decode(record)?.model.nonzero_count;
+    /// Returns `solution` with the objective of the current level, whose constraints its guide shares.
+    async fn convert_guided_solution(
+        &self,
+        record: &JobRecord,
+        solution: &Incumbent,
+    ) -> Result<Incumbent, ApiError> {
+        let hash = record.list_levels()[record.levels.current_index].model;
+        let model = self.load_model_blob(hash.expect("the current level has begun")).await?;
+        let values = self.load_incumbent(solution).await?;
+        let objective = run_blocking(move || model.linear.problem.compute_objective(&values)).await;
+        Ok(Incumbent { objective, ..solution.clone() })
+    }
+
+    /// Returns the level that the job should switch to, and whether to its guide.
+    fn select_search(&self, record: &JobRecord) -> Result<Option<(usize, bool)>, ApiError> {
+        let metadata = JobMetadata::decode(record)?;
         let clock = self.coordinator.read_job_clock().filter(|clock| clock.job_id == record.id);
         let seconds = clock.map_or(0.0, |clock| clock.running_seconds).max(record.running_seconds);
         let (mut levels, current_index) = (record.list_levels(), record.levels.current_index);
@@ -71,62 +109,85 @@ impl Service {
             options.deadline_unix_ms.map(|deadline| deadline.saturating_sub(unix_ms) as f64 / 1e3);
         let remaining_seconds =
             to_limit.into_iter().chain(to_deadline).fold(f64::INFINITY, f64::min);
-        let (levels, gap) = (&levels, options.gap);
-        Ok(LevelPolicy { levels, current_index, gap, remaining_seconds, nonzero_count }
-            .select_level())
+        let (levels, gap, nonzero_count) = (&levels, options.gap, metadata.model.nonzero_count);
+        let policy = LevelPolicy { levels, current_index, gap, remaining_seconds, nonzero_count };
+        Ok(if let Some(guide) = record.levels.guide {
+            let guide_gap = compute_gap(record.get_objective(), Some(record.bound));
+            let is_useful =
+                !guide.has_ended && policy.needs_guide_time(guide_gap.unwrap_or(f64::INFINITY));
+            (!is_useful).then_some((current_index, false))
+        } else if metadata.levels[current_index].has_guiding_level && policy.is_guide_due() {
+            Some((current_index, true))
+        } else {
+            Some((policy.select_level(), false)).filter(|&(index, _)| index != current_index)
+        })
     }
 
-    /// Returns `None` unless the level with `index` is the next one to begin. It starts from the best of the
-    /// previous level's incumbent and the job's starts.
-    async fn prepare_level(
+    /// Returns `None` for a level that has begun. A new search starts from the best of the job's starts and
+    /// the incumbent of the level that its model derives from.
+    async fn prepare_search(
         &self,
         record: &JobRecord,
         index: usize,
+        is_guide: bool,
     ) -> Result<Option<LevelSetup>, ApiError> {
         let levels = record.list_levels();
-        let [.., previous, Level { model: None, .. }] = &levels[..=index] else { return Ok(None) };
-        let Some((model, incumbent)) = previous.model.zip(previous.incumbent.as_ref()) else {
-            return Ok(None);
+        let (base_model, incumbent) = match &levels[..=index] {
+            [.., Level { model: Some(model), incumbent, .. }] if is_guide => (*model, incumbent),
+            [
+                ..,
+                Level { model: Some(model), incumbent: incumbent @ Some(_), .. },
+                Level { model: None, .. },
+            ] => (*model, incumbent),
+            _ => return Ok(None),
         };
-        let values = self.load_incumbent(incumbent).await?;
-        let (model, problem) = self.store_next_model(model, index - 1, values.clone()).await?;
-        let mut solution = self.check_level_start(model, &problem, values.clone()).await?;
-        let mut unrepaired_starts = Vec::new();
-        if solution.is_none() {
-            unrepaired_starts.push(self.put_blob(encode_solution(&values).into()).await?);
+        let values =
+            OptionFuture::from(incumbent.as_ref().map(|solution| self.load_incumbent(solution)))
+                .await
+                .transpose()?;
+        let mut blobs = Vec::from_iter(record.starts.iter().map(|start| start.blob));
+        if let Some(values) = &values {
+            blobs.insert(0, self.put_blob(encode_solution(values).into()).await?);
         }
-        for start in &record.starts {
-            let values = decode_solution(&self.get_blob(start.blob).await?, values.len());
+        let derive_model = move |model: &JobModel| match values.filter(|_| !is_guide) {
+            Some(values) => model.build_next_level(index - 1, &values),
+            None => model.build_guide(index),
+        };
+        let (model, problem) = self.store_derived_model(base_model, derive_model).await?;
+        let (mut solutions, mut unrepaired_starts) = (Vec::new(), Vec::new());
+        for blob in blobs {
+            let values = decode_solution(&self.get_blob(blob).await?, problem.column_count());
             match self.check_level_start(model, &problem, values.map_err(ApiError::failed)?).await?
             {
-                None => unrepaired_starts.push(start.blob),
-                other => {
-                    let solutions = solution.into_iter().chain(other);
-                    solution = solutions
-                        .min_by(|first, second| first.objective.total_cmp(&second.objective));
-                }
+                Some(solution) => solutions.push(solution),
+                None => unrepaired_starts.push(blob),
             }
         }
-        let previous_objective = incumbent.objective;
+        let solution = solutions
+            .into_iter()
+            .min_by(|first, second| first.objective.total_cmp(&second.objective));
+        let previous_objective =
+            incumbent.as_ref().filter(|_| !is_guide).map(|solution| solution.objective);
         Ok(Some(LevelSetup { model, previous_objective, solution, unrepaired_starts }))
     }
 
-    /// `model` is that of the level with `index`, and `values` is its incumbent.
-    async fn store_next_model(
+    async fn store_derived_model(
         &self,
-        model: BlobHash,
-        index: usize,
-        values: Vec<f64>,
+        base_model: BlobHash,
+        derive_model: impl FnOnce(&JobModel) -> JobModel + Send + 'static,
     ) -> Result<(BlobHash, Problem), ApiError> {
-        let blob = Array::from_owner(self.get_blob(model).await?);
-        let model = self.load_model_blob(model).await?;
+        let blob = Array::from_owner(self.get_blob(base_model).await?);
+        let model = self.load_model_blob(base_model).await?;
         let build_model = move || {
-            let mut row_blocks = decode_row_blocks(blob).map_err(ApiError::failed)?;
+            let (mut row_blocks, derived) =
+                (decode_row_blocks(blob).map_err(ApiError::failed)?, derive_model(&model));
             if !row_blocks.is_empty() {
-                row_blocks.push(None);
+                row_blocks.resize(derived.linear.problem.row_count(), None);
             }
-            let next = model.build_next_level(index, &values);
-            Ok::<_, ApiError>((next.encode_blob_with_blocks(&row_blocks), next.linear.problem))
+            Ok::<_, ApiError>((
+                derived.encode_blob_with_blocks(&row_blocks),
+                derived.linear.problem,
+            ))
         };
         let (blob, problem) = run_blocking(build_model).await?;
         Ok((self.put_blob(blob.into()).await?, problem))
