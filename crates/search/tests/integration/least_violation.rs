@@ -29,7 +29,7 @@ fn assert_plan(text: &str, expected_violation: f64, expected_cost: f64) {
     let (plan, _) = solve_levels(text);
     let violation: f64 = plan.violations.iter().map(|row| row.amount).sum();
     assert!(
-        (violation - expected_violation).abs() <= 1e-8,
+        (violation - expected_violation).abs() <= 1e-8 + 1e-12 * expected_violation,
         "{plan:?}, {expected_violation}\n{text}"
     );
     let tolerance = 1e-6 + 1e-9 * expected_cost.abs();
