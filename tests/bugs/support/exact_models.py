@@ -1,15 +1,10 @@
 """Models with exact evaluation, and checks of a solve against them."""
 
-import json
-import subprocess
 import tempfile
 from fractions import Fraction
 from pathlib import Path
 
-from support.base import (
-    get_binary,
-    require,
-)
+from support.commands import run_shunter
 
 
 class Model:
@@ -79,22 +74,11 @@ class Model:
         return max(violations)
 
 
-def run_command(*arguments, timeout=120):
-    """Returns the JSON output of a command, with its exit code in `exit_code`."""
-    command = [get_binary(), "--json", "--quiet", *map(str, arguments)]
-    process = subprocess.run(command, capture_output=True, text=True, timeout=timeout)
-    require(
-        process.stdout.strip(),
-        f"{arguments[0]} printed no JSON, exit code {process.returncode}: {process.stderr[-300:]}",
-    )
-    return {**json.loads(process.stdout), "exit_code": process.returncode, "stderr": process.stderr}
-
-
 def solve_model(path, *options, time_limit=20, thread_count=1):
     """Returns the job status, with the solution in `point`."""
     with tempfile.TemporaryDirectory() as directory:
         solution_path = Path(directory) / "best.sol"
-        status = run_command(
+        status = run_shunter(
             "solve",
             path,
             "--threads",
@@ -106,7 +90,7 @@ def solve_model(path, *options, time_limit=20, thread_count=1):
             "--solution",
             solution_path,
             *options,
-            timeout=time_limit + 100,
+            timeout_seconds=time_limit + 100,
         )
         return {**status, "point": read_solution(solution_path) if solution_path.exists() else None}
 

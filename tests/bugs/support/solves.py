@@ -1,33 +1,18 @@
 """Runs `shunter solve` and `shunter check` on model files."""
 
-import json
-import os
-import subprocess
 from pathlib import Path
 
-from support.base import (
-    SetupError,
-    get_binary,
-)
+from support.base import SetupError
+from support.commands import run_shunter
 
-
-def run_shunter(directory: Path, *arguments: object, timeout_seconds: float = 50) -> dict:
-    """Returns the JSON object that the command prints."""
-    environment = {**os.environ, "TMPDIR": str(directory)}
-    command = [get_binary(), *map(str, arguments), "--json", "--quiet"]
-    process = subprocess.run(
-        command, capture_output=True, text=True, timeout=timeout_seconds, env=environment
-    )
-    try:
-        return json.loads(process.stdout)
-    except ValueError:
-        return {"status": f"exit code {process.returncode}", "detail": process.stderr[-300:]}
+TIMEOUT_SECONDS = 50
 
 
 def solve_model(
     directory: Path, model_path: Path, *arguments: object, thread_count: int = 1
 ) -> dict:
-    return run_shunter(directory, "solve", model_path, "--threads", thread_count, *arguments)
+    command = ["solve", model_path, "--threads", thread_count, *arguments]
+    return run_shunter(*command, timeout_seconds=TIMEOUT_SECONDS, temporary_directory=directory)
 
 
 def write_solution(path: Path, values: dict[str, object]) -> Path:
@@ -38,7 +23,7 @@ def write_solution(path: Path, values: dict[str, object]) -> Path:
 def check_witness(directory: Path, model_path: Path, values: dict[str, object]) -> float:
     """Returns the objective of `values`, which `shunter check` must accept."""
     solution_path = write_solution(directory / "witness.sol", values)
-    result = run_shunter(directory, "check", model_path, solution_path)
+    result = run_shunter("check", model_path, solution_path, timeout_seconds=TIMEOUT_SECONDS)
     if not result.get("feasible"):
         raise SetupError(f"check refuses the witness: {result}")
     return result["objective"]
