@@ -9,7 +9,7 @@ from support.base import (
     SOURCE_DIRECTORY,
     SetupError,
 )
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter
 
 
 def export_audit(directory, model_path, *options):

@@ -1,6 +1,6 @@
 """HiGHS reads a semi-integer variable that `convert` wrote as semicontinuous. Needs `highspy`."""
 
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter
 
 MODEL = "Maximize\n obj: x\nSubject To\n c: 2 x <= 9\nBounds\n 2 <= x <= 10\nGeneral\n x\n{}End\n"
 

@@ -3,7 +3,7 @@
 Gurobi 14 wrote both files. --control adds the line `Constant 1` to the solution.
 """
 
-from support.solves import run_shunter
+from support.commands import run_shunter
 
 MODEL = r"""\ Model week
 \ LP format - for model browsing. Use MPS format to capture full model detail.
@@ -28,5 +28,5 @@ def test_gurobi_solution_with_constant_reported_infeasible(directory, is_control
     model_path, solution_path = directory / "week.lp", directory / "week.sol"
     model_path.write_text(MODEL)
     solution_path.write_text(SOLUTION + ("Constant 1\n" if is_control else ""))
-    result = run_shunter(directory, "check", model_path, solution_path)
+    result = run_shunter("check", model_path, solution_path, timeout_seconds=50)
     assert (result["feasible"], result["objective"]) == (True, 21.5)

@@ -3,7 +3,8 @@
 from pathlib import Path
 
 from support.base import IS_CONTROL
-from support.readers import assert_results, run_shunter
+from support.commands import run_shunter
+from support.readers import assert_results
 
 INPUT_DIRECTORY = Path(__file__).parent / "data/line_limit_not_enforced"
 # noqa: E402
@@ -17,5 +18,7 @@ def test_line_limit_not_enforced(directory):
         for _ in range(line_mebibytes):
             file.write(b" " * (1 << 20))
         file.write(b">= 1\nEnd\n")
-    exit_code, _, _ = run_shunter(directory, "inspect", model)
+    exit_code = run_shunter("inspect", model, timeout_seconds=50, temporary_directory=directory)[
+        "exit_code"
+    ]
     assert_results([(f"exit code for a line of {line_mebibytes} MiB", [2], exit_code)])

@@ -2,7 +2,8 @@
 
 import gzip
 
-from support.command_cluster import Cluster, read_peak_memory_mib
+from support.cluster import Cluster
+from support.memory import read_peak_memory_mib
 
 MAX_STATUS_BYTES = 1 << 20
 
@@ -14,10 +15,10 @@ def test_long_start_name_bloats_every_status(directory, is_control):
     with Cluster(directory) as cluster:
         leader_id = cluster.bootstrap_cluster()["leader_id"]
         for _ in range(3):
-            result = cluster.run_command("submit", model, "--start", start)
+            result = cluster.try_command("submit", model, "--start", start)
             if result["exit_code"] not in (0, 2):
                 raise AssertionError(f"expected a job or a refusal; actual {result.get('message')}")
-        _, body = cluster.send_request(leader_id, "GET", "/v1/jobs")
+        _, body = cluster.api.send_request(leader_id, "GET", "/v1/jobs")
         follower_mib = read_peak_memory_mib(cluster.processes[leader_id % 3 + 1])
         assert len(body) < MAX_STATUS_BYTES, (
             f"expected a job list below {MAX_STATUS_BYTES} bytes after 3 starts of {start.stat().st_size} "

@@ -4,13 +4,15 @@ from pathlib import Path
 
 import pytest
 
-from support.readers import run_shunter
+from support.commands import run_shunter
 
 INPUT_DIRECTORY = Path(__file__).parent / "data/multiple_objectives"
 
 
 def solve_levels(directory, name, *options):
-    _, job, _ = run_shunter(directory, "solve", INPUT_DIRECTORY / name, *options)
+    job = run_shunter(
+        "solve", INPUT_DIRECTORY / name, *options, timeout_seconds=50, temporary_directory=directory
+    )
     assert job.get("status") == "optimal", job
     assert job["objective"] == job["levels"][-1]["objective"]
     return {level["name"]: level["objective"] for level in job["levels"]}
@@ -40,7 +42,12 @@ def test_operations_that_would_drop_a_level_are_refused(directory):
         ["solve", "--count"],
         ["convert", directory / "model.mps"],
     ]:
-        exit_code, error, _ = run_shunter(
-            directory, command, INPUT_DIRECTORY / "gurobi.lp", *options
+        error = run_shunter(
+            command,
+            INPUT_DIRECTORY / "gurobi.lp",
+            *options,
+            timeout_seconds=50,
+            temporary_directory=directory,
         )
+        exit_code = error["exit_code"]
         assert exit_code == 2 and "several objectives" in error["message"], error

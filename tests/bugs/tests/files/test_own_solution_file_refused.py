@@ -3,7 +3,8 @@
 from pathlib import Path
 
 from support.base import IS_CONTROL, SetupError
-from support.readers import assert_results, run_shunter, solve_model
+from support.commands import run_shunter
+from support.readers import assert_results, solve_model
 
 INPUT_DIRECTORY = Path(__file__).parent / "data/own_solution_file_refused"
 # noqa: E402
@@ -15,7 +16,7 @@ def test_own_solution_file_refused(directory):
     objective, message = solve_model(directory, model, "--solution", solution)
     if objective != 7:
         raise SetupError(f"solve returned {objective}, expected 7: {message}")
-    exit_code, _, _ = run_shunter(directory, "check", model, solution)
+    exit_code = run_shunter("check", model, solution, timeout_seconds=50)["exit_code"]
     assert_results(
         [
             ("exit code of check", [0], exit_code),

@@ -1,7 +1,7 @@
 """A solution whose names contain a comma and a double quote must be readable as a start."""
 
 from support.base import IS_CONTROL, describe_result
-from support.clients import run_shunter
+from support.commands import run_shunter
 
 
 def test_own_solution_with_quote_in_name_is_unreadable(directory):

@@ -3,7 +3,8 @@
 import gzip
 import random
 
-from support.command_cluster import Cluster, encode_form
+from support.cluster import Cluster
+from support.http_api import encode_form
 
 TERM_COUNT, BLANK_COUNT, UPLOAD_PERMIT_COUNT = 20_000, 20_000_000, 4
 MODEL = b"Minimize\n obj: x\nSubject To\n c: x >= 3\nGeneral\n x\nEnd\n"
@@ -16,8 +17,10 @@ def test_quadratic_lp_line_blocks_all_submits(directory, is_control):
     with Cluster(directory) as cluster:
         leader_id = cluster.bootstrap_cluster()["leader_id"]
         for _ in range(UPLOAD_PERMIT_COUNT):
-            cluster.send_request(leader_id, "POST", "/v1/jobs", *encode_form({"model": content}), 2)
-        result = cluster.run_command("submit", directory / "model.lp", timeout_seconds=25)
+            cluster.api.send_request(
+                leader_id, "POST", "/v1/jobs", *encode_form({"model": content}), 2
+            )
+        result = cluster.try_command("submit", directory / "model.lp", timeout_seconds=25)
         assert result["exit_code"] == 0, (
             f"expected a job for a one-variable model, after 4 abandoned uploads of {len(content)} "
             f"bytes; actual {result.get('error', 'a job')}"
@@ -33,6 +36,8 @@ def test_parse_stops_when_its_client_leaves(directory, is_control):
     with Cluster(directory) as cluster:
         leader_id = cluster.bootstrap_cluster()["leader_id"]
         for _ in range(UPLOAD_PERMIT_COUNT):
-            cluster.send_request(leader_id, "POST", "/v1/jobs", *encode_form({"model": content}), 2)
-        result = cluster.run_command("submit", directory / "model.lp", timeout_seconds=60)
+            cluster.api.send_request(
+                leader_id, "POST", "/v1/jobs", *encode_form({"model": content}), 2
+            )
+        result = cluster.try_command("submit", directory / "model.lp", timeout_seconds=60)
         assert result["exit_code"] == 0, f"expected a job; actual {result.get('error')}"

@@ -3,7 +3,8 @@
 import gzip
 import random
 
-from support.command_cluster import Cluster, require_success
+from support.cluster import Cluster
+from support.commands import require_success
 
 MEMORY_LIMIT_BYTES = 2_000_000_000
 LINE_COUNT, LINE_BYTES = 3200, 1 << 16
@@ -30,7 +31,7 @@ def test_small_csv_start_aborts_quorum(directory, is_control):
             )
         require_success(cluster.run_command("bootstrap"))
         cluster.wait_until_healthy()
-        result = cluster.run_command("submit", model, "--start", start)
+        result = cluster.try_command("submit", model, "--start", start)
         exited_ids = cluster.list_exited_replicas()
         assert not exited_ids and result["exit_code"] in (0, 2), (
             f"expected a job or a refusal for {start.stat().st_size} bytes, and no exit; actual "

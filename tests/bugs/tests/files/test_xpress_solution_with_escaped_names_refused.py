@@ -3,7 +3,8 @@
 from pathlib import Path
 
 from support.base import IS_CONTROL
-from support.readers import assert_results, run_shunter
+from support.commands import run_shunter
+from support.readers import assert_results
 
 INPUT_DIRECTORY = Path(__file__).parent / "data/xpress_solution_with_escaped_names_refused"
 # noqa: E402
@@ -13,8 +14,8 @@ def test_xpress_solution_with_escaped_names_refused(directory):
     stem = "control" if IS_CONTROL else "escaped"
     results = []
     for name in [f"{stem}.mps", f"{stem}.lp"]:
-        _, result, _ = run_shunter(
-            directory, "check", INPUT_DIRECTORY / name, INPUT_DIRECTORY / f"{stem}.slx"
+        result = run_shunter(
+            "check", INPUT_DIRECTORY / name, INPUT_DIRECTORY / f"{stem}.slx", timeout_seconds=50
         )
         outcome = (
             result["objective"] if result.get("feasible") else result.get("error", "not feasible")

@@ -3,8 +3,8 @@
 --control changes each side by at most 3e-7, so that the planted point satisfies the linking rows exactly.
 """
 
+from support.commands import run_shunter
 from support.models import write_rounded_model
-from support.up_cluster import run_json
 
 SEEDS = [3, 2, 4, 5, 6, 7]
 
@@ -13,7 +13,9 @@ def test_block_bound_passes_rounded_point(directory, is_control):
     # The multipliers are approximate, and a poor vector hides the error, so several models are tried.
     for seed in SEEDS:
         write_rounded_model(directory, seed, is_control)
-        checked = run_json(["check", directory / "model.lp", directory / "planted.sol"], 30)
+        checked = run_shunter(
+            "check", directory / "model.lp", directory / "planted.sol", timeout_seconds=30
+        )
         assert checked["feasible"], checked
         command = [
             "solve",
@@ -25,7 +27,7 @@ def test_block_bound_passes_rounded_point(directory, is_control):
             "--data-dir",
             directory / f"data{seed}",
         ]
-        status = run_json([*command, "--time-limit", 6], 60)
+        status = run_shunter(*command, "--time-limit", 6)
         summary = f"seed={seed} expected a bound of at most {checked['objective']:.2f}, whose point check accepts; actual {status['status']} with bound {status['bound']}"
         assert status["status"] != "infeasible", summary
         assert status["bound"] <= checked["objective"] + 0.01, summary

@@ -8,7 +8,7 @@ import random
 import pytest
 
 from support.base import describe_result, wait_until
-from support.http_cluster import Cluster
+from support.cluster import Cluster
 
 COLUMN_COUNT, EQUATION_COUNT = 60, 6
 
@@ -40,15 +40,16 @@ def create_model(seed, cost_divisor):
 @pytest.mark.parametrize("seed", [3, 4])
 def test_bound_decreases_at_optimum(directory, is_control, seed):
     model, start = create_model(seed, 1 if is_control else 100)
-    with Cluster(directory, 1) as cluster:
+    with Cluster(directory, 1, command_timeout_seconds=150, request_timeout_seconds=12) as cluster:
         cluster.bootstrap_cluster()
-        cluster.start_worker("a")
-        job_id = cluster.submit_job(1, "job", model)
-        wait_until(lambda: cluster.get_job(1, job_id)["node_count"] > 0, 60, "the root bound")
-        earlier_bound = cluster.get_job(1, job_id)["bound"]
-        cluster.send_request(1, "PATCH", f"/v1/jobs/{job_id}", {"start": start})
-        wait_until(lambda: cluster.get_job(1, job_id)["status"] == "optimal", 60, "the optimum")
-        bound = cluster.get_job(1, job_id)["bound"]
-        point = cluster.send_request(1, "GET", f"/v1/jobs/{job_id}/history")[1]["progress"][-1]
+        cluster.api.wait_for_path("/readyz")
+        cluster.start_worker("a", "--name", "a")
+        job_id = cluster.api.submit_job(1, "job", model)
+        wait_until(lambda: cluster.api.get_job(1, job_id)["node_count"] > 0, 60, "the root bound")
+        earlier_bound = cluster.api.get_job(1, job_id)["bound"]
+        cluster.api.request_json(1, "PATCH", f"/v1/jobs/{job_id}", {"start": start})
+        wait_until(lambda: cluster.api.get_job(1, job_id)["status"] == "optimal", 60, "the optimum")
+        bound = cluster.api.get_job(1, job_id)["bound"]
+        point = cluster.api.request_json(1, "GET", f"/v1/jobs/{job_id}/history")[1]["progress"][-1]
     assert bound >= earlier_bound, describe_result(f"a bound of at least {earlier_bound}", bound)
     assert point["bound"] <= point["objective"], describe_result("bound <= objective", point)

@@ -4,7 +4,7 @@ coefficient 100,000.
 --control makes that coefficient 1,000.
 """
 
-from support.command_cluster import run_shunter
+from support.commands import try_shunter
 from support.models import write_covering_model_and_start
 
 TIMEOUT_SECONDS = 40
@@ -14,5 +14,5 @@ def test_check_of_rounded_solution_solves_large_lp(directory, is_control):
     model_path, solution_path = write_covering_model_and_start(directory, False)
     rows = f"Subject To\n limit: tons - {1000 if is_control else 100_000} share <= 0\n"
     model_path.write_text(model_path.read_text().replace("Subject To\n", rows))
-    result = run_shunter("check", model_path, solution_path, timeout_seconds=TIMEOUT_SECONDS)
+    result = try_shunter("check", model_path, solution_path, timeout_seconds=TIMEOUT_SECONDS)
     assert result.get("feasible"), result

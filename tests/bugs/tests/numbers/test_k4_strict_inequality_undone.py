@@ -1,8 +1,8 @@
 """The tolerance satisfies both share <= 0.15 and share >= 0.150001, in three ways that bypass the guard."""
 
 from support.base import IS_CONTROL, describe_result
+from support.cluster import Cluster
 from support.exact_models import Model, describe_status, write_solution
-from support.process_cluster import Cluster
 
 
 def build_model(has_rounded_number):
@@ -32,12 +32,12 @@ def test_k4_strict_inequality_undone(directory):
     for label, (has_rounded_number, options) in cases.items():
         path = build_model(has_rounded_number).write_lp(directory / "model.lp")
         (cluster_directory := directory / f"cluster-{len(results)}").mkdir()
-        with Cluster(cluster_directory) as cluster:
-            cluster.bootstrap_replicas()
+        with Cluster(cluster_directory, 1, command_timeout_seconds=120) as cluster:
+            cluster.bootstrap_cluster()
             # The worker starts after the submit, so that the start is the first solution.
-            job_id = cluster.run_client("submit", path, "--time-limit", 20, *options)["job_id"]
-            cluster.start_worker("--threads", 1)
-            status = cluster.run_client("wait", job_id)
+            job_id = cluster.run_command("submit", path, "--time-limit", 20, *options)["job_id"]
+            cluster.start_new_worker(thread_count=1)
+            status = cluster.run_command("wait", job_id)
         is_broken |= status.get("objective") is not None and status["objective"] < -100.001
         results.append(f"{label}: {describe_status(status)}")
     assert not (is_broken), describe_result("objective -100", " | ".join(results))

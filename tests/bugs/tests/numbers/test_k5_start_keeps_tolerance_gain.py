@@ -4,8 +4,8 @@ import random
 import time
 
 from support.base import IS_CONTROL, describe_result, require
+from support.cluster import Cluster
 from support.exact_models import Model, describe_status, get_optimality_tolerance, write_solution
-from support.process_cluster import Cluster
 
 ROW_COUNT = 200 if IS_CONTROL else 4000
 
@@ -45,10 +45,10 @@ def test_k5_start_keeps_tolerance_gain(directory):
     optimum = int(model.compute_objective(point))
     start = point | {f"shortage_{row}": "-9e-10" for row in range(ROW_COUNT)}
     start_path = write_solution(directory / "start.sol", start)
-    with Cluster(directory) as cluster:
-        cluster.bootstrap_replicas()
+    with Cluster(directory, 1, command_timeout_seconds=120) as cluster:
+        cluster.bootstrap_cluster()
         started_at = time.monotonic()
-        status = cluster.run_client(
+        status = cluster.run_command(
             "submit", model.write_lp(directory / "model.lp"), "--start", start_path
         )
         seconds = time.monotonic() - started_at

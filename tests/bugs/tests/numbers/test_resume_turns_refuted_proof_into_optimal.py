@@ -5,7 +5,7 @@ import random
 import pytest
 
 from support.base import ACTIVE_STATUSES, SetupError, describe_result, wait_until
-from support.http_cluster import Cluster
+from support.cluster import Cluster
 
 ROW_COUNT, COLUMN_COUNT = 6, 50
 
@@ -44,7 +44,7 @@ def build_model_and_start(coefficient):
 
 @pytest.fixture
 def cluster(directory):
-    with Cluster(directory, 1) as cluster:
+    with Cluster(directory, 1, command_timeout_seconds=150, request_timeout_seconds=12) as cluster:
         yield cluster
 
 
@@ -53,16 +53,17 @@ def test_resume_turns_refuted_proof_into_optimal(cluster, is_control):
     start_path = cluster.directory / "start.sol"
     start_path.write_text(start)
     cluster.bootstrap_cluster()
-    cluster.start_worker("first")
-    job_id = cluster.submit_job(1, "split", model)
-    wait_until(lambda: cluster.get_job(1, job_id)["bound"] is not None, 30, "a bound")
-    wait_until(lambda: cluster.get_job(1, job_id)["bound"] > 0.5, 3)
-    cluster.stop_worker("first")
-    if cluster.get_job(1, job_id)["status"] not in ACTIVE_STATUSES:
-        raise SetupError(f"the job ended before the start: {cluster.get_job(1, job_id)}")
-    updated = cluster.run_command("update", job_id, "--start", start_path, is_checked=False)
-    cluster.run_command("resume", job_id, is_checked=False)
-    job = cluster.get_job(1, job_id)
+    cluster.api.wait_for_path("/readyz")
+    cluster.start_worker("first", "--name", "first")
+    job_id = cluster.api.submit_job(1, "split", model)
+    wait_until(lambda: cluster.api.get_job(1, job_id)["bound"] is not None, 30, "a bound")
+    wait_until(lambda: cluster.api.get_job(1, job_id)["bound"] > 0.5, 3)
+    cluster.kill_node("first")
+    if cluster.api.get_job(1, job_id)["status"] not in ACTIVE_STATUSES:
+        raise SetupError(f"the job ended before the start: {cluster.api.get_job(1, job_id)}")
+    updated = cluster.run_command("update", job_id, "--start", start_path)
+    cluster.run_command("resume", job_id)
+    job = cluster.api.get_job(1, job_id)
     actual = (
         f"{updated.get('status')} after update, {job['status']} at {job['objective']} after resume"
     )

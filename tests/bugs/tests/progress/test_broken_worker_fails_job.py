@@ -7,7 +7,8 @@ import json
 import subprocess
 
 from support.base import get_binary, require_programs, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 # The address space has no room for the stacks of this many threads.
 LIMIT_COMMAND = ["prlimit", "--as=3000000000"]
@@ -45,8 +46,8 @@ def test_broken_worker_fails_job(directory, is_control):
         if not is_control:
             worker = wait_for_failures(cluster, 4)
             assert worker["name"] == 'rack"7' and "thread" in worker["reason"], worker
-            assert 'workers{name="rack\\"7"} 1' in cluster.fetch_path(1, "/metrics")[1]
-            assert "Worker rack&#34;7" in cluster.fetch_path(1, "/v1/dashboard")[1]
+            assert 'workers{name="rack\\"7"} 1' in cluster.api.fetch_path(1, "/metrics")[1]
+            assert "Worker rack&#34;7" in cluster.api.fetch_path(1, "/v1/dashboard")[1]
         wait_until(lambda: cluster.run_command("status", job_id)["bound"], 120, "a bound")
         assert cluster.run_command("status", job_id)["status"] == "running"
 
@@ -56,7 +57,7 @@ def test_job_of_a_broken_worker_resumes_beside_a_healthy_one(directory):
         cluster.bootstrap_cluster()
         start_broken_worker(cluster)
         job_id = cluster.submit_job(generate_model(directory))
-        job = cluster.run_command("wait", job_id, timeout_seconds=120)
+        job = cluster.try_command("wait", job_id, timeout_seconds=120)
         assert job["status"] == "failed" and "thread" in job["detail"], job
         cluster.start_worker("healthy")
         wait_until(lambda: cluster.run_command("status")["worker_count"] == 2, 30, "two workers")

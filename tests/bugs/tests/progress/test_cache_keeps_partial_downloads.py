@@ -6,7 +6,8 @@ With --control, the worker is killed after the write.
 import signal
 
 from support.base import SetupError, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def list_partial_files(cache):

@@ -4,8 +4,8 @@
 --control omits `--change-penalty`.
 """
 
+from support.commands import run_shunter
 from support.cpu_time import solve_within_cpu_limit
-from support.solves import run_shunter
 
 VARIABLE_COUNT = 150_000
 GAP = 0.3
@@ -18,7 +18,7 @@ def test_change_penalty_leaves_rail_model_without_bound(directory, is_control):
     for week, path in enumerate(models):
         options = ["--variables", VARIABLE_COUNT, "--seed", 1, "--output", path]
         options += ["--week", week, "--changed-percent", 2] if week else []
-        run_shunter(directory, "generate", "rail", *options)
+        run_shunter("generate", "rail", *options, timeout_seconds=50)
 
     def check_step(week, *options, gap=GAP, cpu_seconds=CPU_SECONDS, expected="gap_limit"):
         arguments = [models[week], "--threads", 2, "--gap", gap, *options]

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from support.base import describe_result, require
-from support.solves import run_shunter
+from support.commands import run_shunter
 
 MODEL_PATH = Path(__file__).parent / "data/checkpoint_timing_changes_one_thread_plan/model.mps.gz"
 RUN_COUNT = 8
@@ -25,7 +25,13 @@ def test_checkpoint_timing_changes_one_thread_plan(directory, is_control):
         os.sched_setaffinity(0, [core])
         options = ["--gap", 0.2 if is_control else 0.02, "--data-dir", directory / str(run_index)]
         job = run_shunter(
-            directory, "solve", MODEL_PATH, "--threads", 1, *options, timeout_seconds=600
+            "solve",
+            MODEL_PATH,
+            "--threads",
+            1,
+            *options,
+            timeout_seconds=600,
+            temporary_directory=directory,
         )
         require(job["status"] == "gap_limit", f"status is {job['status']}")
         return job["objective"], job["bound"], job["node_count"]

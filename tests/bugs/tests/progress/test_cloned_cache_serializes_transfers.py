@@ -9,8 +9,9 @@ import datetime
 import shutil
 
 from support.base import describe_result, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
-from support.delay_proxy import DelayProxy
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
+from support.proxies import DelayProxy
 
 WORKER_COUNT = 12
 DELAY_SECONDS = 0.1
@@ -23,7 +24,7 @@ def test_cloned_cache_serializes_transfers(directory, is_control):
 
         def wait_for_workers(count):
             wait_until(
-                lambda: cluster.run_command("status").get("worker_count") == count, 30, "workers"
+                lambda: cluster.try_command("status").get("worker_count") == count, 30, "workers"
             )
 
         cluster.bootstrap_cluster()

@@ -7,7 +7,8 @@ With --control, further submits force a snapshot.
 import time
 
 from support.base import wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def submit_and_delete(cluster, seed):

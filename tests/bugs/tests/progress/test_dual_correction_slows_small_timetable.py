@@ -7,7 +7,7 @@ import random
 
 import highspy
 
-from support.solves import run_shunter
+from support.commands import run_shunter
 from support.work_counts import solve_with_correction_work
 
 TRAIN_COUNT, SEED = 1200, 3
@@ -51,7 +51,7 @@ def add_timetable(path, time_upper, train_count=TRAIN_COUNT):
 def test_dual_correction_slows_small_timetable(directory, is_control):
     path = directory / "model.mps"
     options = ["--variables", 2000, "--seed", SEED, "--output", path]
-    run_shunter(directory, "generate", "rail", *options)
+    run_shunter("generate", "rail", *options, timeout_seconds=50)
     add_timetable(path, 1e5 if is_control else highspy.kHighsInf)
     options = ["--threads", 1, "--gap", 0.03]
     status, work = solve_with_correction_work(
@@ -63,7 +63,7 @@ def test_dual_correction_slows_small_timetable(directory, is_control):
 def test_needed_correction_is_counted(directory):
     """A timetable with over 20,000 rows has a first-order root, whose bound needs the correction."""
     path = directory / "model.mps"
-    run_shunter(directory, "generate", "rail", "--variables", 2000, "--output", path)
+    run_shunter("generate", "rail", "--variables", 2000, "--output", path, timeout_seconds=50)
     add_timetable(path, highspy.kHighsInf, train_count=2500)
     _, work = solve_with_correction_work(
         directory, lambda work: all(work.values()), path, "--threads", 2, "--time-limit", 600

@@ -5,7 +5,7 @@
 
 import re
 
-from support.solves import run_shunter
+from support.commands import run_shunter
 from support.work_counts import solve_with_correction_work
 
 #: One LP over the rows of the elastic columns takes over 1e8 cycles.
@@ -15,7 +15,7 @@ MAX_CYCLE_COUNT = 10**8
 def test_dual_correction_stalls_conflict_search(directory, is_control):
     model_path, fix_path = directory / "week.mps", directory / "no-leases.csv"
     options = ["--variables", 400000, "--seed", 1, "--output", model_path]
-    run_shunter(directory, "generate", "rail", *options)
+    run_shunter("generate", "rail", *options, timeout_seconds=50)
     row_prefix = "fleet_D" if is_control else "fleet_E"
     head, tail = model_path.read_text().split("\nRHS\n")
     tail = re.sub(

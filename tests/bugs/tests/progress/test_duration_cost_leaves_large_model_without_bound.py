@@ -4,8 +4,8 @@
 --control gives each event time the upper bound 168.
 """
 
+from support.commands import run_shunter
 from support.cpu_time import solve_within_cpu_limit
-from support.solves import run_shunter
 
 VARIABLE_COUNT, EVENT_COUNT = 150_000, 6
 GAP = 0.6
@@ -34,7 +34,15 @@ def add_event_times(text, upper_bound):
 def test_duration_cost_leaves_large_model_without_bound(directory, is_control):
     path = directory / "model.mps"
     run_shunter(
-        directory, "generate", "rail", "--variables", VARIABLE_COUNT, "--seed", 3, "--output", path
+        "generate",
+        "rail",
+        "--variables",
+        VARIABLE_COUNT,
+        "--seed",
+        3,
+        "--output",
+        path,
+        timeout_seconds=50,
     )
     path.write_text(add_event_times(path.read_text(), 168 if is_control else None))
     status, _ = solve_within_cpu_limit(directory, CPU_SECONDS, path, "--threads", 2, "--gap", GAP)

@@ -4,7 +4,8 @@ import subprocess
 import time
 
 from support.base import require_programs, rerun_in_network_namespace, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 RULES = """table inet filter { chain input {
     type filter hook input priority 0; tcp dport 7400-7402 reject with icmpx admin-prohibited; }; }"""
@@ -27,7 +28,7 @@ def test_firewall_reject_stops_worker_for_good(directory, is_control, request):
         worker = cluster.start_worker()
         time.sleep(6)
         subprocess.run(["nft", "delete", "table", "inet", "filter"], check=True)
-        has_joined = wait_until(lambda: cluster.run_command("status").get("worker_count") == 1, 10)
+        has_joined = wait_until(lambda: cluster.try_command("status").get("worker_count") == 1, 10)
         last_line = cluster.get_log_path("worker").read_text().splitlines()[-1]
         # The systemd unit restarts the worker after any exit code but 2.
         is_kept = bool(has_joined) or worker.poll() not in (None, 2)

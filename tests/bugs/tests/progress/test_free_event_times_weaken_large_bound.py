@@ -10,8 +10,8 @@ from collections import defaultdict
 
 import pytest
 
+from support.commands import run_shunter
 from support.cpu_time import solve_within_cpu_limit
-from support.solves import run_shunter
 
 VARIABLE_COUNT, TRAIN_COUNT = 60_000, 300
 GAP, INTEGER_GAP = 0.09, 0.5
@@ -55,7 +55,9 @@ def add_timetable(text, is_bounded):
 @pytest.mark.parametrize("is_integer", [False, True])
 def test_free_event_times_weaken_large_bound(directory, is_control, is_integer):
     path = directory / "model.mps"
-    run_shunter(directory, "generate", "rail", "--variables", VARIABLE_COUNT, "--output", path)
+    run_shunter(
+        "generate", "rail", "--variables", VARIABLE_COUNT, "--output", path, timeout_seconds=50
+    )
     text, gap = add_timetable(path.read_text(), is_control), GAP
     if is_integer:
         text, gap = re.sub(r" FR (BND time\S+)", r" LI \1 0", text), INTEGER_GAP

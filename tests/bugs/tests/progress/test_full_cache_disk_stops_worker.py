@@ -4,7 +4,8 @@ A limit on the file size stands for the full disk.
 """
 
 from support.base import require_programs, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def test_full_cache_disk_stops_worker(directory):
@@ -21,7 +22,7 @@ def test_full_cache_disk_stops_worker(directory):
 
         def has_bound():
             assert worker.poll() is None, f"the worker exited with {worker.returncode}"
-            return cluster.run_command("status", job_id).get("bound") is not None
+            return cluster.try_command("status", job_id).get("bound") is not None
 
         wait_until(has_bound, 120, "a bound")
         assert wait_until(lambda: not unused_path.exists(), 60), "the unused blob was not evicted"

@@ -4,9 +4,9 @@
 """
 
 from support.base import require
+from support.commands import run_shunter
 from support.cpu_time import solve_within_cpu_limit
 from support.models import write_covering_model_and_start
-from support.solves import run_shunter
 
 #: For both threads together.
 CPU_SECONDS = 10
@@ -14,7 +14,7 @@ CPU_SECONDS = 10
 
 def test_inexact_start_stays_pending(directory, is_control):
     model_path, start_path = write_covering_model_and_start(directory, is_control)
-    result = run_shunter(directory, "check", model_path, start_path)
+    result = run_shunter("check", model_path, start_path, timeout_seconds=50)
     require(result.get("feasible"), f"check refuses the start: {result}")
     options = ["--start", start_path, "--threads", 2]
     status, _ = solve_within_cpu_limit(directory, CPU_SECONDS, model_path, *options)

@@ -5,9 +5,9 @@ import random
 from pathlib import Path
 
 from support.base import IS_CONTROL, require, wait_until
+from support.cluster import Cluster
 from support.cpu_time import wait_within_cpu_limit
 from support.exact_models import Model, describe_status
-from support.process_cluster import Cluster
 
 ROW_COUNT, GRACE_CPU_SECONDS = 6000, 20
 
@@ -51,15 +51,15 @@ def test_k16_sub_mip_ignores_stop(directory):
         "".join(f"{name} {value}\n" for name, value in plan.items())
     )
     path = model.write_lp(directory / "model.lp")
-    with Cluster(directory) as cluster:
-        cluster.bootstrap_replicas()
-        worker = cluster.start_worker("--threads", 1)
-        cluster.run_client("submit", path, "--start", directory / "start.sol")
+    with Cluster(directory, 1, command_timeout_seconds=120) as cluster:
+        cluster.bootstrap_cluster()
+        worker = cluster.start_new_worker(thread_count=1)
+        cluster.run_command("submit", path, "--start", directory / "start.sol")
         wait_until(lambda: has_solver_thread(worker), 300, "the search")
-        elapsed_seconds = cluster.run_client("status", 1)["elapsed_seconds"]
-        if "error" in cluster.run_client("update", 1, "--time-limit", elapsed_seconds + 4):
-            cluster.run_client("cancel", 1)
-        status = cluster.run_client("wait", 1)
+        elapsed_seconds = cluster.run_command("status", 1)["elapsed_seconds"]
+        if "error" in cluster.run_command("update", 1, "--time-limit", elapsed_seconds + 4):
+            cluster.run_command("cancel", 1)
+        status = cluster.run_command("wait", 1)
         require("error" not in status, describe_status(status))
         assert wait_within_cpu_limit(
             lambda: not has_solver_thread(worker), [worker], GRACE_CPU_SECONDS

@@ -5,7 +5,8 @@ import re
 import signal
 
 from support.base import wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 MAX_RESIDENT_NODE_COUNT = 4096
 

@@ -1,12 +1,12 @@
 """Four concurrent uploads occupy the leader's memory with their whole files, although the parsed models are small."""
 
 import concurrent.futures
-import http.client
-import ssl
 import time
 
 from support.base import IS_CONTROL, describe_result, require
-from support.process_cluster import Cluster, read_memory_bytes
+from support.cluster import Cluster
+from support.http_api import encode_form
+from support.memory import read_peak_memory_mib
 
 ROW_COUNT, COLUMN_COUNT, ENTRIES_PER_COLUMN, SUBMIT_COUNT = 1000, 10_000, 100, 4
 # Modelling tools build names from all indices.
@@ -38,17 +38,9 @@ def write_model(path):
 
 def upload_model(cluster, path):
     """Sends what `curl -F model=@FILE` sends. The control sends `options` first, at 50 MiB a second."""
-    credentials = cluster.config_path.parent / "credentials"
-    options = (
-        b'--part\r\nContent-Disposition: form-data; name="options"\r\n\r\n{}\r\n'
-        if IS_CONTROL
-        else b""
-    )
-    head = (
-        options
-        + b'--part\r\nContent-Disposition: form-data; name="model"; filename="model.mps"\r\n\r\n'
-    )
-    tail = b"\r\n--part--\r\n"
+    fields = {"options": b"{}"} if IS_CONTROL else {}
+    body, headers = encode_form(fields | {"model": b"CONTENT"}, "model.mps")
+    head, tail = body.split(b"CONTENT")
 
     def iterate_chunks():
         yield head
@@ -58,13 +50,9 @@ def upload_model(cluster, path):
                 time.sleep(0.02 if IS_CONTROL else 0)
         yield tail
 
-    headers = {
-        "Authorization": "Bearer " + (credentials / "api.token").read_text().strip(),
-        "Content-Type": "multipart/form-data; boundary=part",
-        "Content-Length": str(len(head) + path.stat().st_size + len(tail)),
-    }
-    context = ssl.create_default_context(cafile=credentials / "ca.pem")
-    connection = http.client.HTTPSConnection(cluster.addresses[0], context=context, timeout=100)
+    headers["Authorization"] = f"Bearer {cluster.api.get_token()}"
+    headers["Content-Length"] = str(len(head) + path.stat().st_size + len(tail))
+    connection = cluster.api.open_connection(1, timeout_seconds=100)
     connection.request("POST", "/v1/jobs", iterate_chunks(), headers)
     return connection.getresponse().status
 
@@ -73,12 +61,13 @@ def test_k24_uploads_queue_in_leader_memory(directory):
     path = directory / "model.mps"
     write_model(path)
     total_mib = SUBMIT_COUNT * path.stat().st_size >> 20
-    with Cluster(directory) as cluster:
-        (leader,) = cluster.bootstrap_replicas()
+    with Cluster(directory, 1, command_timeout_seconds=120) as cluster:
+        cluster.bootstrap_cluster()
+        leader = cluster.processes[1]
         with concurrent.futures.ThreadPoolExecutor(SUBMIT_COUNT) as pool:
             codes = list(pool.map(lambda _: upload_model(cluster, path), range(SUBMIT_COUNT)))
         require(min(codes) < 300, f"no submit succeeded: {codes}")
-        peak_mib = read_memory_bytes(leader) >> 20
+        peak_mib = read_peak_memory_mib(leader)
     assert not (peak_mib > 0.7 * total_mib), describe_result(
         f"a leader peak well below the {total_mib} MiB of the uploads", f"{peak_mib} MiB"
     )

@@ -6,16 +6,17 @@ import time
 import pytest
 
 from support.base import SetupError
+from support.cluster import Cluster
+from support.commands import require_success
 from support.cpu_time import wait_within_cpu_limit
-from support.request_cluster import Cluster
 
 WORKER_COUNT, KILLED_COUNT = 12, 9
 
 
 @pytest.fixture
 def cluster(directory):
-    with Cluster(directory) as cluster:
-        cluster.start_replicas()
+    with Cluster(directory, command_timeout_seconds=90) as cluster:
+        cluster.bootstrap_cluster()
         yield cluster
 
 
@@ -39,10 +40,10 @@ def test_killed_workers_fail_healthy_job(cluster, is_control):
     workers = cluster.start_workers(WORKER_COUNT)
     time.sleep(3)
     for _ in range(10):
-        job_id = cluster.require_command("submit", model)["job_id"]
-        if (phase := cluster.get_status(job_id)["phase"]) == "presolve":
+        job_id = require_success(cluster.run_command("submit", model))["job_id"]
+        if (phase := cluster.api.get_status(job_id)["phase"]) == "presolve":
             break
-        cluster.require_command("cancel", job_id)
+        require_success(cluster.run_command("cancel", job_id))
     else:
         raise SetupError(f"phase is {phase}; expected presolve")
     # The control kills as many workers at the same rate, but the newest first.
@@ -51,11 +52,11 @@ def test_killed_workers_fail_healthy_job(cluster, is_control):
         worker.wait()
         time.sleep(0.01)
     assert wait_within_cpu_limit(
-        lambda: cluster.get_status(job_id)["phase"] != "presolve",
+        lambda: cluster.api.get_status(job_id)["phase"] != "presolve",
         [worker for worker in workers if worker.poll() is None],
         50,
     ), "expected the end of presolve"
-    status = cluster.get_status(job_id)
+    status = cluster.api.get_status(job_id)
     assert status["status"] != "failed", (
         f"expected: the job continues on the {WORKER_COUNT - KILLED_COUNT} remaining workers; actual: status "
         f"{status['status']}, detail {status['detail']!r}, worker_count {status['worker_count']}"

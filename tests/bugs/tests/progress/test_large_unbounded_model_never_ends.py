@@ -5,8 +5,8 @@
 
 import random
 
+from support.commands import run_shunter
 from support.models import write_lp
-from support.solves import run_shunter
 
 SIDE_COUNT = 13_000
 
@@ -20,5 +20,11 @@ def test_large_unbounded_model_never_ends(directory, is_control):
         rows.append(f"r{index}: {' + '.join(names[i] for i in [index // 4, *others])} >= 1")
     write_lp(directory / "model.lp", costs, rows, names)
     options = ["--threads", 2, "--time-limit", 150]
-    status = run_shunter(directory, "solve", directory / "model.lp", *options, timeout_seconds=300)
+    status = run_shunter(
+        "solve",
+        directory / "model.lp",
+        *options,
+        timeout_seconds=300,
+        temporary_directory=directory,
+    )
     assert status["status"] == "unbounded"

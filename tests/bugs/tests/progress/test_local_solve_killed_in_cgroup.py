@@ -5,8 +5,10 @@ With --control, the worker has 1 thread.
 """
 
 from support.base import describe_result, wait_until
-from support.command_cluster import Cluster, read_peak_memory_mib, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 from support.cpu_time import wait_within_cpu_limit
+from support.memory import read_peak_memory_mib
 
 LIMIT_MIB = 185
 
@@ -22,7 +24,7 @@ def test_local_solve_killed_in_cgroup(directory, is_control):
         wait_until(lambda: read_peak_memory_mib(worker) > LIMIT_MIB, 45)
         # A worker that does not search also stays within the limit.
         assert wait_within_cpu_limit(
-            lambda: cluster.run_command("status", job_id).get("gap") is not None, [worker], 60
+            lambda: cluster.try_command("status", job_id).get("gap") is not None, [worker], 60
         ), "expected a solution and a bound"
         peak_mib = read_peak_memory_mib(worker)
     assert peak_mib <= LIMIT_MIB, describe_result(f"at most {LIMIT_MIB} MiB", f"{peak_mib} MiB")

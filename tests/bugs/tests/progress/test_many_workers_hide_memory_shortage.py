@@ -5,7 +5,8 @@ With --control, there are 2 workers.
 """
 
 from support.base import describe_result, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def test_many_workers_hide_memory_shortage(directory, is_control):
@@ -20,6 +21,6 @@ def test_many_workers_hide_memory_shortage(directory, is_control):
             cluster.start_node(name, "worker", *options)
             wait_until(lambda: "joined" in cluster.get_log_path(name).read_text(), 30, name)
         job_id = cluster.submit_job(path, "--time-limit", 45)
-        job = cluster.run_command("wait", job_id, timeout_seconds=120)
+        job = cluster.try_command("wait", job_id, timeout_seconds=120)
         actual = {key: job.get(key) for key in ("status", "detail", "waiting_reason")}
         assert "--memory-limit" in str(actual), describe_result("the memory shortage", actual)

@@ -6,8 +6,8 @@ equation defines as the total cost.
 
 import pytest
 
+from support.commands import run_shunter
 from support.cpu_time import solve_within_cpu_limit
-from support.solves import run_shunter
 
 VARIABLE_COUNT = 150_000
 GAP = 0.5
@@ -49,7 +49,15 @@ def add_objective_variable(text, form):
 def test_objective_variable_ruins_large_bound(directory, is_control, form):
     path = directory / "model.mps"
     run_shunter(
-        directory, "generate", "rail", "--variables", VARIABLE_COUNT, "--seed", 1, "--output", path
+        "generate",
+        "rail",
+        "--variables",
+        VARIABLE_COUNT,
+        "--seed",
+        1,
+        "--output",
+        path,
+        timeout_seconds=50,
     )
     if not is_control:
         path.write_text(add_objective_variable(path.read_text(), form))

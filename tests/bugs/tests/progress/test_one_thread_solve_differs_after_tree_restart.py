@@ -3,7 +3,7 @@
 import random
 
 from support.base import SetupError
-from support.solves import run_shunter
+from support.commands import run_shunter
 
 RUN_COUNT = 8
 CONTROL_SEED = 1015
@@ -32,7 +32,14 @@ def test_one_thread_solve_differs_after_tree_restart(directory, is_control):
     node_counts = []
     while len(node_counts) < RUN_COUNT and len(set(node_counts)) < 2:
         result = run_shunter(
-            directory, "solve", model_path, "--threads", 1, "--seed", 0, timeout_seconds=600
+            "solve",
+            model_path,
+            "--threads",
+            1,
+            "--seed",
+            0,
+            timeout_seconds=600,
+            temporary_directory=directory,
         )
         if result.get("status") != "optimal":
             raise SetupError(f"the solve ended as {result.get('status')}")

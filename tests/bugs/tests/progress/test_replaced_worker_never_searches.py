@@ -10,7 +10,7 @@ import time
 
 from support.cpu_time import wait_within_cpu_limit
 from support.models import build_triangle_rows, write_lp
-from support.up_cluster import Cluster
+from support.up import UpCluster
 
 SIDE_COUNT = 10000
 #: 60 s on each of four cores.
@@ -56,30 +56,32 @@ def write_model(directory):
 
 def test_replaced_worker_never_searches(directory, is_control):
     write_model(directory)
-    with Cluster(directory / "cluster", "--replicas", 1, "--workers", 1, "--threads", 6) as cluster:
+    with UpCluster(
+        directory / "cluster", "--replicas", 1, "--workers", 1, "--threads", 6
+    ) as cluster:
         job_id = cluster.run_command("submit", directory / "model.lp", "--time-limit", 3600)[
             "job_id"
         ]
         # The first worker has to finish its root LP before the job has a solution.
         time.sleep(20)
         cluster.run_command("update", job_id, "--start", directory / "start.sol")
-        status = cluster.wait_until(job_id, lambda status: status["node_count"] > 0, 600)
+        status = cluster.poll_status(job_id, lambda status: status["node_count"] > 0, 600)
         assert status["node_count"] > 0, f"no tree search within 600 s: {status}"
         worker = next(node for node in cluster.nodes if node["role"] == "worker")
         os.kill(worker["pid"], signal.SIGTERM)
-        cluster.wait_until(job_id, lambda status: status["worker_count"] == 0, 120)
+        cluster.poll_status(job_id, lambda status: status["worker_count"] == 0, 120)
         if is_control:
             cluster.run_command("cancel", job_id)
             cluster.run_command("resume", job_id)
         before = cluster.run_command("status", job_id)
-        cluster.start_process(worker["argv"], worker["log_file"])
+        cluster.start_process("worker", worker["argv"], worker["log_file"])
 
         def has_progress(status):
             return status["node_count"] > before["node_count"] or status["status"] == "optimal"
 
         wait_within_cpu_limit(
             lambda: has_progress(cluster.run_command("status", job_id)),
-            cluster.processes[-1:],
+            [cluster.processes["worker"]],
             CPU_SECONDS,
         )
         after = cluster.run_command("status", job_id)

@@ -12,7 +12,7 @@ import time
 import pytest
 
 from support.models import write_lp
-from support.up_cluster import Cluster
+from support.up import UpCluster
 
 NODE_COUNT, ARC_COUNT, SEED = 60, 300, 2
 SEARCH_SECONDS, OBSERVATION_SECONDS, ATTEMPT_COUNT = 25, 10, 3
@@ -50,8 +50,8 @@ def interrupt_job(cluster, job_id, interruption):
     if interruption == "kill":
         worker = next(node for node in cluster.nodes if node["role"] == "worker")
         os.kill(worker["pid"], signal.SIGKILL)
-        cluster.start_process(worker["argv"], worker["log_file"])
-        worker["pid"] = cluster.processes[-1].pid
+        cluster.start_process("worker", worker["argv"], worker["log_file"])
+        worker["pid"] = cluster.processes["worker"].pid
     else:
         cluster.run_command("cancel", job_id)
         cluster.run_command("resume", job_id)
@@ -60,14 +60,16 @@ def interrupt_job(cluster, job_id, interruption):
 @pytest.mark.parametrize("interruption", ["resume", "kill"])
 def test_resume_discards_tree(directory, is_control, interruption):
     write_model(directory / "model.lp")
-    with Cluster(directory / "cluster", "--replicas", 1, "--workers", 1, "--threads", 4) as cluster:
+    with UpCluster(
+        directory / "cluster", "--replicas", 1, "--workers", 1, "--threads", 4
+    ) as cluster:
         job_id = cluster.run_command("submit", directory / "model.lp", "--time-limit", 3600)[
             "job_id"
         ]
         time.sleep(SEARCH_SECONDS)
         changes = []
         for _ in range(ATTEMPT_COUNT):
-            before = cluster.wait_until(
+            before = cluster.poll_status(
                 job_id, lambda status: status["open_node_count"] >= 100, 600
             )
             assert before["status"] == "running" and before["open_node_count"] >= 100, (
@@ -82,7 +84,7 @@ def test_resume_discards_tree(directory, is_control, interruption):
                     and status["open_node_count"] < 0.25 * before["open_node_count"]
                 )
 
-            after = cluster.wait_until(job_id, is_discarded, OBSERVATION_SECONDS)
+            after = cluster.poll_status(job_id, is_discarded, OBSERVATION_SECONDS)
             changes.append(
                 f"{before['open_node_count']} -> {after['open_node_count']} (gap {before['gap']:.4f} -> {after['gap']:.4f})"
             )

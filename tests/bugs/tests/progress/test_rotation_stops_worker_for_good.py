@@ -8,7 +8,8 @@ import re
 import shutil
 
 from support.base import SOURCE_DIRECTORY, describe_result, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def read_final_exit_codes():
@@ -26,7 +27,7 @@ def test_rotation_stops_worker_for_good(directory, is_control):
 
         def count_workers():
             apply_restart_policy()
-            return cluster.run_command("status").get("worker_count")
+            return cluster.try_command("status").get("worker_count")
 
         def restart_worker():
             cluster.stop_node("worker")

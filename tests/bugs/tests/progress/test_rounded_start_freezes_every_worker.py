@@ -12,8 +12,9 @@ import time
 import pytest
 
 from support.base import SetupError, describe_result, wait_until
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 from support.cpu_time import wait_within_cpu_limit
-from support.http_cluster import Cluster
 from support.models import write_covering_model_and_start
 
 WORKER_COUNT = 3
@@ -32,7 +33,7 @@ def check_local_solve(cluster, model_path, start_path):
     command = [cluster.binary, "solve", model_path, "--start", start_path, "--threads", "2"]
     command += ["--time-limit", "5", "--data-dir", cluster.directory / "solve"]
     process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    cluster.workers["solve"] = process
+    cluster.processes["solve"] = process
     expected = "the solve ends within 25 s of processor time on each thread"
     if wait_within_cpu_limit(lambda: has_ended(process), [process], 50):
         return True, expected, "it ended"
@@ -42,48 +43,51 @@ def check_local_solve(cluster, model_path, start_path):
 
 @pytest.fixture
 def cluster(directory):
-    with Cluster(directory, 1) as cluster:
+    with Cluster(directory, 1, command_timeout_seconds=150, request_timeout_seconds=12) as cluster:
         yield cluster
 
 
 @pytest.mark.parametrize("is_local", [False, True])
 def test_rounded_start_freezes_every_worker(cluster, is_control, is_local):
     model_path, start_path = write_covering_model_and_start(cluster.directory, is_control)
-    if not cluster.run_command("check", model_path, start_path)["feasible"]:
+    if not require_success(run_shunter("check", model_path, start_path, timeout_seconds=150))[
+        "feasible"
+    ]:
         raise SetupError("`shunter check` refuses the start")
     if is_local:
         is_kept, expected, actual = check_local_solve(cluster, model_path, start_path)
         assert is_kept, describe_result(expected, actual)
         return
     cluster.bootstrap_cluster()
+    cluster.api.wait_for_path("/readyz")
     for index in range(WORKER_COUNT):
-        cluster.start_worker(str(index), 2)
-    job_id = cluster.run_command("submit", model_path)["job_id"]
+        cluster.start_worker(f"worker-{index}", "--name", f"worker-{index}", thread_count=2)
+    job_id = require_success(cluster.run_command("submit", model_path))["job_id"]
 
     def is_searching():
-        job = cluster.get_job(1, job_id)
+        job = cluster.api.get_job(1, job_id)
         return job["worker_count"] == WORKER_COUNT and job["phase"] != "presolve"
 
     wait_until(is_searching, 300, "the end of presolve")
     time.sleep(2)
-    cluster.run_command("update", job_id, "--start", start_path)
+    require_success(cluster.run_command("update", job_id, "--start", start_path))
     worker_counts = []
     for _ in range(16):
         time.sleep(1)
-        worker_counts.append(cluster.get_job(1, job_id)["worker_count"])
+        worker_counts.append(cluster.api.get_job(1, job_id)["worker_count"])
     print(f"worker_count in each second after the update: {worker_counts}")
-    cluster.run_command("cancel", job_id)
-    small_id = cluster.submit_job(1, "small")
+    require_success(cluster.run_command("cancel", job_id))
+    small_id = cluster.api.submit_job(1, "small")
     wait_within_cpu_limit(
-        lambda: cluster.get_job(1, small_id)["status"] == "optimal",
-        cluster.workers.values(),
+        lambda: cluster.api.get_job(1, small_id)["status"] == "optimal",
+        cluster.list_workers(),
         10 * WORKER_COUNT,
     )
-    status = cluster.get_job(1, small_id)["status"]
-    for process in cluster.workers.values():
+    status = cluster.api.get_job(1, small_id)["status"]
+    for process in cluster.list_workers():
         process.send_signal(signal.SIGTERM)
-    wait_until(lambda: all(process.poll() is not None for process in cluster.workers.values()), 8)
-    exit_count = sum(process.poll() is not None for process in cluster.workers.values())
+    wait_until(lambda: all(process.poll() is not None for process in cluster.list_workers()), 8)
+    exit_count = sum(process.poll() is not None for process in cluster.list_workers())
     description = "{} workers stay connected, the next job is {}, {} workers exit on SIGTERM"
     expected = (WORKER_COUNT, "optimal", WORKER_COUNT)
     actual = (min(worker_counts), status, exit_count)

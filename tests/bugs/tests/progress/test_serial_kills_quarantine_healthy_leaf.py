@@ -6,7 +6,8 @@ import signal
 import time
 
 from support.base import wait_until
-from support.command_cluster import Cluster, require_success
+from support.cluster import Cluster
+from support.commands import require_success
 
 WORKER_COUNT, SURVIVOR_COUNT = 24, 2
 KILL_INTERVAL_SECONDS, TIME_BUDGET_SECONDS = 0.005, 45
@@ -28,7 +29,7 @@ def run_trial(cluster, model, is_control):
     victims = names[:-SURVIVOR_COUNT]
 
     def get_worker_count():
-        return json.loads(cluster.send_request(1, "GET", "/v1/cluster")[1])["worker_count"]
+        return json.loads(cluster.api.send_request(1, "GET", "/v1/cluster")[1])["worker_count"]
 
     cluster.start_worker(names[0])
     wait_until(lambda: get_worker_count() == 1, 120, "the first worker")
@@ -47,7 +48,7 @@ def run_trial(cluster, model, is_control):
         time.sleep(KILL_INTERVAL_SECONDS)
     time.sleep(0.5)
     job = require_success(cluster.run_command("jobs"))["jobs"][-1]
-    cluster.run_command("cancel", job_id)
+    cluster.try_command("cancel", job_id)
     for name in names:
         cluster.stop_node(name, signal.SIGKILL)
     return job

@@ -3,9 +3,10 @@
 import time
 
 from support.base import find_free_ports, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 from support.cpu_time import wait_within_cpu_limit
-from support.delay_proxy import DelayProxy
+from support.proxies import DelayProxy
 
 # The cancellation has twice this delay to overtake the request, within the connection timeout of 4.2 s.
 DELAY_SECONDS, TRIAL_COUNT = 1.4, 4

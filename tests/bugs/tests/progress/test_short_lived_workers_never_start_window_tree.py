@@ -6,8 +6,8 @@
 import random
 
 from support.base import require, wait_until
+from support.cluster import Cluster
 from support.cpu_time import read_cpu_seconds
-from support.process_cluster import Cluster
 
 COLUMN_COUNT, ROW_COUNT = 9000, 23_000
 #: The window tree is due after 90 s.
@@ -29,18 +29,18 @@ def create_sparse_model():
 def test_short_lived_workers_never_start_window_tree(directory, is_control):
     path = directory / "model.lp"
     path.write_text(create_sparse_model())
-    with Cluster(directory) as cluster:
-        cluster.bootstrap_replicas()
-        require("error" not in cluster.run_client("submit", path), "submit failed")
+    with Cluster(directory, 1, command_timeout_seconds=120) as cluster:
+        cluster.bootstrap_cluster()
+        require("error" not in cluster.run_command("submit", path), "submit failed")
 
         def has_node():
-            return cluster.run_client("status", 1).get("node_count")
+            return cluster.run_command("status", 1).get("node_count")
 
         cpu_seconds = 0
         while cpu_seconds < CPU_SECONDS and not has_node():
-            worker = cluster.start_worker("--threads", 2)
+            worker = cluster.start_new_worker(thread_count=2)
             wait_until(has_node, 1200 if is_control else LIFETIME_SECONDS, None, 1)
             cpu_seconds += read_cpu_seconds(worker)
             worker.terminate()
             worker.wait(60)
-        assert has_node(), f"expected nodes; actual {cluster.run_client('status', 1)}"
+        assert has_node(), f"expected nodes; actual {cluster.run_command('status', 1)}"

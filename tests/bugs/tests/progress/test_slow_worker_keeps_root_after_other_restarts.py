@@ -6,13 +6,13 @@
 import contextlib
 import os
 import signal
-import subprocess
 import sys
 from pathlib import Path
 
 from support.base import require, wait_until
+from support.commands import run_shunter
 from support.cpu_time import wait_within_cpu_limit
-from support.up_cluster import Cluster, run_json
+from support.up import UpCluster
 
 TIMEOUT_SECONDS = 300
 HEALTHY_CPU_SECONDS = 20
@@ -37,10 +37,18 @@ def has_left_root(status):
 
 
 def test_slow_worker_keeps_root_after_other_restarts(directory, is_control):
-    run_json(["generate", "rail", "--variables", 3000, "--output", directory / "model.mps"], 30)
+    run_shunter(
+        "generate",
+        "rail",
+        "--variables",
+        3000,
+        "--output",
+        directory / "model.mps",
+        timeout_seconds=30,
+    )
     core = max(os.sched_getaffinity(0))
-    with Cluster(directory / "cluster", "--workers", 2, "--threads", 1) as cluster:
-        cluster.processes.append(busy := subprocess.Popen([sys.executable, "-c", BUSY_LOOP]))
+    with UpCluster(directory / "cluster", "--workers", 2, "--threads", 1) as cluster:
+        busy = cluster.start_process("busy", [sys.executable, "-c", BUSY_LOOP])
         os.sched_setaffinity(busy.pid, [core])
         slow, healthy = (node for node in cluster.nodes if node["role"] == "worker")
         if is_control:
@@ -54,16 +62,16 @@ def test_slow_worker_keeps_root_after_other_restarts(directory, is_control):
             0.005,
         )
         phase = "root" if is_control else "racing"
-        status = cluster.wait_until(
+        status = cluster.poll_status(
             job_id, lambda status: status["phase"] == phase, TIMEOUT_SECONDS
         )
         require(status["phase"] == phase, f"phase is {status['phase']}; expected {phase}")
         if not is_control:
             os.kill(healthy["pid"], signal.SIGKILL)
-        cluster.wait_until(job_id, lambda status: status["worker_count"] == 1, TIMEOUT_SECONDS)
-        cluster.start_process(healthy["argv"], healthy["log_file"])
+        cluster.poll_status(job_id, lambda status: status["worker_count"] == 1, TIMEOUT_SECONDS)
+        cluster.start_process("worker", healthy["argv"], healthy["log_file"])
         assert wait_within_cpu_limit(
             lambda: has_left_root(cluster.run_command("status", job_id)),
-            cluster.processes[-1:],
+            [cluster.processes["worker"]],
             HEALTHY_CPU_SECONDS,
         ), "expected nodes or the optimum once the healthy worker has its root"

@@ -1,7 +1,9 @@
 """A solution with 7 million fractional values exceeds the frame limit, so the job never ends. Needs 3 GB."""
 
-from support.command_cluster import Cluster, read_peak_memory_mib, require_success
+from support.cluster import Cluster
+from support.commands import require_success
 from support.cpu_time import wait_within_cpu_limit
+from support.memory import read_peak_memory_mib
 
 COLUMN_COUNT, SUBMIT_TIMEOUT_SECONDS, CPU_SECONDS = 7_000_000, 600, 45
 
@@ -21,10 +23,10 @@ def test_solution_over_frame_limit_never_commits(directory, is_control):
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()
         cluster.start_worker()
-        job = cluster.run_command("submit", model, timeout_seconds=SUBMIT_TIMEOUT_SECONDS)
+        job = cluster.try_command("submit", model, timeout_seconds=SUBMIT_TIMEOUT_SECONDS)
         job_id = require_success(job)["job_id"]
         wait_within_cpu_limit(
-            lambda: cluster.run_command("status", job_id).get("phase") == "finished",
+            lambda: cluster.try_command("status", job_id).get("phase") == "finished",
             cluster.processes.values(),
             CPU_SECONDS,
         )

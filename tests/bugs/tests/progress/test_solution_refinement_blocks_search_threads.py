@@ -8,8 +8,8 @@ import random
 import pytest
 
 from support.base import describe_result, wait_until
+from support.cluster import Cluster
 from support.cpu_time import wait_within_cpu_limit
-from support.http_cluster import Cluster
 
 ROW_COUNT, COLUMN_COUNT, DEPOT_COUNT = 30_000, 60_000, 100
 # The thread's time is divided by weights, so these hold on a machine of any speed.
@@ -34,21 +34,22 @@ def format_model(is_integer):
 
 @pytest.fixture
 def cluster(directory):
-    with Cluster(directory, 1) as cluster:
+    with Cluster(directory, 1, command_timeout_seconds=150, request_timeout_seconds=12) as cluster:
         yield cluster
 
 
 def test_solution_refinement_blocks_search_threads(cluster, is_control):
     cluster.bootstrap_cluster()
-    cluster.start_worker("0", 1)
-    job_id = cluster.submit_job(1, "cover", format_model(is_control))
+    cluster.api.wait_for_path("/readyz")
+    cluster.start_worker("0", "--name", "0")
+    job_id = cluster.api.submit_job(1, "cover", format_model(is_control))
 
     def is_decided():
-        seconds = cluster.get_job(1, job_id)["thread_seconds"]
+        seconds = cluster.api.get_job(1, job_id)["thread_seconds"]
         return seconds["search"] + seconds["heuristics"] >= THREAD_SECONDS
 
     wait_until(is_decided, 10 * THREAD_SECONDS, "the thread time", 0.5)
-    job = cluster.get_job(1, job_id)
+    job = cluster.api.get_job(1, job_id)
     assert job["bound"] is not None and job["thread_seconds"]["search"] >= MIN_SEARCH_SECONDS, (
         describe_result(
             f"a bound, and {MIN_SEARCH_SECONDS} s of search",
@@ -59,11 +60,12 @@ def test_solution_refinement_blocks_search_threads(cluster, is_control):
 
 def test_solution_refinement_leaves_three_workers_without_bound(cluster, is_control):
     cluster.bootstrap_cluster()
+    cluster.api.wait_for_path("/readyz")
     for name in "abc":
-        cluster.start_worker(name, 1)
-    job_id = cluster.submit_job(1, "cover", format_model(is_control))
+        cluster.start_worker(name, "--name", name)
+    job_id = cluster.api.submit_job(1, "cover", format_model(is_control))
     assert wait_within_cpu_limit(
-        lambda: cluster.get_job(1, job_id)["bound"] is not None,
-        cluster.workers.values(),
+        lambda: cluster.api.get_job(1, job_id)["bound"] is not None,
+        cluster.list_workers(),
         3 * THREAD_SECONDS,
     ), f"expected a bound within {THREAD_SECONDS} s of processor time for each worker"

@@ -1,7 +1,7 @@
 """All solves for `--relax-rows` run on workers, and so count as running time."""
 
-from support.command_cluster import Cluster, require_success
-from support.solves import run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 from support.sparse_lp import build_sparse_lp
 
 LIMIT_SECONDS = 0.2
@@ -18,7 +18,10 @@ def test_time_limit_omits_preparation(directory):
         directory / "state",
     ]
     arguments = ["solve", directory / "model.lp", *options]
-    first, resumed = (run_shunter(directory, *arguments, timeout_seconds=900) for _ in range(2))
+    first, resumed = (
+        run_shunter(*arguments, timeout_seconds=900, temporary_directory=directory)
+        for _ in range(2)
+    )
     assert first["status"] == resumed["status"] == "time_limit"
     assert resumed["options"]["time_limit"] == first["elapsed_seconds"] + LIMIT_SECONDS
 

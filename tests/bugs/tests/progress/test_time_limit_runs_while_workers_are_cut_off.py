@@ -4,7 +4,8 @@ import signal
 import time
 
 from support.base import wait_until
-from support.command_cluster import Cluster, require_success
+from support.cluster import Cluster
+from support.commands import require_success
 
 
 def test_time_limit_runs_while_workers_are_cut_off(directory, is_control):

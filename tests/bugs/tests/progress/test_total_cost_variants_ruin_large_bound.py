@@ -6,8 +6,8 @@ integer, has a surcharge, or has a fractional constant or bound above 1e7.
 
 import pytest
 
+from support.commands import run_shunter
 from support.cpu_time import solve_within_cpu_limit
-from support.solves import run_shunter
 
 CPU_SECONDS = 80
 
@@ -38,7 +38,15 @@ def add_total_cost(text, variant, is_control):
 def assert_gap_is_reached(directory, is_control, variant):
     path = directory / "model.mps"
     run_shunter(
-        directory, "generate", "rail", "--variables", 150_000, "--seed", 1, "--output", path
+        "generate",
+        "rail",
+        "--variables",
+        150_000,
+        "--seed",
+        1,
+        "--output",
+        path,
+        timeout_seconds=50,
     )
     path.write_text(add_total_cost(path.read_text(), variant, is_control))
     status, seconds = solve_within_cpu_limit(

@@ -8,14 +8,15 @@ import signal
 import time
 
 from support.base import describe_result, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def test_worker_hides_refusal_after_outage(directory, is_control):
     with Cluster(directory) as cluster:
         cluster.bootstrap_cluster()
         cluster.start_worker()
-        wait_until(lambda: cluster.run_command("status").get("worker_count"), 20, "the worker")
+        wait_until(lambda: cluster.try_command("status").get("worker_count"), 20, "the worker")
         if is_control:
             cluster.send_signal("worker", signal.SIGSTOP)
         for replica_id in cluster.replica_ids:

@@ -8,7 +8,7 @@ import json
 
 from support.audits import export_audit, run_audit_checker
 from support.base import SetupError
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter
 
 
 def claim_optimum(records):

@@ -8,7 +8,8 @@ import pytest
 
 from support.audits import run_audit_checker
 from support.base import describe_result, require
-from support.command_cluster import Cluster, run_shunter
+from support.cluster import Cluster
+from support.commands import try_shunter
 
 # The row with the trigger, and without it.
 ROWS = {
@@ -33,8 +34,8 @@ def check_export(job, result, path):
 def test_local_audit_export_panics_on_crossed_sides(directory, is_control, name):
     state, path = directory / "state", directory / "proof.jsonl"
     model_path = write_model(directory, name, is_control)
-    job = run_shunter("solve", model_path, "--audit", "--threads", 1, "--data-dir", state)
-    check_export(job, run_shunter("audit", 1, "--data-dir", state, "--output", path), path)
+    job = try_shunter("solve", model_path, "--audit", "--threads", 1, "--data-dir", state)
+    check_export(job, try_shunter("audit", 1, "--data-dir", state, "--output", path), path)
 
 
 def test_cluster_audit_export_panics_on_crossed_sides(directory, is_control):
@@ -43,7 +44,7 @@ def test_cluster_audit_export_panics_on_crossed_sides(directory, is_control):
         cluster.bootstrap_cluster()
         cluster.start_worker()
         cluster.submit_job(write_model(directory, "strict_range", is_control), "--audit")
-        job = cluster.run_command("wait", 1)
-        result = cluster.run_command("audit", 1, "--output", path)
+        job = cluster.try_command("wait", 1)
+        result = cluster.try_command("audit", 1, "--output", path)
         assert not cluster.list_exited_replicas()
         check_export(job, result, path)

@@ -6,7 +6,7 @@
 import pytest
 
 from support.base import require
-from support.up_cluster import Cluster
+from support.up import UpCluster
 
 
 @pytest.mark.parametrize(
@@ -20,7 +20,7 @@ def test_audit_of_crossed_range_reports_no_quorum(directory, is_control, row, ma
     model_path.write_text(
         f"Minimize\n crews\nSubject To\n staff: {row}\nGeneral\n crews drivers\nEnd\n"
     )
-    with Cluster(directory / "cluster", "--threads", 1) as cluster:
+    with UpCluster(directory / "cluster", "--threads", 1) as cluster:
         job = cluster.run_command("solve", model_path, "--audit")
         require("job_id" in job, f"the solve failed: {job}")
         result = cluster.run_command("audit", job["job_id"], "--output", directory / "proof.jsonl")

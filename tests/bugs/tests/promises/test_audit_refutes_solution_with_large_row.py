@@ -5,7 +5,7 @@ With --control, the row's side is 1,000 times smaller.
 
 from support.audits import export_audit, run_audit_checker
 from support.base import describe_result, require
-from support.command_cluster import run_shunter
+from support.commands import try_shunter
 
 MODEL = """\
 Minimize
@@ -25,7 +25,7 @@ def test_audit_refutes_solution_with_large_row(directory, is_control):
             side *= 10**6 if is_control else 10**9
             model_path.write_text(MODEL.format(coefficient=coefficient, side=side))
             _, export_path = export_audit(directory, model_path, "--solution", solution_path)
-            verdict = run_shunter("check", model_path, solution_path)
+            verdict = try_shunter("check", model_path, solution_path)
             require(verdict["feasible"], f"`check` gives {verdict}")
             exit_code, message = run_audit_checker(export_path)
             assert exit_code == 0, describe_result(

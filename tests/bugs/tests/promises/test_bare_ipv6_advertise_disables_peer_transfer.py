@@ -3,7 +3,8 @@
 import time
 
 from support.base import find_free_ports, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def test_bare_ipv6_advertise_disables_peer_transfer(directory, is_control):

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter
 
 DATA_DIRECTORY = Path(__file__).parent / "data/job_of_earlier_version_keeps_wrong_bound"
 # With x = 2 and no y, the shortages are below 10,000.

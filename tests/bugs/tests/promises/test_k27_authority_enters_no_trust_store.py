@@ -7,7 +7,7 @@ import ssl
 import pytest
 
 from support.base import SOURCE_DIRECTORY
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 
 #: Ways to make a whole system, browser or process trust a certificate.
 TRUST_STORE_PATTERN = re.compile(
@@ -43,7 +43,7 @@ def test_certificate_that_a_browser_accepts_cannot_sign(directory):
         cluster.bootstrap_cluster()
         with pytest.raises(ssl.SSLCertVerificationError):
             http.client.HTTPSConnection("127.0.0.1", cluster.ports[1], timeout=30).connect()
-        connection = cluster.open_connection(1)
+        connection = cluster.api.open_connection(1)
         connection.connect()
         certificate = connection.sock.getpeercert(binary_form=True)
         connection.close()

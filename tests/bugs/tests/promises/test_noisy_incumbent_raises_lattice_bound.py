@@ -7,7 +7,7 @@ import pytest
 
 from support.audits import export_audit, run_audit_checker
 from support.base import describe_result, require
-from support.command_cluster import run_shunter
+from support.commands import try_shunter
 
 OPTIMUM = 1374
 OPTIMAL_SOLUTION = (
@@ -49,7 +49,7 @@ def audited_solve(directory, is_control):
     model_path, solution_path = directory / "model.lp", directory / "optimal.sol"
     model_path.write_text(LOT_SIZING_MODEL)
     solution_path.write_text(OPTIMAL_SOLUTION)
-    verdict = run_shunter("check", model_path, solution_path)
+    verdict = try_shunter("check", model_path, solution_path)
     require(verdict["feasible"] and verdict["objective"] == OPTIMUM, f"`check` gives {verdict}")
     return export_audit(directory, model_path, *(["--start", solution_path] if is_control else []))
 

@@ -9,7 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.base import require
-from support.solves import run_shunter, solve_model
+from support.commands import run_shunter
+from support.solves import solve_model
 
 RUN_COUNT = 24
 MODELS = {
@@ -21,7 +22,7 @@ MODELS = {
 @pytest.mark.parametrize("option", MODELS)
 def test_one_thread_solve_differs_with_gap_or_start(directory, is_control, option):
     model_path, start_path = directory / "model.mps", directory / "start.sol"
-    run_shunter(directory, "generate", *MODELS[option], "--output", model_path)
+    run_shunter("generate", *MODELS[option], "--output", model_path, timeout_seconds=50)
     solve_model(directory, model_path, "--gap", 0.3, "--solution", start_path)
     start_path.write_text("".join(start_path.read_text().splitlines(keepends=True)[:-3]))
     options = [] if is_control else [f"--{option}", 0.03 if option == "gap" else start_path]

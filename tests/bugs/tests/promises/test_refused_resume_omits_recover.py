@@ -3,7 +3,8 @@
 import re
 import shlex
 
-from support.solves import run_shunter, solve_model
+from support.commands import run_shunter
+from support.solves import solve_model
 
 
 def test_refused_resume_omits_recover(directory):
@@ -14,5 +15,7 @@ def test_refused_resume_omits_recover(directory):
     error = solve_model(directory, model_path, *options, "--cutoff", 9)
     command = re.search(r"`shunter (recover .*) FILE`", error["message"])
     assert command, error
-    run_shunter(directory, *shlex.split(command[1]), solution_path)
-    assert run_shunter(directory, "check", model_path, solution_path)["objective"] == 3
+    run_shunter(
+        *shlex.split(command[1]), solution_path, timeout_seconds=50, temporary_directory=directory
+    )
+    assert run_shunter("check", model_path, solution_path, timeout_seconds=50)["objective"] == 3

@@ -7,7 +7,7 @@ import shutil
 from pathlib import Path
 
 from support.base import require
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter, try_shunter
 
 DATA_DIRECTORY = Path(__file__).parent / "data/job_of_earlier_version_keeps_wrong_bound"
 
@@ -22,7 +22,7 @@ def test_refused_solve_converts_directory(directory, is_control):
     options = ["--data-dir", job_directory]
     if is_control:
         options += ["--start", directory / "missing.sol"]
-    result = run_shunter("solve", DATA_DIRECTORY / "network.lp", *options)
+    result = try_shunter("solve", DATA_DIRECTORY / "network.lp", *options)
     expected_text = "missing.sol" if is_control else "a different model"
     require(expected_text in result.get("message", ""), f"unexpected result: {result}")
     assert read_format_version(job_directory) == 3
@@ -37,7 +37,7 @@ def test_malformed_model_converts_directory(directory):
     model_path = directory / "model.lp"
     rows = "".join(f" c{index}: x{index} >= 1\n" for index in range(200_000))
     model_path.write_text(f"Minimize\n x0\nSubject To\n{rows} last: x0 >= >=\nEnd\n")
-    result = run_shunter("solve", model_path, "--data-dir", job_directory)
+    result = try_shunter("solve", model_path, "--data-dir", job_directory)
     require(result.get("error") == "bad_file", f"unexpected result: {result}")
     assert read_files(job_directory) == read_files(DATA_DIRECTORY / "stopped_job")
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from support.base import require
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter, try_shunter
 
 DATA_DIRECTORY = Path(__file__).parent / "data/repeated_proof_replaces_checked_plan_with_worse"
 FIX_OPTIONS = ["--fix", DATA_DIRECTORY / "fix.sol"]
@@ -34,11 +34,11 @@ def test_repeated_proof_replaces_checked_plan_with_worse(directory, is_control, 
     else:
         shutil.copytree(DATA_DIRECTORY / name, directory / "job")
         shutil.copy(DATA_DIRECTORY / "stored.sol", plan_path)
-    stored = run_shunter("check", model_path, plan_path)
+    stored = try_shunter("check", model_path, plan_path)
     require(stored["feasible"], f"check refuses the stored plan: {stored}")
     expected_objective = pytest.approx(stored["objective"], abs=1e-6)
     for _ in range(2):
         job = require_success(run_shunter(*command, "--solution", plan_path))
         assert (job["job_id"], job["objective"]) == ("1", expected_objective)
-        written = run_shunter("check", model_path, plan_path)
+        written = try_shunter("check", model_path, plan_path)
         assert (written["feasible"], written["objective"]) == (True, expected_objective)

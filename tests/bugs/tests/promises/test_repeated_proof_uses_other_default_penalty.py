@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from support.command_cluster import run_shunter
+from support.commands import try_shunter
 
 DATA_DIRECTORY = Path(__file__).parent / "data/repeated_proof_uses_other_default_penalty"
 
@@ -23,6 +23,6 @@ def test_repeated_proof_uses_other_default_penalty(directory, is_control, name, 
     options = [*options, "--relax-rows", "demand=1e6" if is_control else "demand"]
     options += ["--threads", 1, "--data-dir", directory / "job"]
     for _ in range(2):
-        job = run_shunter("solve", DATA_DIRECTORY / "model.lp", *options)
+        job = try_shunter("solve", DATA_DIRECTORY / "model.lp", *options)
         expected = ("1", "optimal", pytest.approx(5_000_005))
         assert (job["job_id"], job["status"], job["objective"]) == expected

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from support.command_cluster import run_shunter
+from support.commands import try_shunter
 
 DATA_DIRECTORY = Path(__file__).parent / "data/repeated_start_fails_upgraded_solve"
 
@@ -17,6 +17,6 @@ def test_repeated_start_fails_upgraded_solve(directory, is_control):
     name = "finished_job_without_start" if is_control else "finished_job"
     shutil.copytree(DATA_DIRECTORY / name, directory / "job")
     options = ["--start", DATA_DIRECTORY / "start.sol", "--data-dir", directory / "job"]
-    job = run_shunter("solve", DATA_DIRECTORY / "model.lp", "--threads", 1, *options)
+    job = try_shunter("solve", DATA_DIRECTORY / "model.lp", "--threads", 1, *options)
     assert (job["status"], job["exit_code"]) == ("optimal", 0), job["detail"]
     assert job["objective"] == pytest.approx(7988.706077)

@@ -8,7 +8,7 @@ import shutil
 from pathlib import Path
 
 from support.base import require
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter
 
 DATA_DIRECTORY = Path(__file__).parent / "data/smaller_gap_changes_default_penalty"
 

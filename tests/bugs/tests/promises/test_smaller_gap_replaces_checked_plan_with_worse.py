@@ -7,7 +7,7 @@ import shutil
 from pathlib import Path
 
 from support.base import require
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter, try_shunter
 
 DATA_DIRECTORY = Path(__file__).parent / "data/smaller_gap_replaces_checked_plan_with_worse"
 
@@ -15,7 +15,7 @@ DATA_DIRECTORY = Path(__file__).parent / "data/smaller_gap_replaces_checked_plan
 def test_smaller_gap_replaces_checked_plan_with_worse(directory, is_control):
     model_path = DATA_DIRECTORY / "model.lp"
     shutil.copytree(DATA_DIRECTORY / "gap_job", directory / "job")
-    stored = run_shunter("check", model_path, DATA_DIRECTORY / "stored.sol")
+    stored = try_shunter("check", model_path, DATA_DIRECTORY / "stored.sol")
     require(stored["feasible"], f"check refuses the stored plan: {stored}")
     options = ["--gap", 0.5 if is_control else 0, "--time-limit", 2, "--threads", 1]
     job = require_success(

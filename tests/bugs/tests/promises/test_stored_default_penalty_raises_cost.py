@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter
 
 DATA_DIRECTORY = Path(__file__).parent / "data/stored_default_penalty_raises_cost"
 

@@ -6,7 +6,7 @@
 import shutil
 from pathlib import Path
 
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter, try_shunter
 
 DATA_DIRECTORY = Path(__file__).parent / "data/unfixed_check_fails_stored_job"
 
@@ -19,5 +19,5 @@ def test_unfixed_check_fails_stored_job(directory, is_control):
     else:
         shutil.copytree(DATA_DIRECTORY / "finished_job", directory / "job")
     for _ in range(2):
-        job = run_shunter(*command)
+        job = try_shunter(*command)
         assert (job.get("job_id"), job.get("status")) == ("1", "optimal"), job

@@ -7,7 +7,7 @@ import os
 import subprocess
 
 from support.base import get_binary, wait_until
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 
 
 def test_up_data_directories_not_private(directory, is_control):

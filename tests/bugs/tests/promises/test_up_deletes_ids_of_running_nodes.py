@@ -3,17 +3,20 @@
 import os
 import signal
 
-from support.up_cluster import Cluster, run_json
+from support.commands import run_shunter
+from support.up import UpCluster
 
 
 def test_up_deletes_ids_of_running_nodes(directory):
-    with Cluster(directory, "--replicas", 1, "--threads", 1) as cluster:
+    with UpCluster(directory, "--replicas", 1, "--threads", 1) as cluster:
         processes_file = directory / "processes.json"
         expected = processes_file.read_text()
-        cluster.processes[0].kill()
-        cluster.processes[0].wait()
+        cluster.processes["up"].kill()
+        cluster.processes["up"].wait()
         try:
-            error = run_json(["up", "--data-dir", directory, "--workers", 2, "--threads", 1], 50)
+            error = run_shunter(
+                "up", "--data-dir", directory, "--workers", 2, "--threads", 1, timeout_seconds=50
+            )
         finally:
             for node in cluster.nodes:
                 os.kill(node["pid"], signal.SIGKILL)

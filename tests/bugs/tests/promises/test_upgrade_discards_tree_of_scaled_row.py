@@ -9,7 +9,7 @@ import shutil
 from pathlib import Path
 
 from support.base import describe_result, require
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter
 
 DATA_DIRECTORY = Path(__file__).parent / "data/upgrade_discards_tree_of_scaled_row"
 

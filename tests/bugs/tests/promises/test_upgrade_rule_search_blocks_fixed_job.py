@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from support.base import get_binary, require
-from support.command_cluster import run_shunter
+from support.commands import run_shunter, try_shunter
 
 DATA_DIRECTORY = Path(__file__).parent / "data/upgrade_rule_search_blocks_fixed_job"
 
@@ -22,7 +22,7 @@ def solve_arguments(directory, is_control):
     arguments = ["solve", DATA_DIRECTORY / "model.lp", "--fix", DATA_DIRECTORY / "fix.sol"]
     arguments += ["--threads", "1", "--data-dir", directory / "job"]
     if is_control:
-        run_shunter(*arguments, "--time-limit", 0)
+        try_shunter(*arguments, "--time-limit", 0)
     else:
         shutil.copytree(DATA_DIRECTORY / "stopped_job", directory / "job")
     return arguments

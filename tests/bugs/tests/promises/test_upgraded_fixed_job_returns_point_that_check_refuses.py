@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter, try_shunter
 
 DATA_DIRECTORY = Path(__file__).parent / "data/upgraded_fixed_job_returns_point_that_check_refuses"
 
@@ -18,7 +18,7 @@ DATA_DIRECTORY = Path(__file__).parent / "data/upgraded_fixed_job_returns_point_
 def repeat_solve(directory, model_name, fix_name, gap=0):
     options = ["--fix", DATA_DIRECTORY / fix_name, "--solution", directory / "plan.sol"]
     options += ["--gap", gap, "--threads", 1, "--data-dir", directory / "job"]
-    return run_shunter("solve", DATA_DIRECTORY / model_name, *options)
+    return try_shunter("solve", DATA_DIRECTORY / model_name, *options)
 
 
 @pytest.mark.parametrize("name", ["stopped_job", "finished_job"])

@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.base import describe_result
-from support.http_cluster import Cluster
+from support.cluster import Cluster
+from support.commands import require_success
 
 COLUMN_COUNT = 100_000
 ROUND_COUNT = 8
@@ -16,8 +17,9 @@ ROUND_COUNT = 8
 
 @pytest.fixture
 def cluster(directory):
-    with Cluster(directory, 3) as cluster:
+    with Cluster(directory, 3, command_timeout_seconds=150, request_timeout_seconds=12) as cluster:
         cluster.bootstrap_cluster()
+        cluster.api.wait_for_path("/readyz")
         yield cluster
 
 
@@ -33,8 +35,8 @@ def write_files(directory):
 
 def submit_twice(cluster, command, second_options, is_control):
     with ThreadPoolExecutor(1 if is_control else 2) as executor:
-        executor.submit(cluster.run_command, *command, is_checked=False)
-        second = executor.submit(cluster.run_command, *command, *second_options, is_checked=False)
+        executor.submit(cluster.run_command, *command)
+        second = executor.submit(cluster.run_command, *command, *second_options)
     return second.result()
 
 
@@ -53,10 +55,12 @@ def test_concurrent_repeated_submit_drops_replace(cluster, directory, is_control
     model, start = write_files(directory)
     results = []
     for index in range(ROUND_COUNT):
-        old_id = cluster.run_command("submit", model, "--start", start)["job_id"]
+        old_id = require_success(cluster.run_command("submit", model, "--start", start))["job_id"]
         command = ["submit", model, "--request-id", f"replan{index}"]
         job = submit_twice(cluster, command, ["--start-job", old_id, "--replace"], is_control)
-        results.append(job.get("error") or cluster.run_command("status", old_id)["status"])
+        results.append(
+            job.get("error") or require_success(cluster.run_command("status", old_id))["status"]
+        )
     assert set(results) <= {"conflict", "cancelled"}, describe_result(
         "a conflict, or the replaced job is cancelled", results
     )

@@ -1,7 +1,7 @@
 """The rows that --conflict lists must have no common solution within the column bounds."""
 
 from support.base import IS_CONTROL, SetupError, describe_result
-from support.clients import run_shunter
+from support.commands import run_shunter
 
 ROWS = {
     "night_limit": "is_night = 1 -> tonnes <= 40",

@@ -1,7 +1,7 @@
 """The row numbers of an R or pandas CSV file are read as names if the columns have numeric names."""
 
 from support.base import describe_result
-from support.command_cluster import run_shunter
+from support.commands import try_shunter
 
 MODEL = """\
 NAME duties
@@ -25,6 +25,6 @@ def test_csv_row_numbers_read_as_names(directory, is_control):
     # The layout of R's write.csv(data.frame(duty = c("3", "4"), value = 1)).
     label = "name" if is_control else "duty"
     fix_path.write_text(f'"","{label}","value"\n"1","3",1\n"2","4",1\n')
-    job = run_shunter("solve", model_path, "--fix", fix_path, "--threads", 1)
+    job = try_shunter("solve", model_path, "--fix", fix_path, "--threads", 1)
     actual = job.get("error") or job["objective"]
     assert actual in ("bad_file", 1100), describe_result("1100 or bad_file", actual)

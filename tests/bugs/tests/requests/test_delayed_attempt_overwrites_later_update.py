@@ -6,16 +6,18 @@ import time
 import pytest
 
 from support.base import SetupError
+from support.client_proxies import RequestProxy
+from support.cluster import Cluster
+from support.commands import require_success
 from support.models import create_market_split
-from support.request_cluster import Cluster, RequestProxy
 
 ROUND_TRIP_SECONDS = 0.1
 
 
 @pytest.fixture
 def cluster(directory):
-    with Cluster(directory) as cluster:
-        cluster.start_replicas()
+    with Cluster(directory, command_timeout_seconds=90) as cluster:
+        cluster.bootstrap_cluster()
         yield cluster
 
 
@@ -25,7 +27,7 @@ def test_delayed_attempt_overwrites_later_update(cluster, is_control):
     start = cluster.write_file(
         "partial.sol", "duty_0_a 0\n" + "\n" * RequestProxy.LARGE_REQUEST_BYTES
     )
-    job_id = cluster.require_command("submit", model)["job_id"]
+    job_id = require_success(cluster.run_command("submit", model))["job_id"]
     may_deliver, is_delivered = threading.Event(), threading.Event()
 
     def delay_request(forward, disconnect):
@@ -37,19 +39,20 @@ def test_delayed_attempt_overwrites_later_update(cluster, is_control):
         time.sleep(ROUND_TRIP_SECONDS)
         is_delivered.set()
 
-    proxy = RequestProxy(cluster, cluster.find_leader(), delay_request)
-    exit_code, first = cluster.run_command(
-        "update", job_id, "--time-limit", 60, "--start", start, cluster_file=proxy.cluster_file
+    proxy = RequestProxy(cluster, cluster.api.find_leader(), delay_request)
+    first = cluster.run_command(
+        "update", job_id, "--time-limit", 60, "--start", start, config_path=proxy.cluster_file
     )
+    exit_code = first["exit_code"]
     if not proxy.has_fired or exit_code != 0:
         raise SetupError(f"has_fired is {proxy.has_fired}, and the first update gave {first}")
-    second = cluster.require_command("update", job_id, "--time-limit", 86400)["options"][
-        "time_limit"
-    ]
+    second = require_success(cluster.run_command("update", job_id, "--time-limit", 86400))[
+        "options"
+    ]["time_limit"]
     may_deliver.set()
     is_delivered.wait(20)
     time.sleep(1)
-    final = cluster.get_status(job_id)["options"]["time_limit"]
+    final = cluster.api.get_status(job_id)["options"]["time_limit"]
     assert final == second, (
         f"expected: time_limit {second}, from the last of two successful updates; actual: {final}"
     )

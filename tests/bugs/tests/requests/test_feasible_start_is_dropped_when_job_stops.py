@@ -2,16 +2,17 @@
 
 import pytest
 
+from support.cluster import Cluster
+from support.commands import require_success
 from support.models import create_market_split
-from support.request_cluster import Cluster
 
 OPTIMUM = 100
 
 
 @pytest.fixture
 def cluster(directory):
-    with Cluster(directory) as cluster:
-        cluster.start_replicas()
+    with Cluster(directory, command_timeout_seconds=90) as cluster:
+        cluster.bootstrap_cluster()
         yield cluster
 
 
@@ -24,14 +25,15 @@ def test_feasible_start_is_dropped_when_job_stops(cluster, is_control):
 
     def record_result(name, *arguments):
         """A refusal is a correct outcome too. An acknowledgement must include the start."""
-        exit_code, status = cluster.run_command(*arguments, "--start", start)
+        status = cluster.run_command(*arguments, "--start", start)
+        exit_code = status["exit_code"]
         results[name] = status["objective"] if exit_code == 0 else "refused"
         if exit_code == 0:
-            cluster.require_command("cancel", status["job_id"])
+            require_success(cluster.run_command("cancel", status["job_id"]))
 
     def submit_and_wait_for_solution():
-        job_id = cluster.require_command("submit", model)["job_id"]
-        cluster.wait_for_status(
+        job_id = require_success(cluster.run_command("submit", model))["job_id"]
+        cluster.api.wait_for_status(
             job_id,
             lambda job: job["gap"] is not None and job["gap"] < 0.5 and job["elapsed_seconds"] > 1,
             "a gap below 0.5",
@@ -44,8 +46,10 @@ def test_feasible_start_is_dropped_when_job_stops(cluster, is_control):
         "update --time-limit", "update", submit_and_wait_for_solution(), "--time-limit", time_limit
     )
     job_id = submit_and_wait_for_solution()
-    cluster.require_command(
-        *(["cancel", job_id] if is_control else ["update", job_id, "--gap", gap])
+    require_success(
+        cluster.run_command(
+            *(["cancel", job_id] if is_control else ["update", job_id, "--gap", gap])
+        )
     )
     record_result("resume", "resume", job_id)
     record_result(

@@ -2,7 +2,9 @@
 
 import subprocess
 
-from support.command_cluster import Cluster, read_peak_memory_mib, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
+from support.memory import read_peak_memory_mib
 
 ATTEMPT_COUNT = 5
 
@@ -17,7 +19,7 @@ def test_follower_turns_bad_request_into_outcome_unknown(directory, is_control):
         command += ["--cacert", cluster.config_path.parent / "credentials/ca.pem"]
         command += [
             "-H",
-            f"Authorization: Bearer {cluster.get_token()}",
+            f"Authorization: Bearer {cluster.api.get_token()}",
             f"https://{address}/v1/jobs",
         ]
 

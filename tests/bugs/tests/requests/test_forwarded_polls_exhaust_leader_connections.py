@@ -10,7 +10,8 @@ import resource
 import pytest
 
 from support.base import describe_result
-from support.http_cluster import Cluster, split_address
+from support.cluster import Cluster
+from support.sockets import split_address
 
 POLL_TIMEOUT_SECONDS, CONNECT_SECONDS = 15, 4
 CONNECTION_LIMIT = 1024
@@ -19,12 +20,14 @@ CONNECTION_LIMIT = 1024
 async def send_poll(cluster, replica_id, path, delay_seconds):
     """Returns the HTTP status, or 0 without a reply."""
     await asyncio.sleep(delay_seconds)
-    host, port = split_address(cluster.addresses[replica_id])
+    host, port = split_address(cluster.get_address(replica_id))
     try:
-        reader, writer = await asyncio.open_connection(host, port, ssl=cluster.tls)
+        reader, writer = await asyncio.open_connection(
+            host, port, ssl=cluster.api.get_tls_context()
+        )
     except OSError:
         return 0
-    headers = f"Host: {host}\r\nAuthorization: Bearer {cluster.token}"
+    headers = f"Host: {host}\r\nAuthorization: Bearer {cluster.api.get_token()}"
     writer.write(f"GET {path} HTTP/1.1\r\n{headers}\r\n\r\n".encode())
     try:
         return int((await asyncio.wait_for(reader.readline(), 50)).split()[1])
@@ -36,7 +39,7 @@ async def send_poll(cluster, replica_id, path, delay_seconds):
 
 @pytest.fixture
 def cluster(directory):
-    with Cluster(directory, 3) as cluster:
+    with Cluster(directory, 3, command_timeout_seconds=150, request_timeout_seconds=12) as cluster:
         yield cluster
 
 
@@ -44,8 +47,9 @@ def test_forwarded_polls_exhaust_leader_connections(cluster, is_control):
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, 8192), hard_limit))
     cluster.bootstrap_cluster()
-    job_id = cluster.submit_job(1, "job")
-    revision = cluster.get_job(1, job_id)["revision"]
+    cluster.api.wait_for_path("/readyz")
+    job_id = cluster.api.submit_job(1, "job")
+    revision = cluster.api.get_job(1, job_id)["revision"]
     path = f"/v1/jobs/{job_id}?revision={revision}&timeout={POLL_TIMEOUT_SECONDS}"
     client_count = 3 * (250 if is_control else 400)
 
@@ -68,16 +72,19 @@ def test_leader_at_its_limit_answers_probes_and_followers(cluster):
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, 8192), hard_limit))
     cluster.bootstrap_cluster()
-    job_id = cluster.submit_job(1, "job")
-    leader_id = cluster.send_request(1, "GET", "/v1/cluster")[1]["leader_id"]
-    path = f"/v1/jobs/{job_id}?revision={cluster.get_job(1, job_id)['revision']}"
+    cluster.api.wait_for_path("/readyz")
+    job_id = cluster.api.submit_job(1, "job")
+    leader_id = cluster.api.request_json(1, "GET", "/v1/cluster")[1]["leader_id"]
+    path = f"/v1/jobs/{job_id}?revision={cluster.api.get_job(1, job_id)['revision']}"
 
     async def send_requests():
         writers = []
-        host, port = split_address(cluster.addresses[leader_id])
-        head = f"GET {path} HTTP/1.1\r\nAuthorization: Bearer {cluster.token}\r\n\r\n"
+        host, port = split_address(cluster.get_address(leader_id))
+        head = f"GET {path} HTTP/1.1\r\nAuthorization: Bearer {cluster.api.get_token()}\r\n\r\n"
         for _ in range(CONNECTION_LIMIT):
-            writers.append((await asyncio.open_connection(host, port, ssl=cluster.tls))[1])
+            writers.append(
+                (await asyncio.open_connection(host, port, ssl=cluster.api.get_tls_context()))[1]
+            )
             writers[-1].write(head.encode())
         statuses = await asyncio.gather(
             send_poll(cluster, leader_id, "/v1/leader", 0),

@@ -1,7 +1,7 @@
 """Without a change, the objective under --change-penalty must equal the true cost."""
 
 from support.base import IS_CONTROL, describe_result
-from support.clients import run_shunter
+from support.commands import run_shunter
 
 DUTY_COUNT, COST, CONSTANT = 200, 10.06, 12345
 

@@ -3,7 +3,7 @@
 import json
 
 from support.base import SetupError
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter, try_shunter
 
 
 def test_local_report_shows_replaced_job(directory, is_control):
@@ -16,8 +16,8 @@ def test_local_report_shows_replaced_job(directory, is_control):
             raise SetupError(f"the first run must end at its gap: {first}")
     final = require_success(run_shunter(*solve))
     arguments = [1, "--data-dir", data_directory, "--output"]
-    report = run_shunter("report", *arguments, directory / "report.html")
-    audit = run_shunter("audit", *arguments, directory / "audit.jsonl")
+    report = try_shunter("report", *arguments, directory / "report.html")
+    audit = try_shunter("audit", *arguments, directory / "audit.jsonl")
     assert report["exit_code"] == audit["exit_code"] == 0, (report, audit)
     with open(directory / "audit.jsonl") as export:
         audited = json.loads(export.readline())["job"]

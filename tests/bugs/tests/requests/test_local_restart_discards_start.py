@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 from support.base import SetupError
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter, try_shunter
 
 
 def read_objective(path):
@@ -25,7 +25,7 @@ def test_local_restart_discards_start(directory, is_control):
     if first["status"] != "gap_limit" or first["objective"] >= start_objective:
         raise SetupError(f"the first run must end at its gap below {start_objective}: {first}")
     data_directory = directory / ("other-data" if is_control else "data")
-    second = run_shunter(*solve, data_directory, "--gap", 0.02, "--start", plan, "--solution", plan)
+    second = try_shunter(*solve, data_directory, "--gap", 0.02, "--start", plan, "--solution", plan)
     file_objective = read_objective(plan)
     is_refused = second["exit_code"] == 2
     is_kept = file_objective >= start_objective and (

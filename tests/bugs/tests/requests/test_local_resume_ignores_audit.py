@@ -1,7 +1,7 @@
 """J8, U1: a resumed local solve honours `--audit`, or refuses it."""
 
 from support.base import describe_result, require
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter, try_shunter
 
 
 def test_audit_option_is_applied_or_refused(directory, is_control):
@@ -11,9 +11,9 @@ def test_audit_option_is_applied_or_refused(directory, is_control):
     )
     data_option = ["--data-dir", directory / "data"]
     arguments = ["solve", model_file, "--threads", 1, "--absolute-gap", 100_000, *data_option]
-    first = run_shunter(*arguments, *(["--audit"] if is_control else []))
+    first = try_shunter(*arguments, *(["--audit"] if is_control else []))
     require(first.get("is_resumable"), f"the first run gave {first}")
-    if run_shunter(*arguments, "--audit").get("error") == "bad_input":
+    if try_shunter(*arguments, "--audit").get("error") == "bad_input":
         return
-    export = run_shunter("audit", 1, "--output", directory / "audit.jsonl", *data_option)
+    export = try_shunter("audit", 1, "--output", directory / "audit.jsonl", *data_option)
     assert export["exit_code"] == 0, describe_result("an export", export)

@@ -3,7 +3,7 @@
 import gzip
 
 from support.base import IS_CONTROL, SetupError, describe_result
-from support.clients import run_shunter
+from support.commands import run_shunter
 
 
 def test_local_resume_refuses_compressed_start(directory):

@@ -6,7 +6,8 @@
 import pytest
 
 from support.base import require
-from support.command_cluster import Cluster, require_success
+from support.cluster import Cluster
+from support.commands import require_success
 
 MODEL = """\
 Minimize

@@ -8,7 +8,8 @@ import time
 import pytest
 
 from support.base import ACTIVE_STATUSES
-from support.request_cluster import Cluster
+from support.cluster import Cluster
+from support.commands import require_success
 
 PENALTY, ROW_PREFIX = 1e7, "power_"
 
@@ -34,20 +35,20 @@ def compute_objective(mps_text, solution_text):
 
 def replace_with_worse_plan(cluster, job_id):
     """Offers the job's plan with one more leased locomotive, and returns the true cost before and after."""
-    before = cluster.get_json(f"/v1/jobs/{job_id}/solution")
+    before = cluster.api.get_json(f"/v1/jobs/{job_id}/solution")
     values = collections.defaultdict(int, map(str.split, before["text"].splitlines()))
     values["lease_E42"] = int(values["lease_E42"]) + 1
     start = cluster.write_file(
         "worse.sol", "".join(f"{name} {value}\n" for name, value in values.items())
     )
-    after = cluster.run_command("update", job_id, "--start", start)[1]
+    after = cluster.run_command("update", job_id, "--start", start)
     return before["job"]["plan"]["true_cost"], (after.get("plan") or {}).get("true_cost")
 
 
 @pytest.fixture
 def cluster(directory):
-    with Cluster(directory) as cluster:
-        cluster.start_replicas()
+    with Cluster(directory, command_timeout_seconds=90) as cluster:
+        cluster.bootstrap_cluster()
         yield cluster
 
 
@@ -71,18 +72,20 @@ def test_objective_charges_violations_that_plan_lacks(cluster, is_control):
             capture_output=True,
         )
         relaxation = [] if is_control else ["--relax-rows", f"{ROW_PREFIX}*={PENALTY}"]
-        status = cluster.require_command("submit", model, "--time-limit", 6, *relaxation)
+        status = require_success(
+            cluster.run_command("submit", model, "--time-limit", 6, *relaxation)
+        )
         path = f"/v1/jobs/{status['job_id']}"
         while status["status"] in ACTIVE_STATUSES:
             previous, status = (
                 status,
-                cluster.get_json(f"{path}?revision={status['revision']}&timeout=1"),
+                cluster.api.get_json(f"{path}?revision={status['revision']}&timeout=1"),
             )
             if status["objective"] == previous["objective"]:
                 continue
             worker.send_signal(signal.SIGSTOP)
             time.sleep(0.05)
-            solution, solution_count = cluster.get_json(f"{path}/solution"), solution_count + 1
+            solution, solution_count = cluster.api.get_json(f"{path}/solution"), solution_count + 1
             expected, actual = (
                 compute_objective(model.read_text(), solution["text"]),
                 solution["job"]["objective"],

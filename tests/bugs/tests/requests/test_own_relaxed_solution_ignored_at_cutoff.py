@@ -1,7 +1,7 @@
 """With --relax-rows, a job's solution is ignored as a start if its objective is the cutoff."""
 
 from support.base import describe_result
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter
 
 MODEL = """\
 Minimize

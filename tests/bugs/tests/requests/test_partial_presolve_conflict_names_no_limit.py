@@ -8,7 +8,8 @@ import re
 import pytest
 
 from support.base import require
-from support.solves import run_shunter, solve_model
+from support.commands import run_shunter
+from support.solves import solve_model
 
 
 @pytest.mark.parametrize(
@@ -20,7 +21,7 @@ def test_partial_presolve_conflict_names_no_limit(
 ):
     model_path, fix_path = directory / "week.mps", directory / "no-leases.csv"
     options = ["--variables", variable_count, "--seed", seed, "--output", model_path]
-    run_shunter(directory, "generate", "rail", *options)
+    run_shunter("generate", "rail", *options, timeout_seconds=50)
     factor = 1 if is_control else fleet_factor
     head, tail = model_path.read_text().split("\nRHS\n")
     tail = re.sub(

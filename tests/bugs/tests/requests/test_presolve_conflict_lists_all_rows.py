@@ -6,14 +6,15 @@
 import re
 
 from support.base import require
-from support.solves import run_shunter, solve_model
+from support.commands import run_shunter
+from support.solves import solve_model
 
 
 def test_presolve_conflict_lists_all_rows(directory, is_control):
     model_path, fix_path = directory / "week.mps", directory / "no-leases.csv"
     conflict_path = directory / "conflict.txt"
     options = ["--variables", 20000, "--seed", 1, "--output", model_path]
-    run_shunter(directory, "generate", "rail", *options)
+    run_shunter("generate", "rail", *options, timeout_seconds=50)
     fleet_factor = 1 if is_control else 0.7
     head, tail = model_path.read_text().split("\nRHS\n")
     tail = re.sub(

@@ -4,7 +4,7 @@ import pyomo.environ as pyomo
 import shunter.pyomo  # noqa: F401
 
 from support.base import describe_result, require
-from support.clients import run_cluster
+from support.up import UpCluster
 
 
 def test_start_job_keeps_duty_that_was_fixed(directory, is_control):
@@ -13,8 +13,12 @@ def test_start_job_keeps_duty_that_was_fixed(directory, is_control):
     model.cost = pyomo.Objective(expr=12 * model.duty["A"] + 10 * model.duty["B"])
     model.cover = pyomo.Constraint(expr=model.duty["A"] + model.duty["B"] == 1)
     solver = pyomo.SolverFactory("shunter")
-    with run_cluster(directory) as cluster_file:
-        options = {"cluster": cluster_file}
+    with UpCluster(
+        directory / "cluster",
+        *("--replicas", 1, "--workers", 1, "--threads", 1),
+        startup_timeout_seconds=30,
+    ) as cluster:
+        options = {"cluster": cluster.config_path}
         if is_control:
             solver.solve(model, options={**options, "fix": {"duty(A)": 1}})
         else:

@@ -7,7 +7,7 @@ import pytest
 import shunter.pyomo
 
 from support.base import describe_result, require
-from support.clients import run_cluster
+from support.up import UpCluster
 
 
 def solve_week(costs, options):
@@ -23,8 +23,12 @@ def solve_week(costs, options):
 
 def test_added_variable_keeps_reference_of_change_penalty(directory, is_control):
     added_index = "ICE 2" if is_control else "ICE-1"
-    with run_cluster(directory) as cluster_file:
-        options = {"cluster": cluster_file}
+    with UpCluster(
+        directory / "cluster",
+        *("--replicas", 1, "--workers", 1, "--threads", 1),
+        startup_timeout_seconds=30,
+    ) as cluster:
+        options = {"cluster": cluster.config_path}
         duty, job = solve_week({"ICE 1": 10, "RE 7": 20}, options)
         require(duty == "ICE 1", f"the first plan has the duty {duty}")
         options |= {"start_job": job.job_id, "change_penalty": 100}
@@ -35,10 +39,14 @@ def test_added_variable_keeps_reference_of_change_penalty(directory, is_control)
 
 def check_replaced_variable(directory, is_control, create_start):
     new_index = "ICE 2" if is_control else "ICE-1"
-    with run_cluster(directory) as cluster_file:
-        options = {"cluster": cluster_file}
+    with UpCluster(
+        directory / "cluster",
+        *("--replicas", 1, "--workers", 1, "--threads", 1),
+        startup_timeout_seconds=30,
+    ) as cluster:
+        options = {"cluster": cluster.config_path}
         _, job = solve_week({"ICE 1": 10, "RE 7": 20}, options)
-        options |= {**create_start(cluster_file, job.job_id), "change_penalty": 100}
+        options |= {**create_start(cluster.config_path, job.job_id), "change_penalty": 100}
         duty, _ = solve_week({new_index: 10, "RE 7": 9}, options)
     assert duty == "RE 7", describe_result("RE 7", duty)
 

@@ -1,6 +1,6 @@
 """On a cluster, `shunter.solve` checks no output path: it empties the model, or fails after the solve."""
 
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 
 MODEL = "Minimize\n obj: x\nSubject To\n c: x >= 3\nGeneral\n x\nEnd\n"
 

@@ -8,7 +8,8 @@ import threading
 import shunter
 
 from support.base import describe_result, require
-from support.clients import Proxy, run_cluster
+from support.client_proxies import ReplyProxy
+from support.up import UpCluster
 
 COLUMN_COUNT = 2000
 # Only the reply with the solution is longer.
@@ -17,7 +18,7 @@ MIN_SOLUTION_BYTES = 20_000
 OUTAGE_SECONDS = 12
 
 
-class PausingProxy(Proxy):
+class PausingProxy(ReplyProxy):
     """Pauses the replica `pid` at the first connection after the download of the solution."""
 
     def __init__(self, cluster_file, directory, pid):
@@ -46,9 +47,13 @@ def test_solve_returns_result_after_outage(directory, is_control):
     model_file.write_text(
         f"Minimize\n {objective}\nSubject To\n cover: {names[0]} >= 3\nBounds\n{bounds}End\n"
     )
-    with run_cluster(directory) as cluster_file:
-        pid = json.loads(cluster_file.with_name("processes.json").read_text())[0]["pid"]
-        proxy = PausingProxy(cluster_file, directory, None if is_control else pid)
+    with UpCluster(
+        directory / "cluster",
+        *("--replicas", 1, "--workers", 1, "--threads", 1),
+        startup_timeout_seconds=30,
+    ) as cluster:
+        pid = json.loads(cluster.config_path.with_name("processes.json").read_text())[0]["pid"]
+        proxy = PausingProxy(cluster.config_path, directory, None if is_control else pid)
         options = {"relax_rows": "cover=10", "violations": violations_file}
         try:
             result = shunter.solve(model_file, cluster=proxy.cluster_file, **options)

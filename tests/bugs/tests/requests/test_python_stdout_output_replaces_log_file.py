@@ -10,7 +10,7 @@ from pathlib import Path
 
 import shunter
 
-from support.up_cluster import Cluster
+from support.up import UpCluster
 
 
 def test_python_stdout_output_replaces_log_file(directory, is_control):
@@ -18,7 +18,7 @@ def test_python_stdout_output_replaces_log_file(directory, is_control):
     model_path.write_text("Minimize\n x\nSubject To\n low: x >= 2\n high: x <= 1\nEnd\n")
     log_path.write_text("earlier output\n")
     environment = {**os.environ, "PYTHONPATH": str(Path(shunter.__file__).parents[1])}
-    with Cluster(directory / "cluster", "--threads", 1), log_path.open("a") as log:
+    with UpCluster(directory / "cluster", "--threads", 1), log_path.open("a") as log:
         cluster_file = None if is_control else str(directory / "cluster" / "cluster.toml")
         program = (
             f"import shunter, sys; shunter.solve({str(model_path)!r}, cluster={cluster_file!r},"

@@ -3,7 +3,7 @@
 The start omits the column of the objective constant. With --control, it lists that column.
 """
 
-from support.command_cluster import run_shunter
+from support.commands import try_shunter
 
 MODEL = """\
 Minimize
@@ -25,5 +25,5 @@ def test_repeated_fixed_solve_ignores_accepted_start(directory, is_control):
     options = ["--fix", directory / "fix.sol", "--start", directory / "start.sol"]
     options += ["--time-limit", 0, "--threads", 1, "--data-dir", directory / "job"]
     for _ in range(2):
-        job = run_shunter("solve", directory / "model.lp", *options)
+        job = try_shunter("solve", directory / "model.lp", *options)
         assert job["start"]["outcome"] == "accepted"

@@ -1,7 +1,9 @@
 """A resume or update whose reply is lost must not be reported as refused after it took effect."""
 
 from support.base import IS_CONTROL, SetupError, describe_result, wait_until
-from support.clients import Proxy, run_cluster, run_shunter
+from support.client_proxies import ReplyProxy
+from support.commands import run_shunter
+from support.up import UpCluster
 
 
 def test_repeated_resume_or_update_reports_an_error(directory):
@@ -9,8 +11,15 @@ def test_repeated_resume_or_update_reports_an_error(directory):
 
     model, outcomes = directory / "week.mps", {}
     run_shunter("generate", "rail", "--variables", 5000, "--seed", 1, "--output", model)
-    with run_cluster(directory) as cluster_file:
-        client, proxy = shunter.Client(cluster_file), Proxy(cluster_file, directory)
+    with UpCluster(
+        directory / "cluster",
+        *("--replicas", 1, "--workers", 1, "--threads", 1),
+        startup_timeout_seconds=30,
+    ) as cluster:
+        client, proxy = (
+            shunter.Client(cluster.config_path),
+            ReplyProxy(cluster.config_path, directory),
+        )
 
         def lose_next_reply(job_id, option, value):
             """Drops the first status after the write has set `option` to `value`."""

@@ -2,14 +2,15 @@
 
 import pytest
 
+from support.cluster import Cluster
+from support.commands import require_success
 from support.models import create_market_split
-from support.request_cluster import Cluster
 
 
 @pytest.fixture
 def cluster(directory):
-    with Cluster(directory, replica_count=1) as cluster:
-        cluster.start_replicas()
+    with Cluster(directory, replica_count=1, command_timeout_seconds=90) as cluster:
+        cluster.bootstrap_cluster()
         yield cluster
 
 
@@ -20,11 +21,11 @@ def test_repeated_start_shows_outcome_of_another(cluster, is_control):
         cluster.write_file("partial.sol", "duty_0_a 0\n"),
     )
     first_start = [] if is_control else ["--start", feasible]
-    job_id = cluster.require_command(
-        "submit", cluster.write_file("model.lp", model_text), *first_start
+    job_id = require_success(
+        cluster.run_command("submit", cluster.write_file("model.lp", model_text), *first_start)
     )["job_id"]
-    cluster.require_command("update", job_id, "--start", partial)
-    start = cluster.require_command("update", job_id, "--start", feasible)["start"]
+    require_success(cluster.run_command("update", job_id, "--start", partial))
+    start = require_success(cluster.run_command("update", job_id, "--start", feasible))["start"]
     assert start["outcome"] == "accepted", (
         f"expected: outcome accepted for a complete feasible start; actual: {start['outcome']}, "
         f"with undecided_count {start['match']['undecided_count']} and violated_row_count {start['match']['violated_row_count']}"

@@ -1,6 +1,7 @@
 """J12: a submit that repeats a request id says so if the job does not get its limits."""
 
-from support.command_cluster import Cluster, require_success
+from support.cluster import Cluster
+from support.commands import require_success
 
 
 def test_repeated_submit_ignores_new_limits(directory):

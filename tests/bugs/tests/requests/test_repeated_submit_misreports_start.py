@@ -3,7 +3,8 @@
 import pytest
 
 from support.base import describe_result
-from support.command_cluster import Cluster, require_success
+from support.cluster import Cluster
+from support.commands import require_success
 
 MODEL = "Minimize\n obj: a + 2 b + 3 c\nSubject To\n r: a + b + c >= 2\nGenerals\n a b c\nEnd\n"
 

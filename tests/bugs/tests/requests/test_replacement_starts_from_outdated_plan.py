@@ -7,7 +7,7 @@ import threading
 import shunter
 
 from support.base import describe_result, require, wait_until
-from support.clients import run_cluster
+from support.up import UpCluster
 
 ATTEMPT_COUNT = 10
 # The coordinator prepares and stores this many columns after it has read the start.
@@ -30,8 +30,12 @@ def test_replacement_has_final_plan(directory, is_control):
     new_model.write_text(
         MODEL.format("".join(f"\n + y{index}" for index in range(PADDING_COLUMN_COUNT)))
     )
-    with run_cluster(directory, worker_count=0) as cluster_file:
-        client = shunter.Client(cluster_file)
+    with UpCluster(
+        directory / "cluster",
+        *("--replicas", 1, "--workers", 0, "--threads", 1),
+        startup_timeout_seconds=30,
+    ) as cluster:
+        client = shunter.Client(cluster.config_path)
         for _ in range(ATTEMPT_COUNT):
             old_id, stop = client.submit_job(old_model).job_id, threading.Event()
             thread = threading.Thread(target=improve_job, args=(client, old_id, stop))

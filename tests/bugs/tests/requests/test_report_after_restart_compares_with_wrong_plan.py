@@ -6,7 +6,7 @@ With --control, the first run is left out.
 import re
 
 from support.base import describe_result, require
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter
 
 COLUMN_COUNT = 160
 

@@ -11,7 +11,7 @@ import time
 import shunter
 
 from support.base import describe_result, require
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 
 #: Computing `plan` for this many rows separates the report's two reads of the job.
 ROW_COUNT = 20_000
@@ -21,7 +21,7 @@ MAX_REPORT_COUNT = 3000
 
 def read_objectives(cluster, job_id):
     """Returns the objective of the figures, and `x` in the table of changes, which equals it."""
-    status, body = cluster.send_request(1, "GET", f"/v1/jobs/{job_id}/report")
+    status, body = cluster.api.send_request(1, "GET", f"/v1/jobs/{job_id}/report")
     require(status == 200, f"the report has the HTTP status {status}")
     text = body.decode()
     change = re.search(r'data-label="Solution">(\d+)', text)

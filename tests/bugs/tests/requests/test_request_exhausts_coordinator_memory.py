@@ -7,7 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.base import require
-from support.command_cluster import Cluster, read_peak_memory_mib, require_success
+from support.cluster import Cluster
+from support.commands import require_success
+from support.memory import read_peak_memory_mib
 
 MEMORY_LIMIT_BYTES = 512 << 20
 TIMEOUT_SECONDS = 600
@@ -56,7 +58,7 @@ def test_large_request_is_refused(directory, kind):
         cluster.start_coordinator(1, prefix=["prlimit", "--core=0", f"--data={MEMORY_LIMIT_BYTES}"])
         require_success(cluster.run_command("bootstrap"))
         cluster.wait_until_healthy()
-        result = cluster.run_command(
+        result = cluster.try_command(
             *create_command(kind, cluster), timeout_seconds=TIMEOUT_SECONDS
         )
         assert (result.get("error"), cluster.list_exited_replicas()) == ("too_large", []), result
@@ -80,7 +82,7 @@ def test_audit_export_is_not_held_in_memory(directory):
         cluster.submit_job(model, "--audit")
         model.unlink()
         process = restart_coordinator(cluster)
-        status, body = cluster.send_request(
+        status, body = cluster.api.send_request(
             1, "GET", "/v1/jobs/1/audit", timeout_seconds=TIMEOUT_SECONDS
         )
         require(status == 200 and len(body) > 200_000_000, f"status {status}, {len(body)} bytes")
@@ -98,7 +100,7 @@ def test_concurrent_solution_requests_share_one_model(directory):
 
         def fetch_solution(_):
             path = "/v1/jobs/1/solution.sol"
-            return cluster.send_request(1, "GET", path, timeout_seconds=TIMEOUT_SECONDS)
+            return cluster.api.send_request(1, "GET", path, timeout_seconds=TIMEOUT_SECONDS)
 
         with ThreadPoolExecutor(100) as pool:
             assert set(pool.map(fetch_solution, range(100))) == {(200, start.read_bytes())}

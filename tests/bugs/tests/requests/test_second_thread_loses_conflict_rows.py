@@ -4,14 +4,15 @@
 """
 
 from support.base import require
-from support.solves import run_shunter, solve_model
+from support.commands import run_shunter
+from support.solves import solve_model
 
 
 def test_second_thread_loses_conflict_rows(directory, is_control):
     model_path, fix_path = directory / "week.mps", directory / "no-leases.csv"
     conflict_path = directory / "conflict.txt"
     options = ["--variables", 8000, "--seed", 79, "--output", model_path]
-    run_shunter(directory, "generate", "rail", *options)
+    run_shunter("generate", "rail", *options, timeout_seconds=50)
     fix_path.write_text("".join(f"lease_{name},0\n" for name in ("E42", "E64", "D22", "D33")))
 
     options = ["--fix", fix_path, "--conflict", conflict_path]

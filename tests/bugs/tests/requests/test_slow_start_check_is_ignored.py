@@ -4,7 +4,8 @@
 """
 
 from support.base import require
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, try_shunter
 from support.models import write_covering_model_and_start
 
 ROW_COUNT = 10_000
@@ -16,7 +17,7 @@ def test_slow_start_check_is_ignored(directory, is_control):
         rows = "Subject To\n whole: 3 share = 1\n third: share = 0.33333333\n"
         model_path.write_text(model_path.read_text().replace("Subject To\n", rows))
         start_path.write_text(start_path.read_text() + "share 0.33333333\n")
-    result = run_shunter("check", model_path, start_path)
+    result = try_shunter("check", model_path, start_path)
     require(result.get("feasible"), f"check refuses the start: {result}")
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()

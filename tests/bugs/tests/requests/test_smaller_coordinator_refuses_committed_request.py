@@ -8,7 +8,8 @@ import json
 import pytest
 
 from support.base import require
-from support.command_cluster import Cluster, encode_form
+from support.cluster import Cluster
+from support.http_api import encode_form
 
 MEMORY_LIMIT_PREFIX = ["prlimit", "--core=0", f"--data={512 << 20}"]
 MODEL = "Minimize\n x\nSubject To\n row: x >= 1\nEnd\n"
@@ -19,10 +20,12 @@ START = "x 3" + "\n" * 1_500_000
 def send_attempt(cluster, kind):
     headers = {"Shunter-Request-Id": "attempt"}
     if kind == "update":
-        return cluster.send_request(1, "PATCH", "/v1/jobs/1", json.dumps({"start": START}), headers)
+        return cluster.api.send_request(
+            1, "PATCH", "/v1/jobs/1", json.dumps({"start": START}), headers
+        )
     fields = {"options": b'{"format": "lp"}', "model": MODEL.encode(), "start": START.encode()}
     body, form_headers = encode_form(fields)
-    return cluster.send_request(1, "POST", "/v1/jobs", body, headers | form_headers)
+    return cluster.api.send_request(1, "POST", "/v1/jobs", body, headers | form_headers)
 
 
 @pytest.mark.parametrize("kind", ["submit", "update"])

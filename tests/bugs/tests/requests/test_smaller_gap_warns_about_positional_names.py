@@ -8,7 +8,7 @@ import random
 import pytest
 
 from support.base import require
-from support.command_cluster import run_shunter
+from support.commands import try_shunter
 
 COLUMN_COUNT, ROW_COUNT = 30, 5
 
@@ -30,10 +30,10 @@ def test_smaller_gap_warns_about_positional_names(directory, is_control, has_sta
     (directory / "model.lp").write_text(format_knapsack_model(prefix))
     (directory / "start.sol").write_text(f"{prefix}1 1\n")
     arguments = ["solve", directory / "model.lp", "--threads", 1, "--data-dir", directory / "job"]
-    run_shunter(*arguments, "--gap", 0.02)
+    try_shunter(*arguments, "--gap", 0.02)
     if has_start_file:
         arguments += ["--start", directory / "start.sol"]
-    job = run_shunter(*arguments, "--gap", 0)
+    job = try_shunter(*arguments, "--gap", 0)
     require(job.get("job_id") == "2", f"the search did not restart: {job}")
     warning_count = sum("positional" in warning for warning in job["warnings"])
     assert warning_count == int(has_start_file and not is_control), job["warnings"]

@@ -1,7 +1,7 @@
 """J8, J9: a replanning solve that updates its plan file in place resumes, or is refused at once."""
 
 from support.base import describe_result, require
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter, try_shunter
 
 
 def test_repeated_command_resumes(directory, is_control):
@@ -15,9 +15,9 @@ def test_repeated_command_resumes(directory, is_control):
     arguments += ["--start", plan_file, "--change-penalty", 1, "--solution", solution_file]
     # The gap ends each run at one of its first solutions, long before the optimum.
     arguments += ["--absolute-gap", 100_000]
-    first = run_shunter(*arguments)
+    first = try_shunter(*arguments)
     if first.get("error") == "bad_input" and plan_file.read_text() == "=obj= 0\n":
         return
     require(first.get("is_resumable") and first["objective"] > 0, f"the first run gave {first}")
-    second = run_shunter(*arguments)
+    second = try_shunter(*arguments)
     assert "error" not in second, describe_result("a resumed job", second)

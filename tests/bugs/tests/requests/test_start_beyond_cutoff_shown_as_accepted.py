@@ -1,6 +1,7 @@
 """A start that is worse than --cutoff has the outcome `accepted`, although the job has no solution."""
 
-from support.command_cluster import Cluster, require_success
+from support.cluster import Cluster
+from support.commands import require_success
 
 
 def test_start_beyond_cutoff_shown_as_accepted(directory, is_control):

@@ -1,7 +1,9 @@
 """Repeating a submit with --start-job and --change-penalty must return the same job."""
 
 from support.base import IS_CONTROL, SetupError, describe_result, wait_until
-from support.clients import Proxy, run_cluster, run_shunter
+from support.client_proxies import ReplyProxy
+from support.commands import run_shunter
+from support.up import UpCluster
 
 
 def test_submit_retry_with_start_job_is_a_conflict(directory):
@@ -17,8 +19,12 @@ def test_submit_retry_with_start_job_is_a_conflict(directory):
     ]
     if not objectives[1] < objectives[0]:
         raise SetupError(f"the second objective of {objectives} is not better")
-    with run_cluster(directory, worker_count=0) as cluster_file:
-        cluster = ["--cluster", cluster_file]
+    with UpCluster(
+        directory / "cluster",
+        *("--replicas", 1, "--workers", 0, "--threads", 1),
+        startup_timeout_seconds=30,
+    ) as up_cluster:
+        cluster = ["--cluster", up_cluster.config_path]
         job_id = run_shunter("submit", model, "--start", first, *cluster)["job_id"]
 
         def improve_first_job():
@@ -26,7 +32,7 @@ def test_submit_retry_with_start_job_is_a_conflict(directory):
                 run_shunter("update", job_id, "--start", better, *cluster)
 
         # The reply to the first attempt is lost, so the command repeats the request by itself.
-        proxy = Proxy(cluster_file, directory)
+        proxy = ReplyProxy(up_cluster.config_path, directory)
         proxy.arm("close", 100_000, improve_first_job)
         submit = ["submit", changed_model, "--start-job", job_id, "--change-penalty", 100]
         submit += ["--request-id", "week-12-changed"]

@@ -1,6 +1,6 @@
 """With --relax-rows, a violation of up to 1e-6 is in the objective, but not in `plan` or --violations."""
 
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter
 
 PENALTY = 1e8
 MODEL = """Minimize

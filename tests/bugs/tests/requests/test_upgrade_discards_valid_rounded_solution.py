@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter, try_shunter
 
 DATA_DIRECTORY = Path(__file__).parent / "data/upgrade_discards_valid_rounded_solution"
 
@@ -19,7 +19,7 @@ def resume_fixture(directory, name, *options):
         shutil.copytree(DATA_DIRECTORY / name, directory / name)
     before = require_success(run_shunter("recover", "--data-dir", directory / name))["jobs"][0]
     options = ["--threads", 1, "--data-dir", directory / name, *options]
-    return before, run_shunter("solve", DATA_DIRECTORY / f"{name}.lp", *options)
+    return before, try_shunter("solve", DATA_DIRECTORY / f"{name}.lp", *options)
 
 
 @pytest.mark.parametrize("name", ["rounded_solution", "equivalent_side"])
@@ -43,7 +43,7 @@ def test_job_with_misread_indicator_side_is_refused(directory):
 def test_resumed_job_charges_only_the_violations_of_its_plan(directory):
     """That commit wrote this fixture with `--threads 3 --time-limit 0.05`."""
     model_path = directory / "week.mps"
-    run_shunter("generate", "rail", "--variables", 1500, "--seed", 7, "--output", model_path)
+    try_shunter("generate", "rail", "--variables", 1500, "--seed", 7, "--output", model_path)
     shutil.copytree(DATA_DIRECTORY / "excess_charges", directory / "job")
     options = ["--relax-rows", "power_*", "--time-limit", 0, "--data-dir", directory / "job"]
     job = require_success(run_shunter("solve", model_path, "--threads", 1, *options))

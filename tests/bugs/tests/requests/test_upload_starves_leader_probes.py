@@ -9,13 +9,16 @@ import pytest
 import shunter
 
 from support.base import describe_result
-from support.clients import Proxy, close_sockets, run_cluster, run_shunter
+from support.client_proxies import ReplyProxy
+from support.commands import run_shunter
+from support.sockets import close_sockets
+from support.up import UpCluster
 
 BYTES_PER_SECOND = 250_000
 MODEL_BYTES = 3_000_000
 
 
-class UplinkProxy(Proxy):
+class UplinkProxy(ReplyProxy):
     """All connections share one FIFO queue of `queue_seconds` towards the replica."""
 
     def __init__(self, cluster_file, directory, queue_seconds):
@@ -48,8 +51,12 @@ def test_submit_over_buffered_uplink(directory, is_control, interface):
     model_file = directory / "week.lp"
     comments = ("\\" + "c" * 98 + "\n") * (MODEL_BYTES // 100)
     model_file.write_text(f"{comments}Minimize\n x\nSubject To\n c: x >= 1\nEnd\n")
-    with run_cluster(directory, worker_count=0) as cluster_file:
-        proxy = UplinkProxy(cluster_file, directory, 0.1 if is_control else 4.0)
+    with UpCluster(
+        directory / "cluster",
+        *("--replicas", 1, "--workers", 0, "--threads", 1),
+        startup_timeout_seconds=30,
+    ) as cluster:
+        proxy = UplinkProxy(cluster.config_path, directory, 0.1 if is_control else 4.0)
         if interface == "python":
             try:
                 reply = shunter.Client(proxy.cluster_file).submit_job(model_file).fields

@@ -13,7 +13,7 @@ from support.base import (
     rerun_in_mount_namespace,
     wait_until,
 )
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 
 COLUMN_COUNT = 200_000
 
@@ -26,7 +26,7 @@ def write_model(path, column_count):
 
 def submit_oversized_file(cluster, *arguments):
     """Returns the size of the refused file."""
-    result = cluster.run_command("submit", *arguments)
+    result = cluster.try_command("submit", *arguments)
     match = re.search(r"too full for a file of (\d+) bytes", result.get("message", ""))
     require(match, f"the submit is not refused: {result}")
     return int(match[1])
@@ -53,6 +53,6 @@ def test_abandoned_submit_causes_false_space_refusal(request, directory, is_cont
             refused_bytes = submit_oversized_file(cluster, large_path, "--start", start_path)
             require(refused_bytes != model_bytes, "the model is refused instead of the start")
         small_path = write_model(directory / "small.lp", COLUMN_COUNT // 2)
-        result = cluster.run_command("submit", small_path)
+        result = cluster.try_command("submit", small_path)
         assert "error" not in result, result
         assert not cluster.list_exited_replicas()

@@ -10,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.base import limit_free_space, mount_tmpfs, rerun_in_mount_namespace, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def submit_model(cluster, seed):
@@ -68,12 +69,12 @@ def check_delete_frees_disks(request, directory, is_control, free_bytes, should_
 
         def delete_job(job_id):
             path = f"/v1/jobs/{job_id}"
-            return cluster.send_request(1, "DELETE", path)[0] in (204, 404)
+            return cluster.api.send_request(1, "DELETE", path)[0] in (204, 404)
 
         for job_id in "1", "2":
             assert wait_with_supervisor(lambda: delete_job(job_id)), f"cannot delete job {job_id}"
         assert wait_with_supervisor(lambda: not any((path / name).exists() for path in paths))
-        assert wait_with_supervisor(lambda: cluster.run_command("status", "3").get("bound"))
+        assert wait_with_supervisor(lambda: cluster.try_command("status", "3").get("bound"))
         assert wait_with_supervisor(cluster.get_healthy_status)
 
 
@@ -108,7 +109,7 @@ def test_running_job_leaves_the_reserve_to_delete(request, directory, full_ids):
 
         def get_field(name):
             restart_exited_replicas(cluster)
-            return cluster.run_command("status", job_id).get(name)
+            return cluster.try_command("status", job_id).get(name)
 
         wait_until(lambda: get_field("node_count"), 60, "a node")
         for path in paths:
@@ -118,7 +119,7 @@ def test_running_job_leaves_the_reserve_to_delete(request, directory, full_ids):
                 while file.write(bytes(4096)):
                     pass
         wait_until(lambda: "full" in (get_field("waiting_reason") or ""), 120, "full disks")
-        assert "are full" in cluster.run_command("submit", model_path)["message"]
+        assert "are full" in cluster.try_command("submit", model_path)["message"]
         node_count = get_field("node_count")
         for deleted_id in "1", "2":
             require_success(cluster.run_command("delete", deleted_id))
@@ -142,11 +143,11 @@ def test_model_that_fits_only_the_leader_prevents_delete(request, directory, is_
         model_path = directory / "model.mps"
         options = ["--variables", 20000, "--seed", 2, "--output", model_path]
         require_success(run_shunter("generate", "rail", *options))
-        cluster.run_command("submit", model_path)
+        cluster.try_command("submit", model_path)
 
         def delete_job():
             restart_exited_replicas(cluster)
-            return "error" not in cluster.run_command("delete", "1")
+            return "error" not in cluster.try_command("delete", "1")
 
         assert wait_until(delete_job, 15), "cannot delete job 1"
 
@@ -173,7 +174,7 @@ def test_concurrent_submits_share_the_free_space_of_followers(request, directory
             require_success(run_shunter("generate", "rail", *options))
         with ThreadPoolExecutor(len(model_paths)) as executor:
             results = list(
-                executor.map(lambda path: cluster.run_command("submit", path), model_paths)
+                executor.map(lambda path: cluster.try_command("submit", path), model_paths)
             )
         assert not cluster.list_exited_replicas()
         assert sum("too full" in result.get("message", "") for result in results) >= 3, results
@@ -197,4 +198,4 @@ def test_presolved_model_waits_for_space_on_followers(request, directory):
         assert not cluster.list_exited_replicas()
         for path in paths:
             limit_free_space(path, 100 << 20)
-        assert wait_until(lambda: cluster.run_command("status", "1").get("bound"), 120)
+        assert wait_until(lambda: cluster.try_command("status", "1").get("bound"), 120)

@@ -11,7 +11,8 @@ import signal
 import pytest
 
 from support.base import describe_result, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter, try_shunter
 
 
 @pytest.mark.parametrize("case", ["full_backup_disk", "killed_follower", "earlier_backup"])
@@ -35,7 +36,7 @@ def test_backup_check_passes_incomplete_copy(directory, is_control, case):
         wait_until(has_no_lag, 30, "the replication of the job")
         cut_bytes = log_path.stat().st_size + 3
         cluster.start_worker()
-        wait_until(lambda: cluster.run_command("status", 1).get("objective"), 60, "a solution")
+        wait_until(lambda: cluster.try_command("status", 1).get("objective"), 60, "a solution")
         cluster.stop_node("worker")
         wait_until(has_no_lag, 30, "the replication of the solution")
         cluster.stop_node(follower_id, stop_signal)
@@ -45,9 +46,9 @@ def test_backup_check_passes_incomplete_copy(directory, is_control, case):
         # A full disk leaves the later files empty. A copy over an earlier backup leaves its files.
         if case != "killed_follower":
             (backup / "log-end").write_bytes(earlier_log_end if case == "earlier_backup" else b"")
-    check = run_shunter("recover", "--data-dir", backup)
+    check = try_shunter("recover", "--data-dir", backup)
     is_reported = check["exit_code"] != 0 or len(check["notices"]) > 1
-    is_refused = run_shunter("recover", "--data-dir", backup, "--restore")["exit_code"] != 0
+    is_refused = try_shunter("recover", "--data-dir", backup, "--restore")["exit_code"] != 0
     jobs = [(job["job_id"], job["objective"]) for job in check.get("jobs", [])]
     assert is_reported == is_refused != is_control, describe_result(
         f"a notice of damage (refused by --restore: {is_refused})", (jobs, check.get("notices"))

@@ -11,7 +11,8 @@ import time
 import pytest
 
 from support.base import describe_result, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 @pytest.mark.parametrize("replica_count, fault", [(5, "kill_leader"), (3, "pause_follower")])

@@ -8,8 +8,9 @@ import pytest
 import shunter
 
 from support.base import wait_until
-from support.clients import Proxy
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.client_proxies import ReplyProxy
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def write_model(directory, name, sense="Minimize"):
@@ -133,7 +134,7 @@ def test_nodes_follow_the_replacement_of_every_known_replica(cluster, directory,
     cluster.stop_node(1, signal.SIGKILL)
     for name in paused_names:
         cluster.send_signal(name, signal.SIGCONT)
-    assert wait_until(lambda: cluster.run_command("status").get("worker_count") == 1, 60)
+    assert wait_until(lambda: cluster.try_command("status").get("worker_count") == 1, 60)
     assert client.cancel_job(job_id).status == "cancelled"
     assert waiter.wait(60) == 0
 
@@ -141,7 +142,7 @@ def test_nodes_follow_the_replacement_of_every_known_replica(cluster, directory,
 def test_cancel_that_is_retried_after_a_restore_stops_no_other_job(cluster, directory):
     back_up_replica(cluster)
     job_id = cluster.submit_job(write_model(directory, "own"))
-    proxy, is_paused = Proxy(cluster.config_path, directory), threading.Event()
+    proxy, is_paused = ReplyProxy(cluster.config_path, directory), threading.Event()
 
     def pause_client():
         wait_until(lambda: "cancel" in cluster.processes, 60, "the start of the client")
@@ -149,7 +150,7 @@ def test_cancel_that_is_retried_after_a_restore_stops_no_other_job(cluster, dire
         is_paused.set()
 
     def is_cancelled():
-        return cluster.run_command("status", job_id).get("status") == "cancelled"
+        return cluster.try_command("status", job_id).get("status") == "cancelled"
 
     proxy.arm("close", on_reply=pause_client, is_due=is_cancelled)
     client = cluster.start_node("cancel", "cancel", job_id, config_path=proxy.cluster_file)

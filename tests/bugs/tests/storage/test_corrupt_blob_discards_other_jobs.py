@@ -7,7 +7,8 @@ With --control, no blob is corrupt.
 import pytest
 
 from support.base import describe_result, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, try_shunter
 
 
 def corrupt_model(cluster, job):
@@ -31,7 +32,7 @@ def test_corrupt_blob_discards_other_jobs(directory, is_control, has_snapshot):
         cluster.start_worker()
         cluster.solve_named_job("last week", 101)
         cluster.solve_named_job("this week", 102)
-        expected, first_job = cluster.list_jobs(), cluster.run_command("status", "1")
+        expected, first_job = cluster.list_jobs(), cluster.try_command("status", "1")
         if has_snapshot:
             take_snapshot(cluster)
         cluster.stop_node(1)
@@ -39,7 +40,7 @@ def test_corrupt_blob_discards_other_jobs(directory, is_control, has_snapshot):
             corrupt_model(cluster, first_job)
 
         arguments = ["--data-dir", cluster.get_data_directory(1), "--solution", directory / "a.sol"]
-        result = run_shunter("recover", *arguments)
+        result = try_shunter("recover", *arguments)
         assert result.get("objective") == 102, describe_result("the solution of job 2", result)
 
         cluster.force_recovery(1)
@@ -47,7 +48,7 @@ def test_corrupt_blob_discards_other_jobs(directory, is_control, has_snapshot):
             cluster.start_coordinator(1)
             cluster.wait_until_healthy()
             assert cluster.list_jobs() == expected
-            result = cluster.run_command("solution", "2", "--solution", directory / "b.sol")
+            result = cluster.try_command("solution", "2", "--solution", directory / "b.sol")
             assert result.get("objective") == 102, result
             cluster.stop_node(1)
 
@@ -64,6 +65,6 @@ def test_job_with_a_lost_blob_does_not_block_the_queue(directory):
         cluster.start_coordinator(1)
         cluster.wait_until_healthy()
         cluster.start_worker()
-        result = cluster.run_command("wait", "1")
+        result = cluster.try_command("wait", "1")
         assert result.get("status") == "failed" and "intact copy" in str(result), result
         assert cluster.run_command("wait", cluster.submit_job(path))["objective"] == 1

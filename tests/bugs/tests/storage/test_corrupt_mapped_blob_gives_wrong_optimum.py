@@ -10,7 +10,7 @@ import struct
 import pytest
 
 from support.base import ACTIVE_STATUSES, describe_result, wait_until
-from support.http_cluster import Cluster
+from support.cluster import Cluster
 from support.models import format_knapsack
 
 ITEM_COUNT, MARKED_PROFIT = 60, 7001
@@ -50,37 +50,40 @@ def wait_for_job(cluster, replica_id, job_id):
     """Returns the final status, or the latest one after 25 s."""
 
     def get_final_status():
-        job = cluster.get_job(replica_id, job_id)
+        job = cluster.api.get_job(replica_id, job_id)
         return job if job and job["status"] not in ACTIVE_STATUSES else None
 
-    return wait_until(get_final_status, 25) or cluster.get_job(replica_id, job_id)
+    return wait_until(get_final_status, 25) or cluster.api.get_job(replica_id, job_id)
 
 
 @pytest.fixture
 def cluster(directory):
-    with Cluster(directory, replica_count=3) as cluster:
+    with Cluster(
+        directory, replica_count=3, command_timeout_seconds=150, request_timeout_seconds=12
+    ) as cluster:
         yield cluster
 
 
 @pytest.mark.parametrize("has_new_worker", [False, True])
 def test_corrupt_mapped_blob_gives_wrong_optimum(cluster, is_control, has_new_worker):
     cluster.bootstrap_cluster()
-    cluster.start_worker("first")
-    leader_id = cluster.find_leader()
+    cluster.api.wait_for_path("/readyz")
+    cluster.start_worker("first", "--name", "first")
+    leader_id = cluster.api.find_leader()
     follower_id = leader_id % 3 + 1
     model, optimum = create_model()
-    job = wait_for_job(cluster, follower_id, cluster.submit_job(follower_id, "intact", model))
+    job = wait_for_job(cluster, follower_id, cluster.api.submit_job(follower_id, "intact", model))
     if (job["status"], job["objective"]) != ("optimal", optimum):
         raise RuntimeError(f"the first job ended as {job['status']} with {job['objective']}")
 
     if not is_control:
         flip_profit_bit(cluster.get_data_directory(leader_id) / f"blob-{job['model']['hash']}")
     if has_new_worker:
-        cluster.stop_worker("first")
-        cluster.start_worker("second")
-    job = wait_for_job(cluster, follower_id, cluster.submit_job(follower_id, "repeated", model))
+        cluster.kill_node("first")
+        cluster.start_worker("second", "--name", "second")
+    job = wait_for_job(cluster, follower_id, cluster.api.submit_job(follower_id, "repeated", model))
     assert (job["status"], job["objective"]) == ("optimal", optimum), describe_result(
         f"optimal with objective {optimum}",
         f"{job['status']} with objective {job['objective']}, detail {job['detail']}, "
-        f"exit code of the corrupt replica {cluster.replicas[leader_id].poll()}",
+        f"exit code of the corrupt replica {cluster.processes[leader_id].poll()}",
     )

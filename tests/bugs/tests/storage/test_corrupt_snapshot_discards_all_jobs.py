@@ -6,7 +6,8 @@ With --control, the snapshot is intact.
 import pytest
 
 from support.base import describe_result, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, try_shunter
 
 
 def damage_snapshot(data_directory, is_missing):
@@ -37,7 +38,7 @@ def test_corrupt_snapshot_discards_all_jobs(directory, is_control, is_missing):
             if not is_control:
                 damage_snapshot(data_directory, is_missing)
             arguments = ["--data-dir", data_directory, "--solution", directory / "a.sol"]
-            result = run_shunter("recover", *arguments)
+            result = try_shunter("recover", *arguments)
             assert result.get("objective") == 102, describe_result("the solution of job 2", result)
             cluster.start_coordinator(1)
             cluster.wait_until_healthy()

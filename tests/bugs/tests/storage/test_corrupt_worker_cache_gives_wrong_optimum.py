@@ -7,8 +7,8 @@ import struct
 import time
 from pathlib import Path
 
-from support.base import get_binary
-from support.up_cluster import Cluster, run_json
+from support.commands import run_shunter
+from support.up import UpCluster
 
 ROW_COUNT, COLUMN_COUNT, ROW_LENGTH = 60, 3000, 200
 
@@ -69,29 +69,25 @@ def flip_cost_bit(path, costs):
 def test_corrupt_worker_cache_gives_wrong_optimum(directory, is_control):
     model_path, solution_path = directory / "model.lp", directory / "optimum.sol"
     costs = write_model(model_path)
-    expected = run_json(
-        [
-            "solve",
-            model_path,
-            "--threads",
-            2,
-            "--data-dir",
-            directory / "local",
-            "--solution",
-            solution_path,
-        ],
-        120,
+    expected = run_shunter(
+        "solve",
+        model_path,
+        "--threads",
+        2,
+        "--data-dir",
+        directory / "local",
+        "--solution",
+        solution_path,
+        timeout_seconds=120,
     )
     assert expected["status"] == "optimal", expected
     lines = map(str.split, solution_path.read_text().splitlines())
     used_costs = sorted(
         costs[int(name[1:])] for name, value in lines if name.startswith("x") and float(value) == 1
     )
-    with Cluster(directory / "cluster", "--workers", 1, "--threads", 2) as cluster:
+    with UpCluster(directory / "cluster", "--workers", 1, "--threads", 2) as cluster:
         worker = next(node for node in cluster.nodes if node["role"] == "worker")
-        cluster.start_process(
-            [get_binary(), "submit", model_path, "--cluster", cluster.directory / "cluster.toml"]
-        )
+        cluster.start_node("submit", "submit", model_path)
         blob_path = wait_for_presolved_blob(Path(worker["data_dir"]))
         os.kill(worker["pid"], signal.SIGSTOP)
         try:
@@ -99,7 +95,7 @@ def test_corrupt_worker_cache_gives_wrong_optimum(directory, is_control):
                 flip_cost_bit(blob_path, used_costs)
         finally:
             os.kill(worker["pid"], signal.SIGCONT)
-        status = cluster.wait_until(
+        status = cluster.poll_status(
             1, lambda status: status.get("status") not in (None, "queued", "running"), 40
         )
     is_broken = status["bound"] is not None and status["bound"] > expected["objective"] + 1e-4

@@ -11,7 +11,9 @@ import threading
 import time
 
 from support.base import describe_result, find_free_ports, require
-from support.http_cluster import Cluster, split_address
+from support.cluster import Cluster
+from support.commands import require_success
+from support.sockets import split_address
 
 
 def hold_request(listener, target_address, is_armed, is_held, may_deliver, is_control):
@@ -31,19 +33,25 @@ def hold_request(listener, target_address, is_armed, is_held, may_deliver, is_co
 
 
 def test_delayed_replica_remove_undoes_add(directory, is_control):
-    with Cluster(directory, 3) as cluster:
+    with Cluster(directory, 3, command_timeout_seconds=150, request_timeout_seconds=12) as cluster:
         cluster.bootstrap_cluster()
-        leader_id = cluster.find_leader()
+        cluster.api.wait_for_path("/readyz")
+        leader_id = cluster.api.find_leader()
         replica_id, [port] = leader_id % 3 + 1, find_free_ports(1)
         events = is_armed, is_held, may_deliver = [threading.Event() for _ in range(3)]
         listener = socket.create_server(("127.0.0.1", port))
-        arguments = (listener, split_address(cluster.addresses[leader_id]), *events, is_control)
+        arguments = (listener, split_address(cluster.get_address(leader_id)), *events, is_control)
         proxy = threading.Thread(target=hold_request, args=arguments, daemon=True)
         proxy.start()
 
         def send_removal(address, on_connected=lambda: None):
-            headers = {"Authorization": f"Bearer {cluster.token}", "Shunter-Request-Id": "remove"}
-            connection = http.client.HTTPSConnection(address, context=cluster.tls, timeout=20)
+            headers = {
+                "Authorization": f"Bearer {cluster.api.get_token()}",
+                "Shunter-Request-Id": "remove",
+            }
+            connection = http.client.HTTPSConnection(
+                address, context=cluster.api.get_tls_context(), timeout=20
+            )
             connection.connect()
             time.sleep(0.3)
             on_connected()
@@ -53,11 +61,13 @@ def test_delayed_replica_remove_undoes_add(directory, is_control):
 
         send_removal(f"127.0.0.1:{port}", is_armed.set)
         require(is_held.wait(5), "the proxy did not hold the first attempt")
-        require(send_removal(cluster.addresses[leader_id]) == 204, "the second attempt failed")
-        cluster.stop_replica(replica_id)
-        cluster.empty_replica(replica_id)
+        require(send_removal(cluster.get_address(leader_id)) == 204, "the second attempt failed")
+        cluster.kill_node(replica_id)
+        cluster.erase_disk(replica_id)
         cluster.add_replica(replica_id)
         may_deliver.set()
         proxy.join()
-        actual = [replica["id"] for replica in cluster.run_command("status")["replicas"]]
+        actual = [
+            replica["id"] for replica in require_success(cluster.run_command("status"))["replicas"]
+        ]
     assert actual == [1, 2, 3], describe_result("the members [1, 2, 3]", actual)

@@ -11,7 +11,8 @@ from support.base import (
     rerun_in_mount_namespace,
     wait_until,
 )
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def submit_model(cluster, seed):
@@ -19,7 +20,7 @@ def submit_model(cluster, seed):
     path = cluster.directory / "model.mps"
     options = ["--variables", 20000, "--seed", seed, "--output", path]
     require_success(run_shunter("generate", "rail", *options))
-    return cluster.run_command("submit", path)
+    return cluster.try_command("submit", path)
 
 
 def test_delete_after_refusal_frees_no_space(request, directory):

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from support.base import get_binary, wait_until
-from support.up_cluster import Cluster
+from support.up import UpCluster
 
 DEPLOY_DIRECTORY = Path(__file__).parents[4] / "deploy"
 #: Runs the task on this machine.
@@ -44,12 +44,12 @@ def test_slurm_worker_leaves_only_a_cache_that_the_user_named(
     environment = {"PATH": f"{programs}:{os.environ['PATH']}", "TMPDIR": temporary}
     environment |= {"SLURM_JOB_ID": "7"}
     environment |= {"SHUNTER_CACHE_DIR": temporary / "own cache"} if has_own_cache else {}
-    with Cluster(directory / "cluster", "--replicas", 1, "--workers", 0) as cluster:
-        command = [DEPLOY_DIRECTORY / "slurm/workers.sbatch", cluster.directory / "cluster.toml"]
+    with UpCluster(directory / "cluster", "--replicas", 1, "--workers", 0) as cluster:
+        command = [DEPLOY_DIRECTORY / "slurm/workers.sbatch", cluster.config_path]
         script = subprocess.Popen(
             ["bash", *command], env=environment, stderr=subprocess.PIPE, start_new_session=True
         )
-        cluster.processes.append(script)
+        cluster.processes["script"] = script
         wait_until(lambda: cluster.run_command("status").get("worker_count"), 60, "the worker")
         assert len(list(temporary.iterdir())) == 1
         send_signal(script.pid, signal.SIGTERM)

@@ -7,8 +7,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support.base import describe_result, find_free_ports, wait_until
-from support.command_cluster import Cluster, require_success
-from support.delay_proxy import DelayProxy
+from support.cluster import Cluster
+from support.commands import require_success
+from support.proxies import DelayProxy
 
 ROUND_TRIP_SECONDS = 0.2
 ATTEMPT_INTERVAL_SECONDS = 0.05
@@ -31,10 +32,10 @@ def test_duplicate_membership_attempt_stores_false_refusal(directory, is_control
 
         def send_attempt():
             path, headers = f"/v1/replicas/{removed_id}", {"Shunter-Request-Id": "removal"}
-            return cluster.send_request(leader_id, "DELETE", path, headers=headers)
+            return cluster.api.send_request(leader_id, "DELETE", path, headers=headers)
 
         def is_removed():
-            return len(cluster.run_command("status").get("replicas", [])) == 2
+            return len(cluster.try_command("status").get("replicas", [])) == 2
 
         first_attempt = executor.submit(send_attempt)
         if is_control:

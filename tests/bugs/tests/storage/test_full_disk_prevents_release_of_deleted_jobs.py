@@ -12,7 +12,8 @@ from support.base import (
     rerun_in_mount_namespace,
     wait_until,
 )
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def submit_model(cluster, seed):
@@ -68,7 +69,7 @@ def test_replica_without_a_free_block_rejoins_on_the_same_disk(request, director
         )
         job_id = cluster.submit_job(model_path)
         cluster.start_worker()
-        wait_until(lambda: cluster.run_command("status", job_id).get("node_count"), 60, "a node")
+        wait_until(lambda: cluster.try_command("status", job_id).get("node_count"), 60, "a node")
 
         # The checkpoints of the running job fill the rest of the disk.
         limit_free_space(mount_path, 4096)

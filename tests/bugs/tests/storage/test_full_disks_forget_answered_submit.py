@@ -14,7 +14,9 @@ from support.base import (
     rerun_in_mount_namespace,
     wait_until,
 )
-from support.command_cluster import Cluster, encode_form, require_success
+from support.cluster import Cluster
+from support.commands import require_success
+from support.http_api import encode_form
 
 
 def test_full_disks_forget_answered_submit(request, directory, is_control):
@@ -41,21 +43,21 @@ def test_full_disks_forget_answered_submit(request, directory, is_control):
             wait_until((path / "snapshot-copy").exists, 20, "the snapshot after the start")
         if not is_control:
             # Each refusal adds an entry, until the log has 16 KiB.
-            errors = (cluster.run_command("delete", 99)["error"] for _ in range(400))
+            errors = (cluster.try_command("delete", 99)["error"] for _ in range(400))
             require("no_quorum" in errors, "the log has not reached its limit")
 
         def send_attempt():
             fields = {"options": b'{"request_id": "week-12"}', "model": model_path.read_bytes()}
             body, headers = encode_form(fields)
             headers["Shunter-Request-Id"] = "second-submit"
-            status, reply = cluster.send_request(1, "POST", "/v1/jobs", body, headers)
+            status, reply = cluster.api.send_request(1, "POST", "/v1/jobs", body, headers)
             return json.loads(reply)["job_id"] if status in (200, 201) else None
 
         require(wait_until(send_attempt, 20) == job_id, "the first attempt did not get the job")
         require_success(cluster.run_command("delete", job_id))
         for path in paths.values():
             (path / "filler").unlink()
-        wait_until(lambda: "job_id" in cluster.run_command("submit", model_path), 30, "free space")
+        wait_until(lambda: "job_id" in cluster.try_command("submit", model_path), 30, "free space")
         jobs = cluster.list_jobs()
         later_job_id = wait_until(send_attempt, 20, "a reply to the second attempt")
         assert (later_job_id, cluster.list_jobs()) == (job_id, jobs), describe_result(

@@ -15,7 +15,7 @@ from support.base import (
     rerun_in_mount_namespace,
     wait_until,
 )
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 from support.log_growth import grow_log
 
 LOG_BYTES, FREE_BYTES = 600 << 10, 900 << 10
@@ -38,7 +38,7 @@ def test_full_follower_never_compacts_log(request, directory, is_control):
         # A start rewrites the log in fewer frames, which must not add to FREE_BYTES.
         cluster.stop_node(full_id)
         cluster.start_coordinator(full_id)
-        wait_until(lambda: cluster.fetch_path(full_id, "/readyz")[0] == 200, 30, "the follower")
+        wait_until(lambda: cluster.api.fetch_path(full_id, "/readyz")[0] == 200, 30, "the follower")
         wait_until(
             lambda: (full_path / "space-reserve").stat().st_blocks * 512 == 1280 << 10,
             20,
@@ -47,7 +47,7 @@ def test_full_follower_never_compacts_log(request, directory, is_control):
         cluster.stop_node(full_id)
         limit_free_space(full_path, FREE_BYTES)
         cluster.start_coordinator(full_id)
-        wait_until(lambda: cluster.fetch_path(full_id, "/readyz")[0] == 200, 30, "the follower")
+        wait_until(lambda: cluster.api.fetch_path(full_id, "/readyz")[0] == 200, 30, "the follower")
         require("the disk is full" in cluster.get_log_path(full_id).read_text(), "no full disk")
         require(cluster.wait_until_healthy()["leader_id"] == leader_id, "the leader has changed")
         if not is_control:
@@ -56,7 +56,7 @@ def test_full_follower_never_compacts_log(request, directory, is_control):
         cluster.start_worker()
 
         def get_status():
-            return cluster.run_command("status", job_id)
+            return cluster.try_command("status", job_id)
 
         assert wait_until(lambda: get_status().get("status") == "optimal", 45), describe_result(
             "the status optimal", get_status().get("waiting_reason")

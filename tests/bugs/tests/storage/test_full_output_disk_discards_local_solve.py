@@ -8,7 +8,7 @@ import os
 import subprocess
 
 from support.base import SOURCE_DIRECTORY, describe_result, get_binary
-from support.command_cluster import run_shunter
+from support.commands import run_shunter, try_shunter
 
 
 def test_full_output_disk_discards_local_solve(directory, is_control):
@@ -35,6 +35,6 @@ def test_full_output_disk_discards_local_solve(directory, is_control):
 def test_failed_solution_write_names_the_data_directory(directory, monkeypatch):
     monkeypatch.setenv("TMPDIR", str(directory))
     model_path = SOURCE_DIRECTORY / "examples/crew.mps"
-    result = run_shunter("solve", model_path, "--threads", 1, "--solution", "/dev/full")
+    result = try_shunter("solve", model_path, "--threads", 1, "--solution", "/dev/full")
     (data_directory,) = directory.glob("shunter-*")
     assert str(data_directory) in result["message"]

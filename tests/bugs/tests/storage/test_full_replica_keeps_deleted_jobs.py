@@ -13,7 +13,8 @@ from support.base import (
     rerun_in_mount_namespace,
     wait_until,
 )
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 MIN_MODEL_BYTES = 1 << 20
 
@@ -78,7 +79,7 @@ def test_full_replica_keeps_deleted_jobs(directory, is_control):
 def assert_replica_rejoins(cluster):
     process = cluster.start_coordinator(3)
     wait_until(
-        lambda: process.poll() is not None or cluster.fetch_path(3, "/readyz")[0] == 200,
+        lambda: process.poll() is not None or cluster.api.fetch_path(3, "/readyz")[0] == 200,
         30,
         "replica 3",
     )

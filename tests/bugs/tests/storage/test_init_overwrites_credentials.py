@@ -1,6 +1,6 @@
 """`init` replaces the credentials of another cluster whose file is not named cluster.toml."""
 
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter, try_shunter
 
 
 def test_init_overwrites_credentials(directory, is_control):
@@ -9,7 +9,7 @@ def test_init_overwrites_credentials(directory, is_control):
     if not is_control:
         (output / "cluster.toml").rename(output / "production.toml")
     contents = {path: path.read_bytes() for path in (output / "credentials").iterdir()}
-    result = run_shunter("init", "--coordinators", "127.0.0.1:7500", "--output", output)
+    result = try_shunter("init", "--coordinators", "127.0.0.1:7500", "--output", output)
     changed_names = sorted(
         path.name for path, content in contents.items() if path.read_bytes() != content
     )

@@ -5,7 +5,8 @@ A limit on the file size interrupts the catch-up. With --control, the replica is
 """
 
 from support.base import describe_result, require, require_programs, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter, try_shunter
 
 #: A solution with over 10,000 nonzeros is stored as a blob.
 COLUMN_COUNT = 50_000
@@ -42,7 +43,7 @@ def test_interrupted_catch_up_removes_solution(directory, is_control):
         expected = require_success(run_shunter(*recover))["objective"]
 
         cluster.wait_until_healthy([1, 2])
-        job = cluster.run_command("update", job_id, "--start", write_start(directory, 1))
+        job = cluster.try_command("update", job_id, "--start", write_start(directory, 1))
         require(job.get("objective", expected) < expected, f"no improvement: {job}")
         # A `delete` causes a snapshot, as 64 MiB of writes do.
         log_paths = [cluster.get_data_directory(index) / "log" for index in (1, 2)]
@@ -54,5 +55,5 @@ def test_interrupted_catch_up_removes_solution(directory, is_control):
 
         if not is_control:
             cluster.start_coordinator(3, prefix=["prlimit", f"--fsize={MAX_FILE_BYTES}"]).wait(60)
-        result = run_shunter(*recover)
+        result = try_shunter(*recover)
         assert result.get("objective") == expected, describe_result(expected, result)

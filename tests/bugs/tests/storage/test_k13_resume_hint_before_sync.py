@@ -4,7 +4,7 @@ import os
 import subprocess
 
 from support.base import require_programs
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter
 
 
 def test_k13_resume_hint_before_sync(directory):

@@ -28,20 +28,26 @@ def test_leader_that_cannot_append_keeps_leading(request, directory, is_control)
         return
     with RoutedCluster(directory, 3) as cluster:
         cluster.bootstrap_cluster()
-        leader_id = cluster.find_leader()
-        cluster.submit_job(leader_id, "before")
-        follower_ids = [index for index in cluster.initial_ids if index != leader_id]
+        cluster.api.wait_for_path("/readyz")
+        leader_id = cluster.api.find_leader()
+        cluster.api.submit_job(leader_id, "before")
+        follower_ids = [index for index in cluster.replica_ids if index != leader_id]
         drop_packets(leader_id, follower_ids, 0 if is_control else MAX_PACKET_BYTES)
         model, replies = create_market_split(7, 60, seed=1)[0], []
 
         def try_submit():
             options = {"request_id": "after"}
-            replies.append(cluster.post_job(follower_ids[0], model, options, timeout_seconds=30))
+            replies.append(
+                cluster.api.post_job(follower_ids[0], model, options, timeout_seconds=30)
+            )
             return replies[-1][0] == 200
 
         is_acknowledged = wait_until(try_submit, TIMEOUT_SECONDS)
-        readiness = [cluster.send_request(index, "GET", "/readyz")[0] for index in cluster.replicas]
-        status = cluster.send_request(leader_id, "GET", "/v1/cluster")[1]
+        readiness = [
+            cluster.api.request_json(index, "GET", "/readyz")[0]
+            for index in cluster.get_coordinators()
+        ]
+        status = cluster.api.request_json(leader_id, "GET", "/v1/cluster")[1]
     assert is_acknowledged, describe_result(
         f"the connected majority {follower_ids} acknowledges a submit",
         f"{replies} in {TIMEOUT_SECONDS} s; /readyz gives {readiness}, and the status is {status}",

@@ -7,7 +7,7 @@ With --control, the firewall closes the port of a follower instead.
 import subprocess
 
 from support.base import describe_result, require_programs, rerun_in_network_namespace, wait_until
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 
 TIMEOUT_SECONDS = 60
 
@@ -31,13 +31,13 @@ def test_leader_with_closed_port_keeps_leading(request, directory, is_control):
         close_port(cluster.ports[closed_id])
 
         def submit_job():
-            result = cluster.run_command("submit", directory / "model-101.lp", "--request-id", "a")
+            result = cluster.try_command("submit", directory / "model-101.lp", "--request-id", "a")
             return result.get("error") or result["status"]
 
         wait_until(lambda: submit_job() == "optimal", TIMEOUT_SECONDS)
         actual = submit_job()
         open_ids = [index for index in cluster.replica_ids if index != closed_id]
-        readiness = [cluster.fetch_path(index, "/readyz")[0] for index in open_ids]
+        readiness = [cluster.api.fetch_path(index, "/readyz")[0] for index in open_ids]
         assert actual == "optimal", describe_result(
             "optimal", f"{actual}, while /readyz of replicas {open_ids} answers {readiness}"
         )

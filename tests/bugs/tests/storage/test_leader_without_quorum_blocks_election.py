@@ -5,13 +5,11 @@ The three live followers are a connected majority. Each replica has its own netw
 """
 
 import os
-import shutil
-import ssl
 import subprocess
 from pathlib import Path
 
 from support.base import describe_result, require_programs, rerun_in_network_namespace, wait_until
-from support.http_cluster import Cluster
+from support.cluster import Cluster
 from support.models import SMALL_MODEL
 
 TIMEOUT_SECONDS = 60
@@ -32,23 +30,17 @@ class RoutedCluster(Cluster):
     def __init__(self, directory, replica_count):
         run_ip_commands("link set lo up")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-        super().__init__(directory, replica_count)
-        self.addresses = {index: f"{get_host(index)}:7400" for index in self.initial_ids}
-        self.listen_addresses = dict(self.addresses)
-        shutil.rmtree(self.config.parent)
-        coordinators = ",".join(self.addresses.values())
-        self.run_command("init", "--coordinators", coordinators, "--output", self.config.parent)
-        credentials = self.config.parent / "credentials"
-        self.token = (credentials / "api.token").read_text().strip()
-        self.tls = ssl.create_default_context(cafile=credentials / "ca.pem")
+        super().__init__(
+            directory, replica_count, command_timeout_seconds=150, request_timeout_seconds=12
+        )
 
-    def spawn_process(self, name, *arguments):
+    def get_address(self, replica_id):
+        return f"{get_host(replica_id)}:7400"
+
+    def start_process(self, index, command):
         """The process waits for a line on its stdin, which follows the setup of its network."""
-        index = int(name.removeprefix("replica-"))
-        command = ["unshare", "-n", "sh", "-c", 'read line && exec "$@"', "sh", self.binary]
-        command += [*map(str, arguments), "--cluster", str(self.config)]
-        with open(self.directory / f"{name}.log", "ab") as log:
-            process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log)
+        command = ["unshare", "-n", "sh", "-c", 'read line && exec "$@"', "sh", *command]
+        process = super().start_process(index, command, stdin=subprocess.PIPE)
         path, own_namespace = f"/proc/{process.pid}/ns/net", os.readlink("/proc/self/ns/net")
         wait_until(lambda: os.readlink(path) != own_namespace, 10, "a network namespace")
         run_ip_commands(
@@ -81,17 +73,18 @@ def test_leader_without_quorum_blocks_election(request, directory, is_control):
         return
     with RoutedCluster(directory, 5) as cluster:
         cluster.bootstrap_cluster()
-        leader_id = cluster.find_leader()
-        cluster.submit_job(leader_id, "before")
-        killed_id, *majority_ids = (index for index in cluster.initial_ids if index != leader_id)
-        cluster.stop_replica(killed_id)
+        cluster.api.wait_for_path("/readyz")
+        leader_id = cluster.api.find_leader()
+        cluster.api.submit_job(leader_id, "before")
+        killed_id, *majority_ids = (index for index in cluster.replica_ids if index != leader_id)
+        cluster.kill_node(killed_id)
         for replica_id in majority_ids if is_control else majority_ids[1:]:
             cluster.cut_link(leader_id, replica_id)
         options, replies = {"name": "after", "request_id": "after"}, {}
 
         def try_submit():
             for replica_id in majority_ids:
-                replies[replica_id] = cluster.post_job(replica_id, SMALL_MODEL, options)
+                replies[replica_id] = cluster.api.post_job(replica_id, SMALL_MODEL, options)
             return any(status == 200 for status, _ in replies.values())
 
         is_acknowledged = wait_until(try_submit, TIMEOUT_SECONDS)

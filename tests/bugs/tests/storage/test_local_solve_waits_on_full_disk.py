@@ -10,7 +10,7 @@ import subprocess
 import pytest
 
 from support.base import SOURCE_DIRECTORY, describe_result, get_binary, require_programs
-from support.command_cluster import require_success, run_shunter
+from support.commands import require_success, run_shunter
 
 
 @pytest.mark.parametrize("command", ["solve", "report"])

@@ -5,7 +5,8 @@ With --control, the presolved model is lost instead.
 """
 
 from support.base import describe_result, require, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def test_lost_model_advice_cannot_be_followed(directory, is_control):
@@ -15,7 +16,7 @@ def test_lost_model_advice_cannot_be_followed(directory, is_control):
         cluster.bootstrap_cluster()
         cluster.start_worker()
         job = require_success(cluster.run_command("submit", path))
-        wait_until(lambda: cluster.run_command("status", "1").get("objective"), 60, "a solution")
+        wait_until(lambda: cluster.try_command("status", "1").get("objective"), 60, "a solution")
         cluster.stop_node("worker")
         cluster.stop_node(1)
         blob_path = cluster.get_data_directory(1) / f"blob-{job['model']['hash']}"
@@ -26,9 +27,9 @@ def test_lost_model_advice_cannot_be_followed(directory, is_control):
         cluster.force_recovery(1)
         cluster.start_coordinator(1)
         cluster.wait_until_healthy()
-        job = cluster.run_command("wait", "1")
+        job = cluster.try_command("wait", "1")
         require("intact copy" in str(job.get("detail")), f"job 1 did not fail: {job}")
         if "submit the same model again" in job["detail"]:
             cluster.submit_job(path)
-        result = cluster.run_command("submit", path, "--start-job", "1")
+        result = cluster.try_command("submit", path, "--start-job", "1")
         assert result["exit_code"] == 0, describe_result(job["detail"], result)

@@ -11,7 +11,7 @@ import pytest
 import shunter
 
 from support.base import describe_result, require, wait_until
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 from support.rollbacks import assert_paused_until_override
 
 
@@ -75,16 +75,18 @@ def test_other_clients_reveal_a_rollback(directory, monkeypatch, witness):
         cluster.bootstrap_cluster()
         follower_id, client = copy_disks("", ".copy"), create_client()
         client.submit_job(model_path)
-        with contextlib.closing(cluster.open_connection(follower_id)) as connection:
-            headers = {"Authorization": f"Bearer {cluster.get_token()}"}
+        with contextlib.closing(cluster.api.open_connection(follower_id)) as connection:
+            headers = {"Authorization": f"Bearer {cluster.api.get_token()}"}
             connection.request("GET", "/v1/jobs", None, headers)
             headers["Shunter-Commit-Mark"] = connection.getresponse().headers["Shunter-Commit-Mark"]
         follower_id = copy_disks(".copy", "")
         assert cluster.list_jobs() == []
         if witness == "http":
-            code, body = cluster.send_request(follower_id, "GET", "/v1/jobs", headers=headers)
+            code, body = cluster.api.send_request(follower_id, "GET", "/v1/jobs", headers=headers)
             assert code == 503, body
         else:
             with pytest.raises(shunter.NoQuorumError, match="rolled back"):
                 (create_client() if witness == "python_file" else client).list_jobs()
-        assert "rolled back: a client has seen" in cluster.fetch_path(follower_id, "/v1/jobs")[1]
+        assert (
+            "rolled back: a client has seen" in cluster.api.fetch_path(follower_id, "/v1/jobs")[1]
+        )

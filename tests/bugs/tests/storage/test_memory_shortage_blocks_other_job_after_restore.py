@@ -10,7 +10,8 @@ import signal
 import pytest
 
 from support.base import SOURCE_DIRECTORY, describe_result, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 WORKER_ARGUMENTS = ["worker", "--memory-limit", "80MiB"]
 
@@ -29,7 +30,7 @@ def test_memory_shortage_blocks_other_job_after_restore(directory, is_control, j
         cluster.start_worker(*WORKER_ARGUMENTS)
         job_id = cluster.submit_job(large_path)
         wait_until(
-            lambda: "--memory-limit" in str(cluster.run_command("status", job_id)), 60, "a shortage"
+            lambda: "--memory-limit" in str(cluster.try_command("status", job_id)), 60, "a shortage"
         )
 
         cluster.stop_node(1)
@@ -45,6 +46,6 @@ def test_memory_shortage_blocks_other_job_after_restore(directory, is_control, j
             cluster.start_worker(*WORKER_ARGUMENTS)
         job_id = cluster.submit_job(SOURCE_DIRECTORY / "examples/crew.mps", "--time-limit", 15)
         cluster.send_signal("worker", signal.SIGCONT)
-        job = cluster.run_command("wait", job_id)
+        job = cluster.try_command("wait", job_id)
         actual = job.get("status"), job.get("objective")
         assert actual[0] == "optimal", describe_result("optimal", actual)

@@ -11,23 +11,26 @@ import time
 import pytest
 
 from support.base import describe_result, wait_until
-from support.http_cluster import Cluster
+from support.cluster import Cluster
 from support.models import SMALL_MODEL
 
 
 def copy_data_directories(cluster, restored_ids):
     for replica_id in restored_ids:
-        cluster.stop_replica(replica_id, signal.SIGTERM)
+        cluster.stop_node(replica_id, signal.SIGTERM)
         source = cluster.get_data_directory(replica_id)
         shutil.copytree(source, source.with_suffix(".copy"))
-        cluster.start_replica(replica_id)
-        cluster.wait_for_path("/readyz", list(cluster.replicas))
+        cluster.start_coordinator(replica_id, "--advertise", cluster.get_address(replica_id))
+        cluster.api.wait_for_path("/readyz", list(cluster.get_coordinators()))
 
 
 @pytest.fixture
 def cluster(directory, restored_ids, lagging_ids):
     with Cluster(
-        directory, replica_count=len(restored_ids + lagging_ids), spare_count=2
+        directory,
+        replica_count=len(restored_ids + lagging_ids),
+        command_timeout_seconds=150,
+        request_timeout_seconds=12,
     ) as cluster:
         yield cluster
 
@@ -39,42 +42,43 @@ def test_old_disk_from_before_growth_forms_second_cluster(
     cluster, is_control, restored_ids, lagging_ids, added_ids
 ):
     cluster.bootstrap_cluster()
-    cluster.submit_job(1, "before_copy")
+    cluster.api.wait_for_path("/readyz")
+    cluster.api.submit_job(1, "before_copy")
     if not is_control:
         copy_data_directories(cluster, restored_ids)
     for replica_id in lagging_ids:
-        cluster.stop_replica(replica_id)
-    cluster.find_leader()
+        cluster.kill_node(replica_id)
+    cluster.api.find_leader()
     for replica_id in added_ids:
         cluster.add_replica(replica_id)
     if is_control:
         copy_data_directories(cluster, restored_ids)
-    cluster.submit_job(1, "after_copy")
+    cluster.api.submit_job(1, "after_copy")
     time.sleep(0.5)
 
     for replica_id in restored_ids:
-        cluster.stop_replica(replica_id)
-        cluster.empty_replica(replica_id)
+        cluster.kill_node(replica_id)
+        cluster.erase_disk(replica_id)
         target = cluster.get_data_directory(replica_id)
         shutil.copytree(target.with_suffix(".copy"), target)
     time.sleep(3)
     for replica_id in restored_ids + lagging_ids:
-        cluster.start_replica(replica_id)
+        cluster.start_coordinator(replica_id, "--advertise", cluster.get_address(replica_id))
 
     # Every answer has to include both jobs, and an acknowledged submit has to stay.
     acknowledged_names, violations = {"before_copy", "after_copy"}, []
     end_time = time.monotonic() + 5
     while time.monotonic() < end_time and not violations:
-        names = cluster.list_job_names(1)
+        names = cluster.api.list_job_names(1)
         if names is not None and not acknowledged_names <= set(names):
             violations.append(f"replica 1 lists {names}")
-    status, reply = cluster.post_job(1, SMALL_MODEL, {"name": "after_restore"})
+    status, reply = cluster.api.post_job(1, SMALL_MODEL, {"name": "after_restore"})
     if status in (200, 201):
         acknowledged_names.add("after_restore")
         print(f"replica 1 acknowledged after_restore as job {reply['job_id']}")
     time.sleep(3)
-    for replica_id in sorted(cluster.replicas):
-        names = wait_until(lambda: cluster.list_job_names(replica_id), 5)
+    for replica_id in sorted(cluster.get_coordinators()):
+        names = wait_until(lambda: cluster.api.list_job_names(replica_id), 5)
         if names is not None and not acknowledged_names <= set(names):
             violations.append(f"3 s after the submit, replica {replica_id} lists {names}")
     expected = f"every answer lists {sorted(acknowledged_names)}"

@@ -12,14 +12,15 @@ import time
 import pytest
 
 from support.base import wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, try_shunter
 
 
 def copy_disk(cluster, target):
     cluster.stop_node(1)
     shutil.copytree(cluster.get_data_directory(1), target)
     cluster.start_coordinator(1)
-    wait_until(lambda: cluster.fetch_path(1, "/readyz")[0] == 200, 20, "/readyz")
+    wait_until(lambda: cluster.api.fetch_path(1, "/readyz")[0] == 200, 20, "/readyz")
 
 
 @pytest.mark.parametrize("is_from_three", [False, True])
@@ -61,7 +62,7 @@ def test_old_disk_of_grown_cluster_leads_alone(directory, is_control, is_from_th
             cluster.stop_node(name)
 
         def read_jobs(index):
-            return run_shunter("recover", "--data-dir", cluster.get_data_directory(index)).get(
+            return try_shunter("recover", "--data-dir", cluster.get_data_directory(index)).get(
                 "jobs"
             )
 

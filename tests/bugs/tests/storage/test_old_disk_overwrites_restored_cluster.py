@@ -8,15 +8,15 @@ import signal
 import time
 
 from support.base import wait_until
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 
 
 def restart_leader(cluster):
     leader_id = cluster.wait_until_healthy()["leader_id"]
     cluster.stop_node(leader_id)
-    cluster.run_command("status")
+    cluster.try_command("status")
     cluster.start_coordinator(leader_id)
-    wait_until(lambda: cluster.fetch_path(leader_id, "/readyz")[0] == 200, 20, "/readyz")
+    wait_until(lambda: cluster.api.fetch_path(leader_id, "/readyz")[0] == 200, 20, "/readyz")
 
 
 def test_old_disk_overwrites_restored_cluster(directory, is_control):

@@ -6,7 +6,8 @@ With --control, no blob is corrupt.
 import signal
 
 from support.base import describe_result, require
-from support.command_cluster import Cluster, run_shunter
+from support.cluster import Cluster
+from support.commands import run_shunter
 
 
 def test_override_ignores_log_with_corrupt_blob(directory, is_control):

@@ -7,7 +7,7 @@ import signal
 import time
 
 from support.base import wait_until
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 
 
 def test_override_outlives_its_start(directory, is_control):
@@ -27,7 +27,7 @@ def test_override_outlives_its_start(directory, is_control):
         if not is_control:
             cluster.force_recovery(forced_id)
         cluster.start_coordinator(forced_id)
-        wait_until(lambda: cluster.fetch_path(forced_id, "/healthz")[0] == 200, 20, "/healthz")
+        wait_until(lambda: cluster.api.fetch_path(forced_id, "/healthz")[0] == 200, 20, "/healthz")
         time.sleep(1)
         cluster.stop_node(forced_id)
 

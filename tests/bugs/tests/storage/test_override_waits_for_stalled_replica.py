@@ -7,8 +7,8 @@ import subprocess
 from pathlib import Path
 
 from support.base import describe_result, require_programs, wait_until
-from support.command_cluster import require_success, run_shunter
-from support.http_cluster import Cluster
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 from support.models import SMALL_MODEL
 
 TIMEOUT_SECONDS = 60
@@ -29,33 +29,34 @@ def stall_file(process, path):
 
 def test_override_waits_for_stalled_replica(directory, is_control):
     require_programs("strace")
-    with Cluster(directory, 5) as cluster:
+    with Cluster(directory, 5, command_timeout_seconds=150, request_timeout_seconds=12) as cluster:
         cluster.bootstrap_cluster()
-        leader_id = cluster.find_leader()
-        dead_id, stalled_id, forced_id, _ = (i for i in cluster.initial_ids if i != leader_id)
+        cluster.api.wait_for_path("/readyz")
+        leader_id = cluster.api.find_leader()
+        dead_id, stalled_id, forced_id, _ = (i for i in cluster.replica_ids if i != leader_id)
         log_path = cluster.get_data_directory(stalled_id) / "log"
-        tracer = stall_file(cluster.replicas[stalled_id], log_path)
+        tracer = stall_file(cluster.processes[stalled_id], log_path)
         try:
-            cluster.submit_job(leader_id, "before")
+            cluster.api.submit_job(leader_id, "before")
             if is_control:
-                cluster.replicas[stalled_id].kill()
-            cluster.stop_replica(dead_id)
-            cluster.stop_replica(forced_id)
-            wait_until(lambda: cluster.send_request(leader_id, "GET", "/readyz")[0] == 503, 20)
+                cluster.processes[stalled_id].kill()
+            cluster.kill_node(dead_id)
+            cluster.kill_node(forced_id)
+            wait_until(lambda: cluster.api.request_json(leader_id, "GET", "/readyz")[0] == 503, 20)
             data_directory = cluster.get_data_directory(forced_id)
             require_success(run_shunter("recover", "--data-dir", data_directory, "--force"))
-            cluster.start_replica(forced_id)
+            cluster.start_coordinator(forced_id)
             options = {"name": "after", "request_id": "after"}
 
             def try_submit():
-                reply = cluster.post_job(forced_id, SMALL_MODEL, options, timeout_seconds=15)
+                reply = cluster.api.post_job(forced_id, SMALL_MODEL, options, timeout_seconds=15)
                 return reply[0] in (200, 201)
 
             is_acknowledged = wait_until(try_submit, TIMEOUT_SECONDS)
         finally:
             tracer.kill()
             tracer.wait()
-    last_line = (directory / f"replica-{forced_id}.log").read_text().splitlines()[-1]
+    last_line = (cluster.get_log_path(forced_id)).read_text().splitlines()[-1]
     assert is_acknowledged, describe_result(
         "3 of 5 voters answer, so the override completes", last_line
     )

@@ -15,7 +15,8 @@ from support.base import (
     rerun_in_mount_namespace,
     wait_until,
 )
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 FREE_BYTES = 10 << 20
 
@@ -34,7 +35,7 @@ def test_oversized_submit_stops_equal_disks(request, directory, is_control):
             wait_until((path / "space-reserve").exists, 20, "a reserve")
             if not (is_control and replica_id == leader_id):
                 limit_free_space(path, FREE_BYTES)
-        result = cluster.run_command("submit", model_path)
+        result = cluster.try_command("submit", model_path)
         jobs, exited_ids = cluster.list_jobs(), cluster.list_exited_replicas()
     assert "too full" in result.get("message", "") and not exited_ids, describe_result(
         "a refusal with the missing bytes, and three running replicas",
@@ -65,7 +66,7 @@ def test_concurrent_submits_share_the_free_space_of_the_leader(
         for path in paths:
             wait_until((path / "space-reserve").exists, 20, "a reserve")
             limit_free_space(path, 7 << 20)
-        results = list(executor.map(lambda path: cluster.run_command("submit", path), model_paths))
+        results = list(executor.map(lambda path: cluster.try_command("submit", path), model_paths))
         assert not cluster.list_exited_replicas()
         messages = [result["message"] for result in results if "error" in result]
         assert len(results) - len(messages) == expected_job_count, results

@@ -7,7 +7,8 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 from support.base import limit_free_space, mount_tmpfs, rerun_in_mount_namespace, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def generate_model(directory, variable_count):
@@ -34,12 +35,12 @@ def test_partial_transfer_causes_false_space_refusal(request, directory, is_cont
         def is_transfer_active():
             return all(shutil.disk_usage(path).free < 80 << 20 for path in paths.values())
 
-        large_submit = executor.submit(cluster.run_command, "submit", large_path)
+        large_submit = executor.submit(cluster.try_command, "submit", large_path)
         if is_control:
             large_submit.result()
         else:
             wait_until(is_transfer_active, 60, "the transfers", 0.001)
-        result = cluster.run_command("submit", small_path)
+        result = cluster.try_command("submit", small_path)
         require_success(large_submit.result())
         assert not cluster.list_exited_replicas()
         assert "error" not in result, result

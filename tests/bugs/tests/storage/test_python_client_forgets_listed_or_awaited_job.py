@@ -9,7 +9,8 @@ import pytest
 import shunter
 
 from support.base import describe_result, require
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 READS = {
     "list_jobs": lambda client, job_id: client.list_jobs(),

@@ -9,8 +9,9 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 from support.base import describe_result, find_free_ports, wait_until
-from support.command_cluster import Cluster, require_success
-from support.delay_proxy import DelayProxy
+from support.cluster import Cluster
+from support.commands import require_success
+from support.proxies import DelayProxy
 
 NEW_ID = 4
 ROUND_TRIP_SECONDS = 0.2
@@ -35,14 +36,14 @@ def test_queued_refusal_overrides_replica_add(directory, is_control):
 
         def send_json(method, path, content, request_id):
             headers = {"Shunter-Request-Id": request_id, "Content-Type": "application/json"}
-            return cluster.send_request(leader_id, method, path, json.dumps(content), headers)
+            return cluster.api.send_request(leader_id, method, path, json.dumps(content), headers)
 
         def send_attempt():
             member = {"id": NEW_ID, "address": cluster.get_address(NEW_ID)}
             return send_json("POST", "/v1/replicas", member, "addition")
 
         def is_voter():
-            replicas = cluster.run_command("status").get("replicas", [])
+            replicas = cluster.try_command("status").get("replicas", [])
             return any(entry["id"] == NEW_ID and entry["role"] != "learner" for entry in replicas)
 
         updates = [
@@ -60,7 +61,9 @@ def test_queued_refusal_overrides_replica_add(directory, is_control):
         if is_control:
             first_attempt.result()
         cluster.start_coordinator(NEW_ID, "--advertise", cluster.get_address(NEW_ID))
-        wait_until(lambda: cluster.fetch_path(NEW_ID, "/healthz")[0] == 200, 20, "the new replica")
+        wait_until(
+            lambda: cluster.api.fetch_path(NEW_ID, "/healthz")[0] == 200, 20, "the new replica"
+        )
         replies = [send_attempt(), first_attempt.result()]
         is_refused = all(status not in (None, 204, 504) for status, _ in replies)
         assert not (is_refused and wait_until(is_voter, 15)), describe_result(

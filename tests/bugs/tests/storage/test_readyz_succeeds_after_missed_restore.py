@@ -6,7 +6,8 @@ With --control, that replica is restarted instead of resumed.
 import signal
 
 from support.base import describe_result, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def test_readyz_succeeds_after_missed_restore(directory, is_control):
@@ -15,7 +16,7 @@ def test_readyz_succeeds_after_missed_restore(directory, is_control):
         restored_id, paused_id = (index for index in cluster.replica_ids if index != emptied_id)
 
         def is_ready():
-            return cluster.send_request(paused_id, "GET", "/readyz")[0] == 200
+            return cluster.api.send_request(paused_id, "GET", "/readyz")[0] == 200
 
         def run_recover(replica_id, *arguments):
             path = cluster.get_data_directory(replica_id)

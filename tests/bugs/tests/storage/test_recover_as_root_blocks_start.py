@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from support.base import describe_result, get_binary, require_programs, wait_until
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 
 SERVICE_USER_ID = 65534
 SERVICE_USER_PREFIX = [
@@ -41,7 +41,7 @@ def test_recover_as_root_blocks_start(service_directory, is_control, option):
         subprocess.run(["chown", "-R", owner, service_directory], check=True)
         for replica_id in cluster.replica_ids:
             cluster.start_coordinator(replica_id, prefix=SERVICE_USER_PREFIX)
-        cluster.run_command("bootstrap")
+        cluster.try_command("bootstrap")
         kept_id = cluster.wait_until_healthy()["leader_id"]
         cluster.start_worker()
         cluster.solve_named_job("acknowledged", 101)
@@ -60,7 +60,7 @@ def test_recover_as_root_blocks_start(service_directory, is_control, option):
             # The systemd unit has Restart=always.
             for replica_id in cluster.list_exited_replicas():
                 cluster.start_coordinator(replica_id, prefix=SERVICE_USER_PREFIX)
-            return cluster.fetch_path(kept_id, "/readyz")[0] == 200
+            return cluster.api.fetch_path(kept_id, "/readyz")[0] == 200
 
         wait_until(restart_and_check_readiness, 10, interval_seconds=2)
         actual = cluster.list_jobs()

@@ -17,7 +17,8 @@ from support.base import (
     rerun_in_mount_namespace,
     wait_until,
 )
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 FREE_BYTES, SUPERSEDED_BYTES = 600 << 10, 800 << 10
 
@@ -63,7 +64,7 @@ def test_refusal_keeps_superseded_blobs(request, directory, is_control):
         )
         for path in paths:
             limit_free_space(path, FREE_BYTES)
-        results = [cluster.run_command("submit", generate_model(4000))]
+        results = [cluster.try_command("submit", generate_model(4000))]
         require("too full" in results[0].get("message", ""), f"no refusal: {results[0]}")
         if is_control:
             require_success(cluster.run_command("delete", small_job_id))

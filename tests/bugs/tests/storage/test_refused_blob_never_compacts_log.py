@@ -14,7 +14,8 @@ from support.base import (
     rerun_in_mount_namespace,
     wait_until,
 )
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 from support.log_growth import grow_log
 
 LOG_BYTES, FREE_BYTES = 1100 << 10, 300 << 10
@@ -45,7 +46,7 @@ def check_job_progresses(request, directory, is_control, has_large_state):
         def get_status():
             for replica_id in cluster.list_exited_replicas():
                 cluster.start_coordinator(replica_id)
-            return cluster.run_command("status", job["job_id"])
+            return cluster.try_command("status", job["job_id"])
 
         def is_presolve_committed():
             get_status()

@@ -15,7 +15,8 @@ from support.base import (
     rerun_in_mount_namespace,
     wait_until,
 )
-from support.command_cluster import Cluster, require_success
+from support.cluster import Cluster
+from support.commands import require_success
 
 INDICES = range(100_000)
 
@@ -47,13 +48,13 @@ def test_refused_replan_retains_deleted_model(request, directory, is_control):
             wait_until((path / "space-reserve").exists, 20, "a reserve")
             limit_free_space(path, 400 << 10)
         model_path = write_model(directory, 2 if is_control else 1)
-        refusal = cluster.run_command("submit", model_path, "--start", start_path)
+        refusal = cluster.try_command("submit", model_path, "--start", start_path)
         require("too full" in refusal.get("message", ""), f"the submit was not refused: {refusal}")
         require_success(cluster.run_command("cancel", job["job_id"]))
         require_success(cluster.run_command("delete", job["job_id"]))
         wait_until(lambda: not list_replicas_with_model(), 45)
         retaining_ids = list_replicas_with_model()
-        result = cluster.run_command("submit", write_model(directory, 3))
+        result = cluster.try_command("submit", write_model(directory, 3))
         exited_ids = cluster.list_exited_replicas()
         assert not retaining_ids and not exited_ids and "job_id" in result, describe_result(
             "no copy of the deleted model, a new job, and three running replicas",

@@ -10,7 +10,8 @@ import pytest
 import shunter
 
 from support.base import fill_disk, mount_tmpfs, require, rerun_in_mount_namespace, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def restart_on_full_disks(request, cluster):
@@ -41,7 +42,7 @@ def restart_on_full_disks(request, cluster):
 def delete_job(cluster):
     for replica_id in cluster.list_exited_replicas():
         cluster.start_coordinator(replica_id)
-    return "error" not in cluster.run_command("delete", 1)
+    return "error" not in cluster.try_command("delete", 1)
 
 
 def test_refused_submits_exhaust_space_reserve(request, directory, is_control):
@@ -51,7 +52,7 @@ def test_refused_submits_exhaust_space_reserve(request, directory, is_control):
         small_path = restart_on_full_disks(request, cluster)
 
         def is_submit_refused():
-            return "are full" in cluster.run_command("submit", small_path).get("message", "")
+            return "are full" in cluster.try_command("submit", small_path).get("message", "")
 
         require(is_submit_refused(), "the disks are not full")
         refusal_count = 1
@@ -68,7 +69,7 @@ def test_full_disks_keep_the_results_of_request_ids(request, directory):
         small_path = restart_on_full_disks(request, cluster)
 
         def get_error(*arguments):
-            return cluster.run_command(*arguments).get("error")
+            return cluster.try_command(*arguments).get("error")
 
         def is_recorded():
             return get_error("delete", 9, "--request-id", next(request_ids)) == "unknown_job"
@@ -112,9 +113,9 @@ def test_full_disks_refuse_submit_whose_job_exists(request, directory):
         restart_on_full_disks(request, cluster)
         request_id = cluster.run_command("status", 1)["options"]["request_id"]
         # Each refusal adds an entry, until the log has 16 KiB.
-        errors = (cluster.run_command("delete", 99)["error"] for _ in range(400))
+        errors = (cluster.try_command("delete", 99)["error"] for _ in range(400))
         require("no_quorum" in errors, "the log has not reached its limit")
-        result = cluster.run_command("submit", directory / "large.mps", "--request-id", request_id)
+        result = cluster.try_command("submit", directory / "large.mps", "--request-id", request_id)
         assert result.get("job_id") == "1", result
 
 
@@ -137,7 +138,7 @@ def test_repeated_submits_leave_the_reserve_to_delete(request, directory):
         for replica_id in paths:
             cluster.start_coordinator(replica_id)
         cluster.wait_until_healthy()
-        results = (cluster.run_command("submit", *arguments) for _ in range(5000))
+        results = (cluster.try_command("submit", *arguments) for _ in range(5000))
         refusal = next((result for result in results if result.get("job_id") != "1"), {})
         assert refusal.get("error") == "no_quorum" and "are full" in refusal["message"], refusal
         assert wait_until(lambda: delete_job(cluster), 15), "cannot delete job 1"
@@ -152,7 +153,7 @@ def test_refused_deletes_bypass_full_disk_log_limit(request, directory):
         def delete_unknown_job():
             # At this rate, the log gains less than 16 KiB in the 5 s until the snapshot of a deletion.
             time.sleep(0.1)
-            return cluster.run_command("delete", 99)["error"]
+            return cluster.try_command("delete", 99)["error"]
 
         errors = (delete_unknown_job() for _ in range(400))
         assert "no_quorum" in errors, "every refusal has an entry"

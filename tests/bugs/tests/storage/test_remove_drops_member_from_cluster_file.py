@@ -6,7 +6,8 @@ With --control, both commands use the same file.
 import shutil
 import tomllib
 
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, try_shunter
 
 
 def test_remove_drops_member_from_cluster_file(directory, is_control):
@@ -21,7 +22,7 @@ def test_remove_drops_member_from_cluster_file(directory, is_control):
             cluster.run_command("replica", "add", "--id", 4, "--address", cluster.get_address(4))
         )
         path = cluster.config_path if is_control else old_path
-        removal = run_shunter("replica", "remove", "--id", 3, "--cluster", path)
+        removal = try_shunter("replica", "remove", "--id", 3, "--cluster", path)
         assert removal["exit_code"] == 0, removal
         expected = sorted(entry["id"] for entry in cluster.run_command("status")["replicas"])
         actual = sorted(entry["id"] for entry in tomllib.loads(path.read_text())["replicas"])

@@ -5,8 +5,9 @@ of `replica remove` succeeds. With --control, the round trip is 0.1 s during the
 """
 
 from support.base import describe_result, find_free_ports, wait_until
-from support.command_cluster import Cluster, require_success
-from support.delay_proxy import DelayProxy
+from support.cluster import Cluster
+from support.commands import require_success
+from support.proxies import DelayProxy
 
 ROUND_TRIP_SECONDS, CONTROL_ROUND_TRIP_SECONDS = 1.0, 0.1
 ATTEMPT_COUNT = 3
@@ -32,19 +33,19 @@ def test_removed_leader_wins_its_handover(directory, is_control):
                 proxy.delay_seconds = seconds / 2
 
         def get_leader_id():
-            return cluster.run_command("status").get("leader_id")
+            return cluster.try_command("status").get("leader_id")
 
         # The first leader hands over to the highest id once its links are slow.
         set_round_trip(ROUND_TRIP_SECONDS)
         wait_until(
-            lambda: cluster.run_command("status").get("term", 0) > first_term, 120, "a handover"
+            lambda: cluster.try_command("status").get("term", 0) > first_term, 120, "a handover"
         )
         removed_id = wait_until(get_leader_id, 60, "a leader")
         if is_control:
             set_round_trip(CONTROL_ROUND_TRIP_SECONDS)
         failures = []
         while len(failures) < ATTEMPT_COUNT:
-            result = cluster.run_command("replica", "remove", "--id", removed_id)
+            result = cluster.try_command("replica", "remove", "--id", removed_id)
             if "error" not in result:
                 break
             failures.append((result["error"], wait_until(get_leader_id, 60, "a leader")))

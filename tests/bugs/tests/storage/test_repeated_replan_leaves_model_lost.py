@@ -5,7 +5,8 @@ With --control, the job has no change penalty.
 """
 
 from support.base import describe_result
-from support.command_cluster import Cluster, require_success
+from support.cluster import Cluster
+from support.commands import require_success
 
 
 def test_repeated_replan_leaves_model_lost(directory, is_control):
@@ -25,5 +26,5 @@ def test_repeated_replan_leaves_model_lost(directory, is_control):
         cluster.start_coordinator(1)
         cluster.wait_until_healthy()
         require_success(cluster.run_command(*command))
-        result = cluster.run_command("solution", 2, "--solution", directory / "plan.sol")
+        result = cluster.try_command("solution", 2, "--solution", directory / "plan.sol")
         assert "error" not in result, describe_result("the solution of job 2", result)

@@ -7,7 +7,8 @@ With --control, the other disks are emptied before the second restore.
 import shutil
 
 from support.base import describe_result, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def test_repeated_restore_waits_without_cause(directory, is_control):
@@ -29,9 +30,9 @@ def test_repeated_restore_waits_without_cause(directory, is_control):
                 cluster.start_coordinator(replica_id)
 
         def is_explained():
-            status = cluster.run_command("status")
+            status = cluster.try_command("status")
             return status["exit_code"] == 0 or "history" in status["message"]
 
         assert wait_until(is_explained, 30), describe_result(
-            "a leader, or the conflicting histories", cluster.run_command("status")
+            "a leader, or the conflicting histories", cluster.try_command("status")
         )

@@ -8,7 +8,8 @@ With --control, the blob is intact.
 import pytest
 
 from support.base import describe_result, require, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter, try_shunter
 
 OPTIONS = {"plain": [], "penalties": ["--relax-rows", "power_*=100000"]}
 
@@ -30,7 +31,7 @@ def restart_with_lost_model(cluster, arguments, is_control):
     cluster.bootstrap_cluster()
     cluster.start_worker()
     job = require_success(cluster.run_command("submit", *arguments))
-    wait_until(lambda: cluster.run_command("status", 1).get("objective"), 60, "a solution")
+    wait_until(lambda: cluster.try_command("status", 1).get("objective"), 60, "a solution")
     cluster.stop_node("worker")
     cluster.stop_node(1)
     if not is_control:
@@ -52,7 +53,7 @@ def test_repeated_local_solve_leaves_model_lost(directory, is_control, kind):
     require_success(run_shunter("recover", "--data-dir", state, "--force"))
     # The first repetition may end as `failed`, with the advice.
     for _ in range(3):
-        if (after := run_shunter(*command))["exit_code"] == 0:
+        if (after := try_shunter(*command))["exit_code"] == 0:
             break
     assert after["exit_code"] == 0, describe_result("a solve from the stored solution", after)
     assert after["objective"] <= before["objective"]
@@ -63,8 +64,8 @@ def test_repeated_submit_leaves_model_lost(directory, is_control, kind):
     arguments = [generate_model(directory), *OPTIONS[kind], "--request-id", "week-12"]
     with Cluster(directory, replica_count=1) as cluster:
         restart_with_lost_model(cluster, arguments, is_control)
-        cluster.run_command("submit", *arguments)
-        result = cluster.run_command("solution", 1, "--solution", directory / "plan.sol")
+        cluster.try_command("submit", *arguments)
+        result = cluster.try_command("solution", 1, "--solution", directory / "plan.sol")
         assert "error" not in result, describe_result("the solution of job 1", result)
 
 
@@ -73,7 +74,7 @@ def test_lost_model_breaks_status_and_dashboard(directory, is_control):
     with Cluster(directory, replica_count=1) as cluster:
         restart_with_lost_model(cluster, arguments, is_control)
         paths = ["/v1/jobs/1", "/v1/dashboard?page=1"]
-        assert [cluster.fetch_path(1, path)[0] for path in paths] == [200, 200]
+        assert [cluster.api.fetch_path(1, path)[0] for path in paths] == [200, 200]
 
 
 def test_repeated_submit_returns_the_model_to_all_replicas(directory):

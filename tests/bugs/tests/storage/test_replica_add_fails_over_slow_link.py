@@ -5,8 +5,9 @@ With --control, the round trip is 0.3 s.
 """
 
 from support.base import describe_result, find_free_ports
-from support.delay_proxy import DelayProxy
-from support.http_cluster import Cluster, split_address
+from support.cluster import Cluster
+from support.proxies import DelayProxy
+from support.sockets import split_address
 
 ROUND_TRIP_SECONDS, CONTROL_ROUND_TRIP_SECONDS = 1.1, 0.3
 NEW_ID = 4
@@ -14,18 +15,17 @@ ATTEMPT_COUNT = 3
 
 
 def test_replica_add_fails_over_slow_link(directory, is_control):
-    with Cluster(directory, 3, spare_count=1) as cluster:
+    with Cluster(directory, 3, command_timeout_seconds=150, request_timeout_seconds=12) as cluster:
         cluster.bootstrap_cluster()
-        address, port = cluster.addresses[NEW_ID], find_free_ports(1)[0]
-        cluster.listen_addresses[NEW_ID] = f"127.0.0.1:{port}"
+        cluster.api.wait_for_path("/readyz")
+        address, port = cluster.get_address(NEW_ID), find_free_ports(1)[0]
+        cluster.listen_ports[NEW_ID] = port
         proxy = DelayProxy(split_address(address)[1], port)
         proxy.delay_seconds = (CONTROL_ROUND_TRIP_SECONDS if is_control else ROUND_TRIP_SECONDS) / 2
-        cluster.start_replica(NEW_ID)
-        cluster.wait_for_path("/healthz", [NEW_ID])
+        cluster.start_coordinator(NEW_ID, "--advertise", cluster.get_address(NEW_ID))
+        cluster.api.wait_for_path("/healthz", [NEW_ID])
         results = [
-            cluster.run_command(
-                "replica", "add", "--id", NEW_ID, "--address", address, is_checked=False
-            )
+            cluster.run_command("replica", "add", "--id", NEW_ID, "--address", address)
             for _ in range(ATTEMPT_COUNT)
         ]
     assert "error" not in results[-1], describe_result(f"replica {NEW_ID} is added", results)

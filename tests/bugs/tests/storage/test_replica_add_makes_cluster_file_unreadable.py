@@ -4,7 +4,7 @@ import os
 import subprocess
 
 from support.base import describe_result, get_binary, require, skip_test
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 
 NODE_USER_ID = 65534
 

@@ -5,7 +5,7 @@ import signal
 import time
 
 from support.base import wait_until
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 
 
 def start_with_own_log(cluster, is_empty):
@@ -25,7 +25,7 @@ def start_with_own_log(cluster, is_empty):
 
 
 def list_names(cluster):
-    result = cluster.run_command("jobs")
+    result = cluster.try_command("jobs")
     return result.get("error") or [job["name"] for job in result["jobs"]]
 
 
@@ -36,7 +36,7 @@ def test_replica_add_with_used_disk_erases_jobs(directory, is_control):
         initial_config, address = cluster.config_path.read_text(), cluster.get_address(4)
 
         def add_replica():
-            return cluster.run_command(
+            return cluster.try_command(
                 "replica", "add", "--id", 4, "--address", address, timeout_seconds=15
             )
 
@@ -47,7 +47,7 @@ def test_replica_add_with_used_disk_erases_jobs(directory, is_control):
         # The trial has a few failovers, which raise its term.
         while (status := cluster.wait_until_healthy([1, 2, 3, 4]))["term"] < 4:
             cluster.stop_node(status["leader_id"], signal.SIGKILL)
-            wait_until(lambda: cluster.run_command("status")["exit_code"] == 0, 20, "a new leader")
+            wait_until(lambda: cluster.try_command("status")["exit_code"] == 0, 20, "a new leader")
             cluster.start_coordinator(status["leader_id"])
         for replica_id in (1, 2, 3, 4):
             cluster.stop_node(replica_id)
@@ -64,11 +64,11 @@ def test_replica_add_with_used_disk_erases_jobs(directory, is_control):
         # Each removal of a leader passes the leadership on, until replica 4 has it.
         while (
             result["exit_code"] == 0
-            and (leader_id := cluster.run_command("status").get("leader_id", 4)) != 4
+            and (leader_id := cluster.try_command("status").get("leader_id", 4)) != 4
         ):
-            if cluster.run_command("replica", "remove", "--id", leader_id)["exit_code"] != 0:
+            if cluster.try_command("replica", "remove", "--id", leader_id)["exit_code"] != 0:
                 break
-        wait_until(lambda: cluster.run_command("jobs")["exit_code"] == 0, 15)
+        wait_until(lambda: cluster.try_command("jobs")["exit_code"] == 0, 15)
         actual = list_names(cluster)
         assert actual == expected, (
             f"expected {expected}; actual {names_before} before and {actual} after replica add, which gave "

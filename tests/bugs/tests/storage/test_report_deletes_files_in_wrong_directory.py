@@ -3,7 +3,7 @@
 With --control, `recover --data-dir` reads the same directory.
 """
 
-from support.command_cluster import run_shunter
+from support.commands import try_shunter
 
 
 def test_report_deletes_files_in_wrong_directory(directory, is_control):
@@ -13,7 +13,7 @@ def test_report_deletes_files_in_wrong_directory(directory, is_control):
     for name in expected:
         (wrong_directory / name).write_text("user data\n")
     arguments = ["recover"] if is_control else ["report", 1, "--output", directory / "report.html"]
-    result = run_shunter(*arguments, "--data-dir", wrong_directory)
+    result = try_shunter(*arguments, "--data-dir", wrong_directory)
     actual = sorted(path.name for path in wrong_directory.iterdir())
     assert actual == expected, (
         f"expected the files {expected}, actual {actual} (error {result.get('error')})"

@@ -18,9 +18,11 @@ from support.base import (
     rerun_in_mount_namespace,
     wait_until,
 )
-from support.command_cluster import Cluster, encode_form, require_success
-from support.delay_proxy import DelayProxy
+from support.cluster import Cluster
+from support.commands import require_success
+from support.http_api import encode_form
 from support.log_growth import grow_log
+from support.proxies import DelayProxy
 
 LOG_BYTES, FREE_BYTES = 600 << 10, 200 << 10
 SMALL_RESERVE_BYTES, LARGE_RESERVE_BYTES = 1024 << 10, 1536 << 10
@@ -64,7 +66,7 @@ def test_reserve_resize_passes_space_check(request, directory, is_control):
 
         def submit_model():
             form = encode_form({"options": b"{}", "model": model})
-            return cluster.send_request(leader_id, "POST", "/v1/jobs", *form)[1]
+            return cluster.api.send_request(leader_id, "POST", "/v1/jobs", *form)[1]
 
         wait_until(lambda: has_reserves(LARGE_RESERVE_BYTES), 20, "reserves for the log")
         for path in paths.values():
@@ -89,7 +91,7 @@ def test_reserve_resize_passes_space_check(request, directory, is_control):
         def cancel_with_supervisor():
             for replica_id in cluster.list_exited_replicas():
                 start_replica(replica_id)
-            return "error" not in cluster.run_command("cancel", job_id)
+            return "error" not in cluster.try_command("cancel", job_id)
 
         is_cancelled = wait_until(cancel_with_supervisor, 30)
         assert b"too full" in reply and not exited_ids, describe_result(

@@ -4,7 +4,8 @@ A limit on the file size stops that replica at its first blob. With --control, i
 """
 
 from support.base import describe_result, require_programs, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def test_restart_of_empty_replica_blocks_restore(directory, is_control):
@@ -29,7 +30,7 @@ def test_restart_of_empty_replica_blocks_restore(directory, is_control):
             cluster.start_coordinator(first_id, prefix=["prlimit", f"--fsize={1 << 20}"]).wait(60)
         for replica_id in first_id, last_id:
             cluster.start_coordinator(replica_id)
-        wait_until(lambda: cluster.fetch_path(restored_id, "/readyz")[0] == 200, 60)
+        wait_until(lambda: cluster.api.fetch_path(restored_id, "/readyz")[0] == 200, 60)
         actual = cluster.list_jobs()
         assert actual == expected, describe_result(
             expected, f"{actual}: {cluster.get_log_path(last_id).read_text().splitlines()[-1]}"

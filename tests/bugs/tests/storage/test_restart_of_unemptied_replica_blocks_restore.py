@@ -6,7 +6,8 @@ A limit on the file size stops that replica at its first blob. With --control, i
 import shutil
 
 from support.base import describe_result, require_programs, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 FILE_SIZE_LIMIT = 1 << 20
 
@@ -52,7 +53,7 @@ def check_restore(directory, is_control, is_emptied_later):
             cluster.start_coordinator(first_id, prefix=prefix).wait(60)
         for replica_id in first_id, last_id:
             cluster.start_coordinator(replica_id)
-        wait_until(lambda: cluster.fetch_path(restored_id, "/readyz")[0] == 200, 30)
+        wait_until(lambda: cluster.api.fetch_path(restored_id, "/readyz")[0] == 200, 30)
         if is_emptied_later:
             cluster.stop_node(first_id)
             cluster.erase_disk(first_id)

@@ -7,7 +7,8 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from support.base import limit_free_space, mount_tmpfs, rerun_in_mount_namespace, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def generate_model(directory, variable_count):
@@ -36,7 +37,7 @@ def test_restarting_followers_bypass_space_check(request, directory, is_control)
         def has_write_begun():
             return len(list(leader_path.glob("*blob-*"))) > blob_count or submit.done()
 
-        submit = executor.submit(cluster.run_command, "submit", generate_model(directory, 100_000))
+        submit = executor.submit(cluster.try_command, "submit", generate_model(directory, 100_000))
         if not is_control:
             wait_until(has_write_begun, 60, "a write", 0.0002)
             for replica_id in paths:
@@ -49,6 +50,6 @@ def test_restarting_followers_bypass_space_check(request, directory, is_control)
         def delete_job():
             for replica_id in cluster.list_exited_replicas():
                 cluster.start_coordinator(replica_id)
-            return "error" not in cluster.run_command("delete", job_id)
+            return "error" not in cluster.try_command("delete", job_id)
 
         assert wait_until(delete_job, 15), f"cannot delete job {job_id} after {result}"

@@ -6,7 +6,8 @@ With --control, the replica starts after the other two have elected a leader.
 import shutil
 
 from support.base import describe_result, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def test_restore_during_election_erases_cluster(directory, is_control):
@@ -20,7 +21,9 @@ def test_restore_during_election_erases_cluster(directory, is_control):
                 cluster.get_data_directory(replica_id), directory / f"backup-{replica_id}"
             )
             cluster.start_coordinator(replica_id)
-            wait_until(lambda: cluster.fetch_path(replica_id, "/readyz")[0] == 200, 30, "/readyz")
+            wait_until(
+                lambda: cluster.api.fetch_path(replica_id, "/readyz")[0] == 200, 30, "/readyz"
+            )
         cluster.solve_named_job("after the backup", 202)
         expected = cluster.list_jobs()
 
@@ -36,7 +39,7 @@ def test_restore_during_election_erases_cluster(directory, is_control):
 
         def has_restore_ended():
             is_refused = "repeat the restore" in cluster.get_log_path(restored_id).read_text()
-            return is_refused or cluster.fetch_path(restored_id, "/readyz")[0] == 200
+            return is_refused or cluster.api.fetch_path(restored_id, "/readyz")[0] == 200
 
         wait_until(has_restore_ended, 30, "the outcome of the restore")
         actual = cluster.list_jobs()

@@ -9,7 +9,8 @@ import signal
 import pytest
 
 from support.base import SOURCE_DIRECTORY, describe_result, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter, try_shunter
 
 FILE_HEADER_BYTES, FRAME_HEADER_BYTES = 40, 16
 
@@ -60,7 +61,7 @@ def assert_jobs_are_intact(cluster, expected):
     cluster.wait_until_healthy()
     actual = cluster.list_jobs()
     assert actual == expected, describe_result(expected, actual)
-    result = cluster.run_command("solution", "2", "--solution", cluster.directory / "a.sol")
+    result = cluster.try_command("solution", "2", "--solution", cluster.directory / "a.sol")
     assert result.get("objective") == 102, result
 
 
@@ -81,7 +82,7 @@ def test_restore_of_damaged_backup_erases_intact_disks(directory, is_control, ki
         expected, backup = store_jobs(cluster, signal_number), cluster.get_data_directory(1)
         if not is_control:
             damage_backup(backup, kind)
-        result = run_shunter("recover", "--data-dir", backup, "--restore")
+        result = try_shunter("recover", "--data-dir", backup, "--restore")
         if result["exit_code"] == 0:
             cluster.erase_disk(2)
         for replica_id in 1, 2:
@@ -124,7 +125,7 @@ def test_backup_with_both_snapshot_copies_damaged_is_not_restored(directory):
         assert len(copies) == 2
         for path in copies:
             path.write_bytes(snapshot[:-1])
-        result = run_shunter("recover", "--data-dir", backup, "--restore")
+        result = try_shunter("recover", "--data-dir", backup, "--restore")
         assert result["exit_code"] != 0 and "damaged" in result["message"], result
 
 
@@ -136,7 +137,7 @@ def test_format_3_backup_cut_between_frames_is_restored(directory):
     (backup / "log").write_bytes(
         log[: find_frame_offset(log, job["options"]["request_id"].encode())]
     )
-    result = run_shunter("recover", "--data-dir", backup, "--restore")
+    result = try_shunter("recover", "--data-dir", backup, "--restore")
     assert result["exit_code"] != 0, describe_result("a refusal", result["jobs"])
 
 
@@ -150,9 +151,9 @@ def test_backup_without_log_end_is_restored_after_a_confirmation(directory):
         backup = cluster.get_data_directory(1)
         command = ["recover", "--data-dir", backup, "--restore"]
         (backup / "log-end").write_bytes(b"")
-        assert run_shunter(*command, "--confirm-complete")["exit_code"] != 0
+        assert try_shunter(*command, "--confirm-complete")["exit_code"] != 0
         (backup / "log-end").unlink()
-        assert "--confirm-complete" in run_shunter(*command)["message"]
+        assert "--confirm-complete" in try_shunter(*command)["message"]
         require_success(run_shunter(*command, "--confirm-complete"))
         cluster.start_coordinator(1)
         cluster.wait_until_healthy()

@@ -7,7 +7,8 @@ import shutil
 import signal
 
 from support.base import describe_result, require, wait_until
-from support.command_cluster import Cluster, require_success
+from support.cluster import Cluster
+from support.commands import require_success
 from support.rollbacks import assert_paused_until_override
 
 
@@ -37,8 +38,8 @@ def test_restored_cluster_file_revives_old_membership(directory, is_control):
         if not is_control:
             cluster.config_path.write_text(old_config_text)
         cluster.start_coordinator(1)
-        wait_until(lambda: cluster.fetch_path(1, "/healthz")[0], 15, "a reply of replica 1")
-        wait_until(lambda: cluster.fetch_path(1, "/readyz")[0] == 200, 5)
+        wait_until(lambda: cluster.api.fetch_path(1, "/healthz")[0], 15, "a reply of replica 1")
+        wait_until(lambda: cluster.api.fetch_path(1, "/readyz")[0] == 200, 5)
         jobs = cluster.list_jobs()
         assert jobs in (expected, "no_quorum"), describe_result(f"{expected} or no_quorum", jobs)
         assert (jobs == expected) == is_control

@@ -8,7 +8,8 @@ import subprocess
 from pathlib import Path
 
 from support.base import describe_result, require, require_programs, wait_until
-from support.http_cluster import Cluster
+from support.cluster import Cluster
+from support.commands import require_success
 
 
 @contextlib.contextmanager
@@ -31,16 +32,24 @@ def delay_syncs(process):
 
 def test_retried_membership_change_fails(directory, is_control):
     require_programs("strace")
-    with Cluster(directory, 3) as cluster, contextlib.ExitStack() as stack:
+    with (
+        Cluster(directory, 3, command_timeout_seconds=150, request_timeout_seconds=12) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
         cluster.bootstrap_cluster()
-        leader_id = cluster.find_leader()
+        cluster.api.wait_for_path("/readyz")
+        leader_id = cluster.api.find_leader()
         removed_id = leader_id % 3 + 1
-        for replica_id in set(cluster.initial_ids) - {leader_id}:
-            stack.enter_context(delay_syncs(cluster.replicas[replica_id]))
+        for replica_id in set(cluster.replica_ids) - {leader_id}:
+            stack.enter_context(delay_syncs(cluster.processes[replica_id]))
         if not is_control:
             path = f"/v1/replicas/{removed_id}"
-            reply = cluster.send_request(leader_id, "DELETE", path, timeout_seconds=0.3)
-            require(reply[0] == 0, f"the first attempt got the reply {reply}")
-        result = cluster.run_command("replica", "remove", "--id", removed_id, is_checked=False)
-        wait_until(lambda: len(cluster.run_command("status")["replicas"]) == 2, 30, "the removal")
+            reply = cluster.api.request_json(leader_id, "DELETE", path, timeout_seconds=0.3)
+            require(reply[0] is None, f"the first attempt got the reply {reply}")
+        result = cluster.run_command("replica", "remove", "--id", removed_id)
+        wait_until(
+            lambda: len(require_success(cluster.run_command("status"))["replicas"]) == 2,
+            30,
+            "the removal",
+        )
     assert "error" not in result, describe_result("success, since the replica is removed", result)

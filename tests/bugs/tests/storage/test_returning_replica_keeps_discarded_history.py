@@ -7,7 +7,7 @@ import signal
 import time
 
 from support.base import SetupError, wait_until
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 
 
 def restart_leaders(cluster, replica_id):
@@ -17,9 +17,9 @@ def restart_leaders(cluster, replica_id):
         if status["leader_id"] == replica_id:
             return
         cluster.stop_node(status["leader_id"])
-        cluster.run_command("status")
+        cluster.try_command("status")
         cluster.start_coordinator(status["leader_id"])
-        wait_until(lambda: cluster.fetch_path(status["leader_id"], "/readyz")[0] == 200, 15)
+        wait_until(lambda: cluster.api.fetch_path(status["leader_id"], "/readyz")[0] == 200, 15)
     raise SetupError(f"replica {replica_id} won none of 20 elections")
 
 

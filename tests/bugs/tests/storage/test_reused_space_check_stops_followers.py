@@ -15,7 +15,7 @@ from support.base import (
     rerun_in_mount_namespace,
     wait_until,
 )
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 
 CONFIRMATION_LIFETIME_SECONDS = 15
 MARGIN_BYTES = 200 << 10
@@ -43,11 +43,11 @@ def test_reused_space_check_stops_followers(request, directory, is_control):
         for path in paths.values():
             wait_until((path / "space-reserve").exists, 20, "a reserve")
             limit_free_space(path, MARGIN_BYTES)
-        message = cluster.run_command("submit", large_path)["message"]
+        message = cluster.try_command("submit", large_path)["message"]
         model_bytes = int(re.search(r"a file of (\d+) bytes", message)[1])
         for path in paths.values():
             limit_free_space(path, model_bytes + MARGIN_BYTES)
-        refusal = cluster.run_command("submit", large_path, "--start", start_path)
+        refusal = cluster.try_command("submit", large_path, "--start", start_path)
         require("too full" in refusal.get("message", ""), f"the start was not refused: {refusal}")
         for index in range(5):
             write_small_model(small_path, index)
@@ -60,13 +60,13 @@ def test_reused_space_check_stops_followers(request, directory, is_control):
             20,
             "replicas without lag",
         )
-        result = cluster.run_command("submit", large_path)
+        result = cluster.try_command("submit", large_path)
         exited_ids = cluster.list_exited_replicas()
 
         def cancel_with_supervisor():
             for replica_id in cluster.list_exited_replicas():
                 cluster.start_coordinator(replica_id)
-            return "error" not in cluster.run_command("cancel", 2)
+            return "error" not in cluster.try_command("cancel", 2)
 
         is_cancelled = wait_until(cancel_with_supervisor, 30)
         assert "too full" in result.get("message", "") and not exited_ids, describe_result(

@@ -15,7 +15,7 @@ from support.base import (
     rerun_in_mount_namespace,
     wait_until,
 )
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 from support.log_growth import grow_log
 
 LOG_BYTES = 200 << 10
@@ -44,7 +44,7 @@ def check_repeated_submit(request, directory, is_control, should_await_snapshot)
         job_id = cluster.submit_job(model_path, "--request-id", "week-12")
 
         def is_reason_reported(text):
-            return text in (cluster.run_command("status", job_id).get("waiting_reason") or "")
+            return text in (cluster.try_command("status", job_id).get("waiting_reason") or "")
 
         def fill_follower_disks():
             for replica_id, path in paths.items():
@@ -53,7 +53,7 @@ def check_repeated_submit(request, directory, is_control, should_await_snapshot)
                 limit_free_space(path, 512 << 10)
                 cluster.start_coordinator(replica_id)
                 wait_until(
-                    lambda: cluster.fetch_path(replica_id, "/readyz")[0] == 200, 30, "a start"
+                    lambda: cluster.api.fetch_path(replica_id, "/readyz")[0] == 200, 30, "a start"
                 )
             wait_until(lambda: is_reason_reported("are full"), 20, "full disks")
             wait_until((leader_path / "snapshot-copy").exists, 20, "a snapshot")
@@ -69,5 +69,5 @@ def check_repeated_submit(request, directory, is_control, should_await_snapshot)
         grow_log(cluster, leader_id, job_id, LOG_BYTES)
         fill_follower_disks()
         require(cluster.wait_until_healthy()["leader_id"] == leader_id, "the leader has changed")
-        result = cluster.run_command("submit", model_path, "--request-id", "week-12")
+        result = cluster.try_command("submit", model_path, "--request-id", "week-12")
         assert result.get("job_id") == job_id, describe_result(f"job {job_id}", result)

@@ -6,7 +6,7 @@ With --control, there is no first restore, so the returning replica has the orig
 import shutil
 import signal
 
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 
 
 def restore_backup(cluster, backup, forced_id, replica_ids):

@@ -3,8 +3,9 @@
 import time
 
 from support.base import find_free_ports
-from support.command_cluster import Cluster, require_success
-from support.delay_proxy import DelayProxy
+from support.cluster import Cluster
+from support.commands import require_success
+from support.proxies import DelayProxy
 
 ROUND_TRIP_SECONDS, CONTROL_ROUND_TRIP_SECONDS = 0.45, 0.3
 MODEL = b"Minimize\n obj: x\nSubject To\n c: x >= 3\nGeneral\n x\nEnd\n"
@@ -32,8 +33,8 @@ def test_slow_leader_link_blocks_all_writes(directory, is_control):
         cluster.ports.update(listen_ports)
         time.sleep(3)
         (directory / "model.lp").write_bytes(MODEL)
-        result = cluster.run_command("submit", directory / "model.lp", timeout_seconds=40)
-        status = cluster.run_command("status")
+        result = cluster.try_command("submit", directory / "model.lp", timeout_seconds=40)
+        status = cluster.try_command("status")
         healthy_count = sum(replica["is_healthy"] for replica in status.get("replicas", []))
         is_refused = result.get("error") == "no_quorum" and status.get("error") == "no_quorum"
         assert result["exit_code"] == 0 or is_refused, (

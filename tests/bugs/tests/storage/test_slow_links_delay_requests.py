@@ -9,9 +9,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from support.base import describe_result, find_free_ports, wait_until
-from support.command_cluster import Cluster, require_success
-from support.delay_proxy import DelayProxy
+from support.cluster import Cluster
+from support.commands import require_success
 from support.models import SMALL_MODEL
+from support.proxies import DelayProxy
 
 ROUND_TRIP_SECONDS, CONTROL_ROUND_TRIP_SECONDS = 1.0, 0.1
 REPLY_TIMEOUT_SECONDS, WRITE_COUNT = 10, 16
@@ -46,7 +47,7 @@ def test_slow_links_delay_requests(directory, is_control):
 
         def find_final_leader():
             """A leader whose links become slow hands over once."""
-            status = cluster.run_command("status")
+            status = cluster.try_command("status")
             return (is_control or status.get("term", 0) > first_term) and status.get("leader_id")
 
         leader_id = wait_until(find_final_leader, 90, "a leader")
@@ -54,7 +55,7 @@ def test_slow_links_delay_requests(directory, is_control):
         def update_job(replica_id):
             start, headers = time.monotonic(), {"Content-Type": "application/json"}
             body = json.dumps({"gap": 0.1})
-            status, _ = cluster.send_request(replica_id, "PATCH", "/v1/jobs/1", body, headers)
+            status, _ = cluster.api.send_request(replica_id, "PATCH", "/v1/jobs/1", body, headers)
             return status, time.monotonic() - start
 
         with ThreadPoolExecutor(WRITE_COUNT) as executor:
@@ -71,5 +72,5 @@ def test_slow_links_delay_requests(directory, is_control):
 def test_bootstrap_fails_over_slow_links(directory, is_control):
     with Cluster(directory) as cluster:
         delay_links(start_behind_proxies(cluster), is_control)
-        result = cluster.run_command("bootstrap", timeout_seconds=150)
+        result = cluster.try_command("bootstrap", timeout_seconds=150)
         assert result["exit_code"] == 0, result

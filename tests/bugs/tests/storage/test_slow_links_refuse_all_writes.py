@@ -6,8 +6,9 @@ With --control, the round trip is 0.1 s.
 import time
 
 from support.base import describe_result, find_free_ports, wait_until
-from support.command_cluster import Cluster, require_success
-from support.delay_proxy import DelayProxy
+from support.cluster import Cluster
+from support.commands import require_success
+from support.proxies import DelayProxy
 
 ROUND_TRIP_SECONDS, CONTROL_ROUND_TRIP_SECONDS = 1.0, 0.1
 SUBMIT_TIMEOUT_SECONDS = 30
@@ -38,7 +39,7 @@ def test_slow_links_refuse_all_writes(directory, is_control):
 
         def submit_model():
             timeout_seconds = deadline - time.monotonic()
-            result = cluster.run_command("submit", model_path, timeout_seconds=timeout_seconds)
+            result = cluster.try_command("submit", model_path, timeout_seconds=timeout_seconds)
             errors.append(result.get("error"))
             return result["exit_code"] == 0
 

@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 from support.base import describe_result, require_programs, wait_until
-from support.http_cluster import Cluster
+from support.cluster import Cluster
 from support.models import SMALL_MODEL
 
 SYNC_DELAY_MS = 2500
@@ -29,24 +29,25 @@ def delay_syncs(process_id):
 
 
 def get_term(cluster, replica_id):
-    lines = cluster.send_request(replica_id, "GET", "/metrics")[1].splitlines()
+    lines = cluster.api.request_json(replica_id, "GET", "/metrics")[1].splitlines()
     return next(line.split()[1] for line in lines if line.startswith("shunter_raft_term"))
 
 
 def test_slow_voter_disk_prevents_election(directory, is_control):
     require_programs("strace")
-    with Cluster(directory, 3) as cluster:
+    with Cluster(directory, 3, command_timeout_seconds=150, request_timeout_seconds=12) as cluster:
         cluster.bootstrap_cluster()
-        leader_id = cluster.find_leader()
+        cluster.api.wait_for_path("/readyz")
+        leader_id = cluster.api.find_leader()
         slow_id, fast_id = leader_id % 3 + 1, (leader_id + 1) % 3 + 1
-        cluster.submit_job(leader_id, "before")
-        tracer = delay_syncs(cluster.replicas[slow_id].pid)
+        cluster.api.submit_job(leader_id, "before")
+        tracer = delay_syncs(cluster.processes[slow_id].pid)
         try:
             killed_id, remaining_id = (fast_id, leader_id) if is_control else (leader_id, fast_id)
-            cluster.stop_replica(killed_id)
+            cluster.kill_node(killed_id)
             options = {"name": "after", "request_id": "after"}
             is_acknowledged = wait_until(
-                lambda: cluster.post_job(remaining_id, SMALL_MODEL, options)[0] == 200,
+                lambda: cluster.api.post_job(remaining_id, SMALL_MODEL, options)[0] == 200,
                 TIMEOUT_SECONDS,
             )
             term = get_term(cluster, remaining_id)

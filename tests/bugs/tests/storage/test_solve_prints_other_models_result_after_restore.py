@@ -7,7 +7,8 @@ import subprocess
 import time
 
 from support.base import wait_until
-from support.command_cluster import Cluster, require_success
+from support.cluster import Cluster
+from support.commands import require_success
 
 
 def write_model(path, name, optimum):
@@ -32,7 +33,7 @@ def test_solve_prints_other_models_result_after_restore(directory, is_control):
             [*command, "--cluster", cluster.config_path], stdout=subprocess.PIPE
         )
         cluster.processes["client"] = client
-        wait_until(lambda: len(cluster.run_command("jobs").get("jobs", [])) == 1, 10, "the job")
+        wait_until(lambda: len(cluster.try_command("jobs").get("jobs", [])) == 1, 10, "the job")
         time.sleep(1)
         client.send_signal(signal.SIGSTOP)
         for replica_id in cluster.replica_ids:

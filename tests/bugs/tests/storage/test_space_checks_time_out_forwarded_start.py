@@ -7,8 +7,9 @@ With a round trip of 0.9 s, a follower never gets the leader's reply to an updat
 import json
 
 from support.base import describe_result, find_free_ports, wait_until
-from support.command_cluster import Cluster, require_success
-from support.delay_proxy import DelayProxy
+from support.cluster import Cluster
+from support.commands import require_success
+from support.proxies import DelayProxy
 
 ROUND_TRIP_SECONDS = 0.9
 ATTEMPT_COUNT = 6
@@ -37,10 +38,12 @@ def test_space_checks_time_out_forwarded_start(directory, is_control):
             leader_id = wait_until(find_leader, 60, "a leader")
             headers = {"Content-Type": "application/json", "Shunter-Request-Id": "start"}
             body = json.dumps({"start": start})
-            return cluster.send_request(leader_id % 3 + 1, "PATCH", job_path, body, headers)
+            return cluster.api.send_request(leader_id % 3 + 1, "PATCH", job_path, body, headers)
 
         def find_leader():
-            leader_ids = (i for i in listen_ports if cluster.fetch_path(i, "/v1/leader")[0] == 204)
+            leader_ids = (
+                i for i in listen_ports if cluster.api.fetch_path(i, "/v1/leader")[0] == 204
+            )
             return next(leader_ids, None)
 
         replies = []

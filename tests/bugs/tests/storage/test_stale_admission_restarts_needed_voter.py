@@ -16,6 +16,7 @@ from support.base import (
     rerun_in_network_namespace,
     wait_until,
 )
+from support.commands import require_success
 from support.models import SMALL_MODEL
 from tests.storage.test_leader_without_quorum_blocks_election import (
     RoutedCluster,
@@ -31,7 +32,7 @@ TIMEOUT_SECONDS = 40
 
 
 def stop_replica(cluster, replica_id):
-    cluster.stop_replica(replica_id)
+    cluster.kill_node(replica_id)
     subprocess.run(["ip", "link", "delete", f"v{replica_id}"], capture_output=True)
 
 
@@ -41,35 +42,36 @@ def test_stale_admission_restarts_needed_voter(request, directory, is_control):
         return
     with RoutedCluster(directory, 5) as cluster:
         cluster.bootstrap_cluster()
-        leader_id = cluster.find_leader()
-        silent_id, *majority_ids = (index for index in cluster.initial_ids if index != leader_id)
+        cluster.api.wait_for_path("/readyz")
+        leader_id = cluster.api.find_leader()
+        silent_id, *majority_ids = (index for index in cluster.replica_ids if index != leader_id)
         restarted_id = majority_ids[0]
-        cluster.replicas[silent_id].send_signal(signal.SIGSTOP)
+        cluster.processes[silent_id].send_signal(signal.SIGSTOP)
         stop_replica(cluster, restarted_id)
         rule = f"from {get_host(restarted_id)} to {get_host(leader_id)} blackhole"
         if not is_control:
             run_ip_commands(f"rule add {rule}")
         for _ in range(START_COUNT):
-            cluster.start_replica(restarted_id)
+            cluster.start_coordinator(restarted_id)
             time.sleep(CLAIM_SECONDS)
             stop_replica(cluster, restarted_id)
         if not is_control:
             run_ip_commands(f"rule delete {rule}")
-        cluster.start_replica(restarted_id)
-        cluster.wait_for_path("/readyz", [leader_id, *majority_ids])
-        cluster.submit_job(leader_id, "before")
+        cluster.start_coordinator(restarted_id)
+        cluster.api.wait_for_path("/readyz", [leader_id, *majority_ids])
+        cluster.api.submit_job(leader_id, "before")
         time.sleep(CLAIM_SECONDS)
-        status = cluster.run_command("status")
+        status = require_success(cluster.run_command("status"))
         healthy_count = sum(replica["is_healthy"] for replica in status["replicas"])
         require((status["leader_id"], healthy_count) == (leader_id, 4), f"the status is {status}")
 
-        cluster.stop_replica(leader_id)
+        cluster.kill_node(leader_id)
         options = {"request_id": "after"}
         is_acknowledged = wait_until(
-            lambda: cluster.post_job(majority_ids[1], SMALL_MODEL, options)[0] == 200,
+            lambda: cluster.api.post_job(majority_ids[1], SMALL_MODEL, options)[0] == 200,
             TIMEOUT_SECONDS,
         )
-    log_lines = (directory / f"replica-{restarted_id}.log").read_text().splitlines()
+    log_lines = (cluster.get_log_path(restarted_id)).read_text().splitlines()
     assert is_acknowledged, describe_result(
         f"the ready majority {majority_ids} acknowledges a submit",
         f"none in {TIMEOUT_SECONDS} s; replica {restarted_id} logged {log_lines[-3:]}",

@@ -9,7 +9,8 @@ import shutil
 import shunter
 
 from support.base import describe_result, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def restart_with_stale_file(cluster, file_name, is_control):
@@ -30,13 +31,13 @@ def restart_with_stale_file(cluster, file_name, is_control):
 
 
 def wait_for_election(cluster, replica_id):
-    wait_until(lambda: cluster.fetch_path(replica_id, "/readyz")[0] == 200, 60, "a leader")
+    wait_until(lambda: cluster.api.fetch_path(replica_id, "/readyz")[0] == 200, 60, "a leader")
 
 
 def test_stale_token_on_one_follower_refuses_clients(directory, is_control):
     with Cluster(directory) as cluster:
         restart_with_stale_file(cluster, "api.token", is_control)
-        errors = [error for _ in range(50) if (error := cluster.run_command("jobs").get("error"))]
+        errors = [error for _ in range(50) if (error := cluster.try_command("jobs").get("error"))]
         assert not errors, describe_result("no error", f"{len(errors)} of 50 are {set(errors)}")
         for _ in range(50):
             assert shunter.Client(cluster.config_path).list_jobs() == []
@@ -53,7 +54,7 @@ def check_clients_after_elections(directory, is_control, file_name):
             wait_for_election(cluster, min(intact_ids - {leader_id}))
             cluster.start_coordinator(leader_id)
             status = wait_until(lambda: cluster.get_healthy_status(intact_ids), 45)
-            assert status, describe_result("an answer", cluster.run_command("status"))
+            assert status, describe_result("an answer", cluster.try_command("status"))
 
 
 def test_stale_authority_key_on_one_replica_blocks_clients(directory, is_control):
@@ -73,5 +74,5 @@ def test_rolling_restart_replaces_token(directory):
             cluster.start_coordinator(replica_id)
             wait_for_election(cluster, replica_id)
         status = wait_until(cluster.get_healthy_status, 45)
-        assert status, describe_result("an answer", cluster.run_command("status"))
+        assert status, describe_result("an answer", cluster.try_command("status"))
         assert status["leader_id"] != leader_id

@@ -7,7 +7,8 @@ import signal
 import time
 
 from support.base import SetupError, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 OPTIMUM = 7
 
@@ -53,7 +54,7 @@ def test_stale_presolve_answers_other_job(directory, is_control):
         job = wait_until(get_decided_status, 25)
         if not job:
             cluster.start_worker("new")
-            job = wait_until(get_decided_status, 15) or cluster.run_command("status", job_id)
+            job = wait_until(get_decided_status, 15) or cluster.try_command("status", job_id)
         actual = job["status"], job["objective"], job["bound"]
         expected = "optimal", OPTIMUM, OPTIMUM
         assert actual == expected, (

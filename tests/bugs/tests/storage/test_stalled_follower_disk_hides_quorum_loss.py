@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from support.base import describe_result, require, require_programs, wait_until
-from support.http_cluster import Cluster
+from support.cluster import Cluster
 from support.models import SMALL_MODEL
 
 TIME_LIMIT_SECONDS = 20
@@ -58,24 +58,25 @@ def pause_process(process):
 @pytest.fixture
 def cluster(directory):
     require_programs("strace")
-    with Cluster(directory, 3) as cluster:
+    with Cluster(directory, 3, command_timeout_seconds=150, request_timeout_seconds=12) as cluster:
         cluster.bootstrap_cluster()
+        cluster.api.wait_for_path("/readyz")
         yield cluster
 
 
 def disable_followers(cluster, leader_id, is_control):
-    cluster.stop_replica(leader_id % 3 + 1)
-    process = cluster.replicas[(leader_id + 1) % 3 + 1]
+    cluster.kill_node(leader_id % 3 + 1)
+    process = cluster.processes[(leader_id + 1) % 3 + 1]
     return pause_process(process) if is_control else stall_syncs(process)
 
 
 def test_submit_ends_without_durable_majority(cluster, directory, is_control):
     model_path = directory / "model.lp"
     model_path.write_text(SMALL_MODEL)
-    with disable_followers(cluster, cluster.find_leader(), is_control):
+    with disable_followers(cluster, cluster.api.find_leader(), is_control):
         try:
             actual = cluster.run_command(
-                "submit", model_path, is_checked=False, timeout_seconds=COMMAND_TIMEOUT_SECONDS
+                "submit", model_path, timeout_seconds=COMMAND_TIMEOUT_SECONDS
             ).get("error")
         except subprocess.TimeoutExpired:
             actual = f"no result in {COMMAND_TIMEOUT_SECONDS} s"
@@ -84,19 +85,21 @@ def test_submit_ends_without_durable_majority(cluster, directory, is_control):
 
 
 def test_time_limit_pauses_without_durable_majority(cluster, is_control):
-    leader_id = cluster.find_leader()
-    cluster.start_worker("a")
-    job_id = cluster.submit_job(leader_id, "a", create_hard_model(), time_limit=TIME_LIMIT_SECONDS)
+    leader_id = cluster.api.find_leader()
+    cluster.start_worker("a", "--name", "a")
+    job_id = cluster.api.submit_job(
+        leader_id, "a", create_hard_model(), time_limit=TIME_LIMIT_SECONDS
+    )
 
     def get_elapsed_seconds():
-        return (cluster.get_job(leader_id, job_id) or {}).get("elapsed_seconds", 0)
+        return (cluster.api.get_job(leader_id, job_id) or {}).get("elapsed_seconds", 0)
 
     wait_until(lambda: get_elapsed_seconds() > 0.5, 30, "the start of the job")
     with disable_followers(cluster, leader_id, is_control):
         require(get_elapsed_seconds() < TIME_LIMIT_SECONDS / 2, "the fault began too late")
         wait_until(lambda: get_elapsed_seconds() > TIME_LIMIT_SECONDS + 1, 2 * TIME_LIMIT_SECONDS)
-    cluster.submit_job(leader_id, "after")
-    job = wait_until(lambda: cluster.get_job(leader_id, job_id), 30, "a status")
+    cluster.api.submit_job(leader_id, "after")
+    job = wait_until(lambda: cluster.api.get_job(leader_id, job_id), 30, "a status")
     assert job["status"] == "running", describe_result(
         "running, because nothing could commit",
         f"{job['status']} after {job['elapsed_seconds']:.1f} s of running time",

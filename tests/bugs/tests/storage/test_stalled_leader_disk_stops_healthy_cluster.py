@@ -10,14 +10,14 @@ from pathlib import Path
 import pytest
 
 from support.base import describe_result, require_programs, wait_until
-from support.http_cluster import Cluster
+from support.cluster import Cluster
 from support.models import SMALL_MODEL
 
 TIMEOUT_SECONDS = 45
 
 
 def stall_syncs(cluster, replica_id):
-    process_id = cluster.replicas[replica_id].pid
+    process_id = cluster.processes[replica_id].pid
     command = ["strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=fdatasync,fsync"]
     command += ["-e", "inject=fdatasync,fsync:delay_enter=600s", "-p", str(process_id)]
     tracer = subprocess.Popen(command)
@@ -29,32 +29,35 @@ def stall_syncs(cluster, replica_id):
 
 @pytest.fixture
 def cluster(directory):
-    with Cluster(directory, 3) as cluster:
+    with Cluster(directory, 3, command_timeout_seconds=150, request_timeout_seconds=12) as cluster:
         yield cluster
 
 
 def test_stalled_leader_disk_stops_healthy_cluster(cluster, is_control):
     require_programs("strace")
     cluster.bootstrap_cluster()
-    leader_id = cluster.find_leader()
+    cluster.api.wait_for_path("/readyz")
+    leader_id = cluster.api.find_leader()
     stalled_id = leader_id % 3 + 1 if is_control else leader_id
     healthy_id = (leader_id + 1) % 3 + 1
-    job_id = cluster.submit_job(leader_id, "before")
+    job_id = cluster.api.submit_job(leader_id, "before")
     tracer = stall_syncs(cluster, stalled_id)
     try:
-        cluster.start_worker("a")
+        cluster.start_worker("a", "--name", "a")
         options = {"name": "after", "request_id": "after"}
         model, submit_statuses = SMALL_MODEL.replace("<= 5", "<= 4"), [None]
 
         def get_outcome():
             if submit_statuses[-1] != 200:
-                submit_statuses.append(cluster.post_job(healthy_id, model, options)[0])
-            return (cluster.get_job(healthy_id, job_id) or {}).get("status"), submit_statuses[-1]
+                submit_statuses.append(cluster.api.post_job(healthy_id, model, options)[0])
+            return (cluster.api.get_job(healthy_id, job_id) or {}).get("status"), submit_statuses[
+                -1
+            ]
 
         expected = ("optimal", 200)
         wait_until(lambda: get_outcome() == expected, TIMEOUT_SECONDS)
         actual = get_outcome()
-        replicas = cluster.run_command("status", is_checked=False).get("replicas", [])
+        replicas = cluster.run_command("status").get("replicas", [])
         print([(item["id"], item["role"], f"is_healthy={item['is_healthy']}") for item in replicas])
     finally:
         tracer.kill()

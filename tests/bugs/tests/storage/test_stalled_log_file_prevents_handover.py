@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from support.base import describe_result, require_programs, wait_until
-from support.command_cluster import Cluster
+from support.cluster import Cluster
 
 TIMEOUT_SECONDS = 60
 
@@ -39,11 +39,11 @@ def test_stalled_log_file_prevents_handover(directory, is_control):
         try:
             model_path = directory / "model.lp"
             model_path.write_text((directory / "model-101.lp").read_text().replace("101", "202"))
-            result = cluster.run_command("solve", model_path, timeout_seconds=TIMEOUT_SECONDS)
-            replicas = cluster.run_command("status").get("replicas", [])
+            result = cluster.try_command("solve", model_path, timeout_seconds=TIMEOUT_SECONDS)
+            replicas = cluster.try_command("status").get("replicas", [])
             states = [(item["id"], item["role"], item["is_healthy"]) for item in replicas]
-            readiness = cluster.fetch_path(leader_id, "/readyz")[0]
-            liveness = cluster.fetch_path(leader_id, "/healthz")[0]
+            readiness = cluster.api.fetch_path(leader_id, "/readyz")[0]
+            liveness = cluster.api.fetch_path(leader_id, "/healthz")[0]
         finally:
             tracer.kill()
             tracer.wait()

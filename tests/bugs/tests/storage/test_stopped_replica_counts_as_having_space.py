@@ -17,7 +17,8 @@ from support.base import (
     rerun_in_mount_namespace,
     wait_until,
 )
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 MAX_SUBMIT_COUNT = 100
 
@@ -38,7 +39,7 @@ def submit_until_refused(cluster, path):
     """Returns the number of accepted submits, and the last result."""
     for index in range(MAX_SUBMIT_COUNT):
         write_small_model(path, index)
-        result = cluster.run_command("submit", path)
+        result = cluster.try_command("submit", path)
         if "error" in result:
             break
     return index, result
@@ -68,7 +69,7 @@ def test_stopped_replica_counts_as_having_space(
         try:
             submit_count, result = submit_until_refused(cluster, directory / "small.lp")
             is_deleted = wait_until(
-                lambda: "error" not in cluster.run_command("delete", job_id, "--request-id", "d"),
+                lambda: "error" not in cluster.try_command("delete", job_id, "--request-id", "d"),
                 40,
             )
         finally:
@@ -89,8 +90,8 @@ def test_one_full_disk_does_not_refuse_submits(request, directory):
         cluster.stop_node(full_id)
         limit_free_space(full_path, 512 << 10)
         cluster.start_coordinator(full_id)
-        wait_until(lambda: cluster.fetch_path(full_id, "/readyz")[0] == 200, 30, "the replica")
+        wait_until(lambda: cluster.api.fetch_path(full_id, "/readyz")[0] == 200, 30, "the replica")
         require("the disk is full" in cluster.get_log_path(full_id).read_text(), "no full disk")
         model_path = directory / "small.lp"
         write_small_model(model_path, 0)
-        assert wait_until(lambda: "job_id" in cluster.run_command("submit", model_path), 20)
+        assert wait_until(lambda: "job_id" in cluster.try_command("submit", model_path), 20)

@@ -8,7 +8,8 @@ import shutil
 import pytest
 
 from support.base import describe_result, require, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 
 def wait_for_replication(cluster):
@@ -44,7 +45,7 @@ def check_restore(directory, is_control, option):
         for replica_id in emptied_id, first_id:
             cluster.start_coordinator(replica_id)
         path = "/readyz" if is_control else "/healthz"
-        wait_until(lambda: cluster.fetch_path(first_id, path)[0] == 200, 30, path)
+        wait_until(lambda: cluster.api.fetch_path(first_id, path)[0] == 200, 30, path)
         cluster.start_coordinator(last_id)
         cluster.wait_until_healthy()
         actual = cluster.list_jobs()

@@ -8,7 +8,8 @@ import signal
 import time
 
 from support.base import wait_until
-from support.command_cluster import Cluster, require_success
+from support.cluster import Cluster
+from support.commands import require_success
 
 MODEL = "Minimize\n obj: duty_count\nSubject To\n c: duty_count >= 7\nGeneral\n duty_count\nEnd\n"
 

@@ -6,7 +6,8 @@ With --control, the worker is restarted after the override.
 import signal
 
 from support.base import wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 PROGRESS_TIMEOUT_SECONDS = 25
 
@@ -21,7 +22,7 @@ def test_worker_livelock_after_override(directory, is_control):
         job_id = cluster.submit_job(model)
 
         def get_node_count():
-            return cluster.run_command("status", job_id).get("node_count", 0)
+            return cluster.try_command("status", job_id).get("node_count", 0)
 
         wait_until(lambda: get_node_count() > 0, 30, "the first committed nodes")
 
@@ -50,7 +51,7 @@ def test_worker_livelock_after_override(directory, is_control):
             return get_node_count() > first_count
 
         is_progressing = wait_until(has_progress, PROGRESS_TIMEOUT_SECONDS, interval_seconds=0.5)
-        job = cluster.run_command("status", job_id)
+        job = cluster.try_command("status", job_id)
         join_count = cluster.get_log_path("worker").read_text().count("joined the leader")
         assert bool(is_progressing), (
             f"expected node_count above {first_count} within {PROGRESS_TIMEOUT_SECONDS} s, actual "

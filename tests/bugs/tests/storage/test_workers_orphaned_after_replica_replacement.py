@@ -6,7 +6,8 @@ With --control, only one follower is replaced.
 import signal
 
 from support.base import SetupError, wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 REJOIN_TIMEOUT_SECONDS = 20
 
@@ -31,7 +32,7 @@ def test_workers_orphaned_after_replica_replacement(directory, is_control):
         waiter = cluster.start_node("wait", "wait", job_id)
 
         def get_node_count():
-            return cluster.run_command("status", job_id).get("node_count", 0)
+            return cluster.try_command("status", job_id).get("node_count", 0)
 
         wait_until(lambda: get_node_count() > 0, 30, "the first committed nodes")
         for old_id, new_id in zip(follower_ids, [4] if is_control else [4, 5], strict=False):
@@ -45,7 +46,7 @@ def test_workers_orphaned_after_replica_replacement(directory, is_control):
         require_success(cluster.run_command("status"))
 
         def get_worker_count():
-            return cluster.run_command("status").get("worker_count", 0)
+            return cluster.try_command("status").get("worker_count", 0)
 
         worker_count = wait_until(get_worker_count, REJOIN_TIMEOUT_SECONDS) or 0
         require_success(cluster.run_command("cancel", job_id))
