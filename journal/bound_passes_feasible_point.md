@@ -19,7 +19,7 @@ For all jobs, the history and the audit header cap the bound at the objective, a
 Rounding the lattice point to 15 digits would print better, but is not a lower bound for a step such as 1/60.
 
 The tolerance of an incumbent's cutoff is now smaller by a millionth, so that the reported bound stays within the documented one
-despite rounding. With that, the model of `k17_bound_stalls_below_optimum` ends after 31 nodes on five seeds. This is a side effect and was
+despite rounding. With that, the model of `bound_stalls_below_optimum` ends after 31 nodes on five seeds. This is a side effect and was
 not traced; the likely reason is that the limit of a sub-MIP proof now admits a tie with the incumbent.
 
 **Tests.** The three of `tests/bugs` with these names, the tests of `crates/tree/src/cutoff.rs`, and

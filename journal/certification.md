@@ -22,7 +22,7 @@ The objective limit for implied bounds is 100 times the bound's magnitude above 
 the bound and that limit, and reduced-cost fixing is refused for higher thresholds, so no incumbent is assumed.
 We did not use directed rounding: Rust gives no control over the rounding mode.
 
-The last step of the table gave wrong answers, and was replaced: see [k2_wrong_optimum_uncertified_bound.md](k2_wrong_optimum_uncertified_bound.md).
+The last step of the table gave wrong answers, and was replaced: see [wrong_optimum_uncertified_bound.md](wrong_optimum_uncertified_bound.md).
 
 ## Decimal data and the feasibility tolerance
 

@@ -2,7 +2,7 @@
 
 **Found by** the core tester. The replanning step of the weekly example had no bound after 240 s at 400,000 variables. 6533434 does not have this bug.
 
-**Cause.** [Sum columns](k18_endless_search_on_integer_ray.md) are free, and the penalty gives unbounded columns a negative cost. So the objective limit
+**Cause.** [Sum columns](endless_search_on_integer_ray.md) are free, and the penalty gives unbounded columns a negative cost. So the objective limit
 implied no bounds, and first-order duals could not be certified.
 
 **Fix.** That of [the duration costs](duration_cost_leaves_large_model_without_bound.md), which have the same cause. A covering model with

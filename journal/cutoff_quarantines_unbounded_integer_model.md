@@ -1,7 +1,7 @@
 # A valid cutoff made a lot-sizing model of 5 rows fail
 
 **Found by** the tester of exact answers. With a cutoff or a start, 116 leaves were quarantined, or the bound stalled. A regression of
-[the columns for unbounded sums](k18_endless_search_on_integer_ray.md).
+[the columns for unbounded sums](endless_search_on_integer_ray.md).
 
 **Cause.** Each row got a free column for the sum of its batches. With a batch size of 100/3, that column cannot replace the terms of the row, and
 leaves then got no certified bound. Why their certification fails was not traced. The model needs no such column: its stock absorbs any sum, and each

@@ -1,6 +1,6 @@
 # The objective and its limit as decimal numbers
 
-Covers `wrong_optimum_with_cancelling_costs` (found by the answers tester) and `k8_count_includes_points_beyond_cutoff` (the tester
+Covers `wrong_optimum_with_cancelling_costs` (found by the answers tester) and `count_includes_points_beyond_cutoff` (the tester
 of known issues).
 
 ## How it showed

@@ -1,6 +1,6 @@
 # The default penalty depended on the machine's speed
 
-**Found by** the developer of the [penalty trials](k9_default_penalty_avoidable_violation.md), when their test ran under load.
+**Found by** the developer of the [penalty trials](default_penalty_avoidable_violation.md), when their test ran under load.
 
 **How it showed.** One command gave a plan without a violation on an idle machine, and one with an avoidable violation on a loaded one.
 

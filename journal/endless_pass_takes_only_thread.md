@@ -1,6 +1,6 @@
 # One pass could take a worker's only thread without end
 
-**Found by** a developer, while measuring `k21_knapsack_exceeds_memory_limit`. With a full frontier, a one-thread worker committed no node
+**Found by** a developer, while measuring `knapsack_exceeds_memory_limit`. With a full frontier, a one-thread worker committed no node
 from 4 s until the end of the run at 25 s. Both stack samples were in `PassEngine::run_pass`.
 
 **Cause.** A pass ran until its node was refuted under the artificial cutoff, which can take as long as the whole proof. Its credit was checked

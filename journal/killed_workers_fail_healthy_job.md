@@ -1,7 +1,7 @@
 # Killing workers in order failed a healthy job
 
 Covers `killed_workers_fail_healthy_job` (history tester), `serial_kills_quarantine_healthy_leaf` (guards tester) and
-`k20_short_lived_workers_never_get_leaf` (tester of the known bugs). `poison-leaves.md` has the design that this changes.
+`short_lived_workers_never_get_leaf` (tester of the known bugs). `poison-leaves.md` has the design that this changes.
 
 **Symptoms.** Nine of twelve workers, killed 10 ms apart, ended a job with "presolve failed: 8 workers crashed". The same
 quarantined leaves. After three unrelated kills, workers that lived for 10 s each never got a leaf.

@@ -1,6 +1,6 @@
 # lp_with_free_columns_fails
 
-**Found by** the tester of the numerical fixes. The fix of `k2_wrong_optimum_uncertified_bound` had caused it.
+**Found by** the tester of the numerical fixes. The fix of `wrong_optimum_uncertified_bound` had caused it.
 
 **How it showed.** An L1 regression with 300 free columns ended as `failed` without a bound after 40 s. With the uncertified fallback it had taken 0.1 s.
 

@@ -1,7 +1,7 @@
 # The re-solve of an inexact solution blocked workers
 
 Covers `rounded_start_freezes_every_worker` and `solution_refinement_blocks_search_threads`, found by the stress tester, and
-`k16_sub_mip_ignores_stop`, found by the tester of the known bugs.
+`sub_mip_ignores_stop`, found by the tester of the known bugs.
 
 **Symptoms.** A start with 8 decimals froze each worker in turn, beyond `cancel` and SIGTERM. One-thread workers had no bound
 after 180 s, since each was re-solving a heuristic's point. A thread computed for minutes after its job had ended.

@@ -2,11 +2,11 @@
 
 | Name | Found by | How it showed |
 |---|---|---|
-| `k4_strict_inequality_undone` | The tester of known issues | `share <= 0.15` and `share >= 0.150001` both held in the optimum |
-| `k6_cutoff_excludes_better_solution` | The same | `--cutoff 1000` gave no solution for an optimum of 17 |
-| `k6_optimal_with_suboptimal_block` | The same | An `optimal` solution had a suboptimal independent block |
-| `k5_start_keeps_tolerance_gain` | The same | A start kept a gain of 3.6 from violations of 9e-10 |
-| `k5_solution_gains_from_tolerance` | The same | A solution passed the exact optimum by 2e-6 |
+| `strict_inequality_undone` | The tester of known issues | `share <= 0.15` and `share >= 0.150001` both held in the optimum |
+| `cutoff_excludes_better_solution` | The same | `--cutoff 1000` gave no solution for an optimum of 17 |
+| `optimal_with_suboptimal_block` | The same | An `optimal` solution had a suboptimal independent block |
+| `start_keeps_tolerance_gain` | The same | A start kept a gain of 3.6 from violations of 9e-10 |
+| `solution_gains_from_tolerance` | The same | A solution passed the exact optimum by 2e-6 |
 | `rounded_rows_wrong_optimum` | The tasks tester | `optimal` 1 above a point that `check` accepts, on two threads |
 | `block_bound_passes_rounded_point` | The proofs tester | The block bound passed such a point |
 | `big_m_solution_violates_row` | The proofs tester | With a big-M of 1e12, a row was violated by 5e-5, and `--fix` was infeasible |

@@ -1,6 +1,6 @@
 # The admission of a dead process restarted a healthy voter
 
-Found by the history tester; a regression of the fix in `k12_moved_address_splits_cluster.md`. A replica was started while it reached only the followers, and
+Found by the history tester; a regression of the fix in `moved_address_splits_cluster.md`. A replica was started while it reached only the followers, and
 later passed the barrier through the leader. At the next election it restarted, because "another process was admitted", and the cluster paused.
 
 Each start raised its sequence number by 1, on the replicas that heard it. The leader had missed the first starts, so its number for the last one lost against

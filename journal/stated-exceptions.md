@@ -16,7 +16,7 @@ A review of the manual of 6533434 listed 27 disagreements and 41 exceptions to i
 | Requests that are safe to repeat | Code: [every write has an id](request_ids.md), which outlasts its job |
 | `solve` against `check` | Code: [one rule](solution-acceptance.md). The remaining cases are known issues |
 | Tolerances of `check` | Wording: the guarantees state the rounding of integers and of large terms |
-| Uncertified bounds | Code: [none prunes](k2_wrong_optimum_uncertified_bound.md) |
+| Uncertified bounds | Code: [none prunes](wrong_optimum_uncertified_bound.md) |
 | A reached gap is `Optimal` in PuLP 3 and Pyomo | Kept. It needs a gap from the user, existing programs test for it, and `sol_status` or the message tells them apart |
 | Reproducible solves | Code for [restarts](one_thread_solve_differs_after_tree_restart.md). Wording for the limit of 20,000 rows, from which tasks follow the clock |
 | A pause with two of three replicas running | Kept: the [barrier](recovery-barrier.md) cannot tell a restart from an old disk. No answer is wrong |
@@ -50,5 +50,5 @@ A review of the manual of 6533434 listed 27 disagreements and 41 exceptions to i
 | Conflicts that are not minimal; fewer generated variables; the leader's view of phase and workers; certificates in the dashboard's failover | What is reported is true |
 | CPLEX's negated objective and OR-Tools' rounding | The file states that model, and has no trace of the other |
 | Units checked for syntax only; credentials without expiry | No effect on a result |
-| The CA without name constraints | [No documented step trusts it for another site](k27_authority_enters_no_trust_store.md) |
+| The CA without name constraints | [No documented step trusts it for another site](authority_enters_no_trust_store.md) |
 | An export after a tree restart; sampled checks | The checker counts what it has not confirmed, and `--strict` fails on it |

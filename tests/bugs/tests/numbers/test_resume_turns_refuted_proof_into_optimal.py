@@ -11,7 +11,7 @@ ROW_COUNT, COLUMN_COUNT = 6, 50
 
 
 def build_model_and_start(coefficient):
-    """Returns a market split model with the optimum 0 beside the rows of K2, and a start of cost 0.5."""
+    """Returns a market split model with the optimum 0 beside rows with an uncertified bound, and a start of cost 0.5."""
     generator = random.Random(1)
     planted = [generator.randrange(2) for _ in range(COLUMN_COUNT)]
     rows, start = [], {f"item_{index}": value for index, value in enumerate(planted)}

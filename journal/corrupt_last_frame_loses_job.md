@@ -1,4 +1,4 @@
-# K11: a damaged end of a single replica's log
+# A damaged end of a single replica's log
 
 Known from the documents; the tester of the known issues reproduced it. One flipped bit in the last frame, or zeros over the last frames,
 removed acknowledged jobs without a warning, and their ids were used again.
@@ -10,7 +10,7 @@ While one replica can commit alone, it now appends the id of its last entry to a
 acknowledgement. A log that is missing or ends before that id is damaged. The file holds an id and not a length, because the log is rewritten. Formats 2 and 3 have no
 such file, which claims nothing. With more voters, the barrier repairs the end from a peer. Both files rolled back together remain undetectable.
 
-Tests: `test_k11_corrupt_last_frame_loses_job`, and `single_voter_notices_any_loss_at_the_end_of_its_log`, which flips, zeroes and truncates at every offset.
+Tests: `test_corrupt_last_frame_loses_job`, and `single_voter_notices_any_loss_at_the_end_of_its_log`, which flips, zeroes and truncates at every offset.
 
 Cost: a second sync for each commit of a single voter, which includes every local solve, and two more for each rewrite of any log.
 The median commit of one replica (`benchmark commits`, dev profile, a shared machine, three alternating runs) took 0.52, 0.42 and 0.45 ms without the second sync, and 0.86, 0.78 and 0.86 ms with it.

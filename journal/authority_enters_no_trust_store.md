@@ -18,5 +18,5 @@
 | Prometheus | That one scrape job |
 | A browser | Nothing. The user accepts one server certificate, which is no CA and cannot sign |
 
-**Tests.** `test_k27_authority_enters_no_trust_store.py` checks that certificate, and that no document, unit file or program names a way
+**Tests.** `test_authority_enters_no_trust_store.py` checks that certificate, and that no document, unit file or program names a way
 into a trust store. The changelog tells users of 0.1.0 to remove an imported CA.

@@ -21,7 +21,7 @@ def build_model(has_rounded_number):
     return model
 
 
-def test_k4_strict_inequality_undone(directory):
+def test_strict_inequality_undone(directory):
     start_options = ["--start", write_solution(directory / "start.sol", {"share": 0})]
     cases = {
         "no start": (False, []),

@@ -4,7 +4,7 @@ from support.base import IS_CONTROL, describe_result, require
 from support.exact_models import Model, describe_status, solve_model
 
 
-def test_k9_default_penalty_avoidable_violation(directory):
+def test_default_penalty_avoidable_violation(directory):
     litres_per_service = 900_000 if IS_CONTROL else 1_200_000
     model = Model()
     model.add_column("diesel_litres", 1)

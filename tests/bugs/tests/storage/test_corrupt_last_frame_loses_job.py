@@ -7,7 +7,7 @@ from support.cluster import Cluster
 from support.exact_models import Model
 
 
-def test_k11_corrupt_last_frame_loses_job(directory):
+def test_corrupt_last_frame_loses_job(directory):
     model = Model()
     model.add_binary("x", 1)
     model.add_row("cover", {"x": 1}, ">=", 1)

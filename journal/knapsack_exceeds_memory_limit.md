@@ -11,6 +11,6 @@ engine and the core search's paths get a quarter of it, divided by the threads. 
 **Wrong guess.** The dynamic program was taken for the only cause. With its limit alone, the peak was 357 MiB; a profile of the page faults
 showed the other two. With all three, it is 56 MiB.
 
-**Test.** `test_k21_knapsack_exceeds_memory_limit.py`.
+**Test.** `test_knapsack_exceeds_memory_limit.py`.
 
 **Cost.** With less than about 1.4 GB of memory, some knapsacks that the dynamic program solved go to branching. Not measured.

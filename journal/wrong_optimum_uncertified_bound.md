@@ -1,4 +1,4 @@
-# k2_wrong_optimum_uncertified_bound, k2_false_infeasible_ray, k1_wrong_optimum_huge_value
+# wrong_optimum_uncertified_bound, false_infeasible_ray, wrong_optimum_huge_value
 
 **Found by** the tester of the known issues. The fallback itself was documented, with its counter `uncertified_bound_count`.
 

@@ -4,7 +4,7 @@ from support.base import IS_CONTROL, describe_result
 from support.exact_models import Model, describe_status, solve_model
 
 
-def test_k18_endless_search_on_integer_ray(directory):
+def test_endless_search_on_integer_ray(directory):
     first_size, second_size = (997, 991) if IS_CONTROL else (24989, 25013)
     model = Model()
     model.add_column("inbound_count", 0, 0, None, True)

@@ -9,7 +9,7 @@ from support.models import write_grouped_knapsack
 LIMIT_MIB = 100
 
 
-def test_k21_knapsack_exceeds_memory_limit(directory):
+def test_knapsack_exceeds_memory_limit(directory):
     path = write_grouped_knapsack(directory / "model.txt", 3 if IS_CONTROL else 14, 1200)
     with Cluster(directory, 1, command_timeout_seconds=120) as cluster:
         cluster.bootstrap_cluster()

@@ -57,7 +57,7 @@ But their penalties rose up to a millionfold, and a tenfold one already raised t
 **Wrong guess.** `cplex1` with every row relaxed ends as `unbounded`, which looked like a penalty that is too small. Its own rows
 have an improving ray (HiGHS finds the cost -1000 in the recession cone, within the unit box). So it is unbounded at every penalty.
 
-**Tests.** `crates/search/tests/default_penalty.rs` and `test_k9_default_penalty_avoidable_violation.py`.
+**Tests.** `crates/search/tests/default_penalty.rs` and `test_default_penalty_avoidable_violation.py`.
 
 **Cost.** A submit with a default penalty runs the propagation and, within a work limit, the LP. In single runs of a build with
 assertions, the time outside the search was 2.0 s at 10,000 variables and 4.6 s at 400,000, against 0.1 s and 1.8 s for the

@@ -1,6 +1,6 @@
 # The size of a model decided which points presolve kept
 
-Covers `k3_large_model_loses_tolerance` and `k17_bound_stalls_below_optimum`, both found by the tester of known issues.
+Covers `large_model_loses_tolerance` and `bound_stalls_below_optimum`, both found by the tester of known issues.
 
 ## How it showed
 

@@ -7,4 +7,4 @@ engine answered by enumerating the integer columns, which does not shrink the er
 
 A node that misses the threshold by no more than that error now goes to the general engine.
 
-Test: `test_k7_dense_engine_stalls_inside_limits` in `tests/bugs`.
+Test: `test_dense_engine_stalls_inside_limits` in `tests/bugs`.

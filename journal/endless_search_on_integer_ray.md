@@ -1,6 +1,6 @@
 # Branching on unbounded integers that cancel did not end
 
-Covers `k18_endless_search_on_integer_ray` (tester of the known bugs) and `infeasible_row_of_unbounded_integers_never_ends` (files tester).
+Covers `endless_search_on_integer_ray` (tester of the known bugs) and `infeasible_row_of_unbounded_integers_never_ends` (files tester).
 
 **Symptoms.** `60 departure - 60 arrival + wait = 30` with `wait <= 10` was never refuted. `24989 x - 25013 y + shortage - surplus = 0.5` kept the bound 0.
 

@@ -40,7 +40,7 @@ def build_model():
     return model, point
 
 
-def test_k5_start_keeps_tolerance_gain(directory):
+def test_start_keeps_tolerance_gain(directory):
     model, point = build_model()
     optimum = int(model.compute_objective(point))
     start = point | {f"shortage_{row}": "-9e-10" for row in range(ROW_COUNT)}

@@ -26,7 +26,7 @@ def export_refinements(cluster, job_id):
     return refinements
 
 
-def test_k23_audit_grows_coordinator_memory(directory, monkeypatch):
+def test_audit_grows_coordinator_memory(directory, monkeypatch):
     monkeypatch.setenv("SHUNTER_LOG", "info,shunter_coordinator::audit_archives=debug")
     model = directory / "model.mps"
     require_success(run_shunter("generate", "knapsack", "--preset", "hour", "--output", model))

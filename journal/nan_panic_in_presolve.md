@@ -8,4 +8,4 @@ A submit now refuses, by name, an integer variable that a bound or a row of that
 
 A trivial bound was not chosen, because presolve drops a row of one integer column once it has derived its bound.
 
-Tests: `test_k15_nan_panic_in_presolve` and `test_integer_beyond_exact_range_is_refused_by_name` in `tests/bugs`, and `step_that_overflows_gives_a_valid_bound`.
+Tests: `test_nan_panic_in_presolve` and `test_integer_beyond_exact_range_is_refused_by_name` in `tests/bugs`, and `step_that_overflows_gives_a_valid_bound`.

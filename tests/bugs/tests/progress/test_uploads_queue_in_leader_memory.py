@@ -57,7 +57,7 @@ def upload_model(cluster, path):
     return connection.getresponse().status
 
 
-def test_k24_uploads_queue_in_leader_memory(directory):
+def test_uploads_queue_in_leader_memory(directory):
     path = directory / "model.mps"
     write_model(path)
     total_mib = SUBMIT_COUNT * path.stat().st_size >> 20

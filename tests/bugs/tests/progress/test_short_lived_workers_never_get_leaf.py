@@ -12,7 +12,7 @@ KILL_AFTER_SECONDS, LIFETIME_SECONDS, MAX_WORKER_COUNT = 3, 10, 20
 CPU_SECONDS = 60
 
 
-def test_k20_short_lived_workers_never_get_leaf(directory):
+def test_short_lived_workers_never_get_leaf(directory):
     path = write_grouped_knapsack(directory / "model.txt", 14, 1200)
     with Cluster(directory, 1, command_timeout_seconds=120) as cluster:
         cluster.bootstrap_cluster()

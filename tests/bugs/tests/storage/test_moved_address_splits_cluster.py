@@ -51,7 +51,7 @@ class Network:
                 close_sockets(connection)
 
 
-def test_k12_moved_address_splits_cluster(directory):
+def test_moved_address_splits_cluster(directory):
     model = Model()
     model.add_binary("x", 1)
     model.add_row("cover", {"x": 1}, ">=", 1)

@@ -45,7 +45,7 @@ def has_solver_thread(process):
     return False
 
 
-def test_k16_sub_mip_ignores_stop(directory):
+def test_sub_mip_ignores_stop(directory):
     model, plan = build_model()
     (directory / "start.sol").write_text(
         "".join(f"{name} {value}\n" for name, value in plan.items())

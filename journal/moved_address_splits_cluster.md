@@ -1,4 +1,4 @@
-# K12: a member address that moves from one live process to another
+# A member address that moves from one live process to another
 
 Known from the documents; the tester of the known issues reproduced it. After a host name was pointed at a clone, the leader still counted the old process
 on its open connection, and the other follower elected with the clone. Both sides acknowledged a job 2.
@@ -21,7 +21,7 @@ stalled disk no longer answers the polling barrier.
 The first version of the fix left a second process with an empty disk at the barrier for ever, since only its own log gave it an address to check.
 It now checks the address in the newest log that it has polled, and exits.
 
-Tests: `test_k12_moved_address_splits_cluster`, and `old_process_at_a_moved_address_completes_no_quorum` for a follower and for the leader.
+Tests: `test_moved_address_splits_cluster`, and `old_process_at_a_moved_address_completes_no_quorum` for a follower and for the leader.
 `duplicate_replica_gets_no_vote` waited for the clone to pass the barrier; it now requires that it does not.
 
 Cost: about 20 bytes per member in each Raft request. A replica that its peers cannot connect to no longer passes the barrier.

@@ -7,7 +7,7 @@ from support.base import require_programs
 from support.commands import require_success, run_shunter
 
 
-def test_k13_resume_hint_before_sync(directory):
+def test_resume_hint_before_sync(directory):
     require_programs("strace")
     model, trace = directory / "model.mps", directory / "trace"
     require_success(run_shunter("generate", "rail", "--variables", 20000, "--output", model))
