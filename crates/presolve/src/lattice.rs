@@ -46,6 +46,7 @@ pub fn find_objective_lattice(
             work += problem.get_row(row).len();
             work <= 10 * problem.nonzero_count()
                 && problem.row_lower[row] == problem.row_upper[row]
+                && Decimal::from_float(problem.row_upper[row]).is_some()
                 && problem
                     .get_row(row)
                     .iter()

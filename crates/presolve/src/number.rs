@@ -118,8 +118,12 @@ impl Number {
         (self.error == 0.0).then_some(self.value)
     }
 
+    /// An inexact result is no [`Decimal`], so that later operations do not take it for exact data.
     pub fn get_upper_bound(self) -> f64 {
-        self.get_exact_value().unwrap_or_else(|| (self.value + self.error).next_up())
+        self.get_exact_value().unwrap_or_else(|| {
+            let bound = (self.value + self.error).next_up();
+            if Decimal::from_float(bound).is_some() { bound.next_up() } else { bound }
+        })
     }
 
     pub fn get_lower_bound(self) -> f64 {

@@ -158,8 +158,8 @@ pub struct WorkingProblem<'a> {
     pub objective_offset: SplitSum,
     /// How far the rounding of the costs to binary moves the terms of `objective_offset`.
     pub offset_representation_error: f64,
-    /// Whether a column with a cost was fixed at a value that may have been rounded outward. The
-    /// objective of an exact solution then differs slightly from that of its reduced point.
+    /// Whether a continuous column with a cost was eliminated at a value that may stem from an outward
+    /// rounding. The objective of an exact solution then differs from that of its reduced point.
     pub has_rounded_fixing: bool,
     pub original_columns: Vec<u32>,
     pub original_rows: Vec<u32>,
@@ -336,6 +336,10 @@ impl<'a> WorkingProblem<'a> {
     }
 
     pub fn add_cost_to_offset(&mut self, column: usize, value: Number) {
+        let state = &self.columns[column];
+        self.has_rounded_fixing |= state.cost != 0.0
+            && !state.is_integral()
+            && value.get_exact_value().and_then(Decimal::from_float).is_none();
         self.objective_offset.add_term(value * self.columns[column].cost);
         self.offset_representation_error +=
             value.value.abs() * get_representation_error(self.columns[column].cost);
@@ -363,8 +367,6 @@ impl<'a> WorkingProblem<'a> {
     pub fn fix_column(&mut self, column: usize, value: impl Into<Number>) {
         let number: Number = value.into();
         if number.value != 0.0 {
-            self.has_rounded_fixing |=
-                self.columns[column].cost != 0.0 && Decimal::from_float(number.value).is_none();
             self.steps.push(Step::Fix { column: column as u32, value: number.value });
         }
         self.remove_column(column, number);
