@@ -46,7 +46,7 @@ A model's size, an independent row or a search decide none of this.
 ## Answers that changed
 
 These are all cases of `tests/numerics/cases` whose answer differs from that of d1d5aa71 by over 1e-5 of its value and 1e-4. Smaller changes are what the allowances gain: for example,
-`solution_gains_from_tolerance` is now -148.124972533 instead of -148.125, and `penalty_on_data_noise_stalls_job` 379.999999001 instead of 380.
+`solution_gains_from_tolerance` is now -148.124972533 instead of -148.125, and `penalty_on_data_noise_stalls_job` 379.999998002 instead of 380.
 
 | Case | Old | New | Reason |
 |---|---:|---:|---|
