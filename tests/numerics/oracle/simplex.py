@@ -46,14 +46,19 @@ class DualSimplex:
             cost, clamped = costs.get(j, 0), min(max(values[j], lower[j]), upper[j])
             if step := (lower[j] if cost > 0 else upper[j] if cost < 0 else clamped) - values[j]:
                 self.shift_nonbasic(j, step)
+        iteration_count = 0
         while time.process_time() < self.deadline:
             steps = {i: min(max(values[i], lower[i]), upper[i]) - values[i] for i in self.tableau}
             if not any(steps.values()):
                 return sum((cost * values[j] for j, cost in costs.items()), mpq(0))
-            leaving = max(steps, key=lambda i: abs(steps[i]))
+            # Bland's rule is slower, but does not cycle.
+            iteration_count += 1
+            uses_bland = iteration_count > 10 * len(values)
+            violated = [i for i, step in steps.items() if step]
+            leaving = min(violated) if uses_bland else max(violated, key=lambda i: abs(steps[i]))
             terms, step = self.tableau[leaving], steps[leaving]
             ratios = [
-                (abs(costs.get(j, 0) / value), -abs(value), j)
+                (abs(costs.get(j, 0) / value), 0 if uses_bland else -abs(value), j)
                 for j, value in terms.items()
                 if (values[j] < upper[j] if (value > 0) == (step > 0) else values[j] > lower[j])
             ]

@@ -8,8 +8,8 @@ from differential.seeds import check_model
 from generators.kinds import generate_model, get_kind
 from oracle.mps import parse_mps
 
-# In the last ones, a start has changed the objective.
-SEEDS = [*range(250), 2091, 100_900, 101_691, 102_381]
+# The last ones have failed by a start, by a violation of 1e-17, or by cycling of the oracle.
+SEEDS = [*range(250), 287, 1752, 1967, 2091, 2717, 100_900, 101_691, 102_381]
 # Models of the kind `edge` whose answers have depended on the search.
 EDGE_PATHS = sorted(Path(__file__).parents[1].glob("cases/edge/*.mps"))
 
