@@ -116,7 +116,7 @@ pub(crate) fn refine_solution(
         let (mut objective_change, mut magnitude, mut objective_correction) = (0.0, 0.0, 0.0);
         for (&column, change) in columns.iter().zip(lp.get_column_values()) {
             let (change, cost) = (change / magnification, problem.objective[column]);
-            let value = add_change(problem, column, values[column], change, 1e-10 / magnification);
+            let value = add_change(problem, column, values[column], change, 1e-7 / magnification);
             objective_correction += cost * (change - subtract_decimals(value, values[column]));
             objective_change += cost * change;
             magnitude += (cost * change).abs();

@@ -11,9 +11,6 @@ pub(super) const ROUNDING_ERROR: f64 = 2.0 * f64::EPSILON;
 /// A larger violation is no floating-point noise, so a chain of rows may have amplified it.
 const ABSOLUTE_NOISE: f64 = 1e-14;
 const RELATIVE_NOISE: f64 = 1e-12;
-/// The rounding error of a row with terms of about 1e6. An unused penalty column would make any error look
-/// costly, and each candidate would then take an LP.
-const ORDINARY_ROUNDING_ERROR: f64 = 1e-9;
 
 pub(super) struct RowViolation {
     pub row: usize,
@@ -56,8 +53,13 @@ fn iterate_continuous_columns(problem: &Problem) -> impl Iterator<Item = usize> 
     (0..problem.column_count()).filter(|&column| !problem.is_integer[column])
 }
 
-fn find_largest_cost(component: &Problem) -> f64 {
-    component.objective.iter().fold(0.0, |largest, cost| cost.abs().max(largest))
+fn find_largest_cost(problem: &Problem, columns: impl Iterator<Item = usize>) -> f64 {
+    columns.map(|column| problem.objective[column].abs()).fold(0.0, f64::max)
+}
+
+/// Returns at least 1.
+fn find_largest_coefficient(problem: &Problem, column: usize) -> f64 {
+    problem.get_column(column).values.iter().map(|value| value.abs()).fold(1.0, f64::max)
 }
 
 /// Yields the rows with a continuous column that `values` violates, also by mere rounding error.
@@ -104,30 +106,44 @@ impl ErrorBudget {
         }
     }
 
-    /// Returns false if the mere rounding of large `values` changes the objective, directly or through a row.
+    /// Returns false if the mere rounding of `values` changes the objective, directly or through a row.
     pub fn covers_rounding(&self, component: &Problem, values: &[f64]) -> bool {
         let costs = component.objective.iter().copied().enumerate();
-        let term_error = ROUNDING_ERROR * sum_continuous_magnitudes(component, costs, values);
-        let row_errors = iterate_violations(component, values)
-            .map(|violation| violation.amount - violation.get_excess());
-        let row_error = row_errors.fold(0.0, f64::max);
-        term_error <= self.rounding_error
-            && (row_error <= ORDINARY_ROUNDING_ERROR
-                || row_error * find_largest_cost(component) <= self.rounding_error)
+        if ROUNDING_ERROR * sum_continuous_magnitudes(component, costs, values)
+            > self.rounding_error
+        {
+            return false;
+        }
+        // Only the columns between their bounds determine the duals. An unused penalty column would make
+        // every error look costly.
+        let is_basic = |column: usize| {
+            component.column_lower[column] < values[column]
+                && values[column] < component.column_upper[column]
+        };
+        let largest_cost =
+            find_largest_cost(component, (0..values.len()).filter(|&column| is_basic(column)));
+        let amplifications = Vec::from_iter((0..values.len()).map(|column| {
+            if is_basic(column) { find_largest_coefficient(component, column) } else { 0.0 }
+        }));
+        iterate_violations(component, values).all(|violation| {
+            let error = violation.amount - violation.get_excess();
+            component.get_row(violation.row).iter().all(|(column, coefficient)| {
+                let change = error / coefficient.abs().max(1.0);
+                change * amplifications[column] * largest_cost <= self.rounding_error
+            })
+        })
     }
 
-    /// Also values the violations, at the largest cost and the largest coefficient of a continuous column.
+    /// Also values the other violations, at the largest cost and the largest coefficient of a continuous column.
     pub fn covers_errors(&self, component: &Problem, values: &[f64]) -> bool {
-        let (largest_cost, mut largest_coefficient) = (find_largest_cost(component), 1.0);
-        for column in iterate_continuous_columns(component) {
-            let magnitudes = component.get_column(column).values.iter().map(|value| value.abs());
-            largest_coefficient = magnitudes.fold(largest_coefficient, f64::max);
-        }
+        let coefficients = iterate_continuous_columns(component)
+            .map(|column| find_largest_coefficient(component, column));
+        let unit_gain =
+            coefficients.fold(1.0, f64::max) * find_largest_cost(component, 0..values.len());
         let total_excess: Option<f64> = iterate_violations(component, values)
             .map(|violation| violation.is_noise().then(|| violation.get_excess()))
             .sum();
-        let is_covered =
-            |excess| excess * largest_coefficient * largest_cost <= self.violation_gain;
-        total_excess.is_some_and(is_covered) && self.covers_rounding(component, values)
+        total_excess.is_some_and(|excess| excess * unit_gain <= self.violation_gain)
+            && self.covers_rounding(component, values)
     }
 }
