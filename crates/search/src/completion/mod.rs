@@ -158,7 +158,10 @@ fn complete_component(
         false => find_nearest_point(component, &given, should_stop),
     };
     let is_optimized_first = is_small || !budget.covers_rounding(component, &given);
-    if !is_optimized_first && let Some(values) = find_nearby_point() {
+    if !is_optimized_first
+        && let Some(values) = find_nearby_point()
+        && budget.covers_rounding(component, &values)
+    {
         return Some(Vertex::from_values(values));
     }
     let values = match optimize_component(component, &given, None, should_stop) {
