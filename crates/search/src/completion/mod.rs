@@ -158,7 +158,10 @@ fn complete_component(
         false => find_nearest_point(component, &given, should_stop),
     };
     let is_optimized_first = is_small || !budget.covers_rounding(component, &given);
-    if !is_optimized_first && let Some(values) = find_nearby_point() {
+    if !is_optimized_first
+        && let Some(values) = find_nearby_point()
+        && budget.covers_rounding(component, &values)
+    {
         return Some(Vertex::from_values(values));
     }
     let values = match optimize_component(component, &given, None, should_stop) {
@@ -183,6 +186,7 @@ fn optimize_component(
     let is_converged = match &refined {
         AccurateResult::Optimal(vertex) => {
             target_gap.is_none_or(|target_gap| vertex.duality_gap <= target_gap)
+                && !vertex.has_uncertified_ray
                 && has_only_rounding_error(component, &vertex.values)
         }
         result => matches!(result, AccurateResult::Infeasible),
