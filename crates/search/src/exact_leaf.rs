@@ -56,8 +56,12 @@ fn submit_result(shared: &Shared, result: AccurateResult) -> bool {
         }
         AccurateResult::Infeasible => true,
         AccurateResult::Unbounded(values) => {
-            let is_feasible = shared.submit_original_solution(values) != Submission::Rejected;
-            shared.emit_event(SearchEvent::Unbounded { is_feasible });
+            let is_feasible = shared.submit_original_solution(values) != Submission::Rejected
+                || shared.lock_state().incumbent_objective.is_some();
+            // A stop interrupts the completion.
+            if !shared.is_finished() {
+                shared.emit_event(SearchEvent::Unbounded { is_feasible });
+            }
             false
         }
         AccurateResult::Undecided => false,

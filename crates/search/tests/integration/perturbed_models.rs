@@ -109,6 +109,6 @@ fn moved_sides_give_the_exact_result() {
 
 #[test]
 fn nearly_parallel_rows_give_the_exact_result() {
-    let regression_seeds = [1834, 6124, 7944, 12_144, 15_499, 17_949, 20_879, 29_989];
+    let regression_seeds = [1834, 5775, 6124, 7944, 12_144, 15_499, 17_949, 20_879, 29_989];
     check_models(Perturbation::NearlyParallelRows, &regression_seeds);
 }
