@@ -45,9 +45,7 @@ pub use prepare::{PrepareOptions, Prepared, prepare, prepare_with_blocks};
 pub use search_pool::SearchPool;
 pub use settings::Settings;
 use shunter_propagate as domain;
-pub use solve::{
-    SolveOptions, SolveResult, SolveStatus, solve, solve_small_problem, solve_until_stopped,
-};
+pub use solve::{SolveOptions, SolveResult, SolveStatus, solve};
 pub use sub_mip::presolve_proof;
 pub use task_context::run_with_task_context;
 pub use witness::Witness;

@@ -1,32 +1,16 @@
-//! Solves a problem in this process, without a ledger: for penalty trials, tests and engine benchmarks.
+//! Solves a problem in this process, without a ledger: for tests and engine benchmarks.
 
 use std::{
-    cell::Cell,
     sync::{Arc, atomic::AtomicBool, mpsc},
     time::{Duration, Instant},
 };
 
-use rustix::time::{ClockId, clock_gettime};
 use shunter_model::Problem;
 use shunter_policy::{Policy, get_report_interval};
-use shunter_relax::Simplex;
 use shunter_task::Job;
 use shunter_tree::{CutoffRule, Frontier, Leaf, LeafId, Statistics, SubtreeNode};
 
-use crate::{
-    PoolConfig, PrepareOptions, SearchEvent, SearchPool, Settings,
-    pool::{Shared, THREAD_STACK_BYTES, run_thread},
-    prepare,
-    root::process_root,
-};
-
-/// The estimated microseconds for a unit of work in an exact proof.
-const PROOF_UNIT_WORK: f64 = 0.1;
-/// A search also ends after this multiple of its work limit in processor time, in case the estimate omits a loop.
-const MAX_SLOWDOWN: f64 = 20.0;
-const MIN_CPU_LIMIT_SECONDS: f64 = 10.0;
-const POLLS_PER_CLOCK_READ: u64 = 256;
-const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);
+use crate::{PoolConfig, PrepareOptions, SearchEvent, SearchPool, Settings, prepare};
 
 /// The options of [`solve`]. Objective values are those of the minimization problem.
 #[derive(Clone, Debug)]
@@ -84,15 +68,6 @@ pub struct SolveResult {
 
 /// Presolves and searches `problem`, which is exact data, on a [`SearchPool`].
 pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
-    solve_until_stopped(problem, options, &|| false)
-}
-
-/// As [`solve`]. Once `should_stop` is true, the search ends as at its time limit.
-pub fn solve_until_stopped(
-    problem: &Problem,
-    options: &SolveOptions,
-    should_stop: &dyn Fn() -> bool,
-) -> SolveResult {
     let start = Instant::now();
     let SolveOptions { thread_count, is_counting, gap, objective_limit, .. } = *options;
     let prepare_options = PrepareOptions { is_counting };
@@ -132,7 +107,7 @@ pub fn solve_until_stopped(
     let mut result = SolveResult::create_unfinished();
     let time_limit = options.time_limit.unwrap_or(Duration::MAX);
     let (mut policy, mut report_at) = (Policy::new(Duration::ZERO), get_report_interval(1));
-    while start.elapsed() < time_limit && !should_stop() {
+    while start.elapsed() < time_limit {
         let now = start.elapsed();
         if now >= report_at {
             report_at = now + get_report_interval(1);
@@ -166,82 +141,6 @@ pub fn solve_until_stopped(
         pool.with_frontier(|frontier| result.conclude_search(frontier, rule));
     }
     result
-}
-
-/// Returns an optimum that one thread proves within `remaining_work`, in estimated microseconds, and
-/// deducts the work that it spends. It ends soon after `should_stop` is true.
-pub fn solve_small_problem(
-    problem: &Problem,
-    remaining_work: &mut f64,
-    should_stop: &dyn Fn() -> bool,
-) -> Option<Vec<f64>> {
-    let work_limit = Some(*remaining_work).filter(|&work| work > 0.0)?;
-    let original = problem.clone();
-    let options = PrepareOptions { is_counting: false };
-    let prepared = Arc::new(prepare(&original, &options, &AtomicBool::new(false)));
-    let rule = CutoffRule { lattice: prepared.get_lattice(), ..CutoffRule::default() };
-    let SolveOptions { thread_count, seed, settings, max_open_node_count, .. } =
-        SolveOptions::default();
-    // The cut loop charges its work only at its end.
-    let settings = Settings { limits_cut_work: true, ..settings };
-    let config = PoolConfig {
-        job: None,
-        original,
-        prepared,
-        cutoff_rule: rule,
-        thread_count,
-        seed,
-        settings,
-        max_open_node_count,
-    };
-    let ((event_sender, events), (work_sender, spent_work)) = (mpsc::channel(), mpsc::channel());
-    let shared = Shared::new(config, Box::new(move |event| _ = event_sender.send(event)));
-    shared.update_state(|state| {
-        state.jobs.push_back(Box::new(process_root));
-        add_root_leaf(&mut state.frontier);
-    });
-    let thread_shared = shared.clone();
-    let run_search = move || _ = work_sender.send(run_limited_search(&thread_shared, work_limit));
-    std::thread::Builder::new().stack_size(THREAD_STACK_BYTES).spawn(run_search).ok()?;
-    *remaining_work -= loop {
-        match spent_work.recv_timeout(STOP_POLL_INTERVAL) {
-            Ok(work) => break work,
-            Err(mpsc::RecvTimeoutError::Timeout) if !should_stop() => {}
-            Err(_) => {
-                shared.update_state(|state| state.is_stopped = true);
-                return None;
-            }
-        }
-    };
-    let mut result = SolveResult::create_unfinished();
-    events.try_iter().for_each(|event| _ = result.apply_event(event));
-    if result.status == SolveStatus::TimeLimit {
-        result.conclude_search(&mut shared.lock_state().frontier, rule);
-    }
-    let is_optimal = result.status == SolveStatus::Optimal;
-    result.values.filter(|_| is_optimal).map(|values| values.to_vec())
-}
-
-/// Returns the work spent. The calling thread must be a new one.
-fn run_limited_search(shared: &Arc<Shared>, work_limit: f64) -> f64 {
-    let get_proof_work = || PROOF_UNIT_WORK * Simplex::get_thread_proof_work() as f64;
-    let cpu_limit_seconds = (MAX_SLOWDOWN * 1e-6 * work_limit).max(MIN_CPU_LIMIT_SECONDS);
-    let (poll_count, is_stalled) = (Cell::new(0_u64), Cell::new(false));
-    let should_stop = || {
-        if poll_count.replace(poll_count.get() + 1).is_multiple_of(POLLS_PER_CLOCK_READ) {
-            is_stalled
-                .set(clock_gettime(ClockId::ThreadCPUTime).tv_sec as f64 >= cpu_limit_seconds);
-        }
-        get_proof_work() > work_limit || is_stalled.get()
-    };
-    let work = run_thread(shared, work_limit, &should_stop) + get_proof_work();
-    tracing::debug!(
-        work,
-        proof_work = get_proof_work(),
-        is_stalled = is_stalled.get(),
-        "trial ended"
-    );
-    work
 }
 
 pub(crate) fn add_root_leaf(frontier: &mut Frontier) {

@@ -1,7 +1,7 @@
 //! The last step of a certification: the reduced costs that rounding error hides are enclosed, or computed
 //! exactly.
 
-use std::{cell::Cell, collections::HashSet};
+use std::collections::HashSet;
 
 use shunter_model::Problem;
 
@@ -22,10 +22,6 @@ const RAY_TOLERANCE: f64 = 1e-9;
 /// attempt proves nothing, so the node is split.
 const WORK_PER_SKIPPED_ATTEMPT: usize = 20_000;
 
-thread_local! {
-    static PROOF_WORK: Cell<usize> = const { Cell::new(0) };
-}
-
 /// Returns a key that a column shares only with its copies and their negations, cost included.
 fn encode_unsigned_column(problem: &Problem, column: usize, cost_factor: f64) -> Vec<(usize, u64)> {
     let entries = problem.get_column(column);
@@ -35,11 +31,6 @@ fn encode_unsigned_column(problem: &Problem, column: usize, cost_factor: f64) ->
 }
 
 impl Simplex {
-    /// Returns the work of all exact proofs on the calling thread, which the estimated cycles omit.
-    pub fn get_thread_proof_work() -> usize {
-        PROOF_WORK.get()
-    }
-
     /// Returns the bound of the repaired duals after an enclosure for the free columns, which no
     /// repair can give a safe sign.
     pub(super) fn certify_free_columns(&mut self) -> CertifiedBound {
@@ -83,7 +74,6 @@ impl Simplex {
         }
         let mut remaining_work = WORK_LIMIT;
         let bound = prove(self, &mut remaining_work).unwrap_or(CertifiedBound::TRIVIAL);
-        PROOF_WORK.set(PROOF_WORK.get() + (WORK_LIMIT - remaining_work));
         if !bound.reaches(target) {
             self.skipped_proof_count = (WORK_LIMIT - remaining_work) / WORK_PER_SKIPPED_ATTEMPT;
         }

@@ -206,8 +206,8 @@ impl ConflictSearch<'_> {
             tracing::debug!(pass_size, row_count = ray.len(), is_certified, "conflict search");
             let Progress { primal_objective, dual_objective, .. } = solver.get_progress();
             if !is_certified && dual_objective <= 0.1 * primal_objective {
-                // The violation is heading for 0, or the conflict is too large for these passes.
-                return certified_ray;
+                // The violation is heading for 0, or the conflict is too large or too slight for these passes.
+                return self.find_ray_in_prefix(&ray[..ray.len().min(pass_size)]).or(certified_ray);
             }
             if is_certified {
                 certified_ray = Some(ray.clone());
@@ -311,6 +311,29 @@ mod tests {
     fn conflict_starts_with_the_fleet_rows() {
         let rows = find_conflict(&build_fleet_problem(1400.0), 1, &|| false).unwrap();
         assert!(rows[..2].iter().all(|&row| row >= 3000));
+    }
+
+    #[test]
+    fn slight_shortage_is_found_beside_independent_rows() {
+        let (mut builder, demands) =
+            (ProblemBuilder::default(), [90_768.1, 254_656.0, 105_728.0, 81_846.0]);
+        let flows = [(); 3]
+            .map(|()| demands.map(|_| (builder.add_column(1.0, 0.0, f64::INFINITY, false), 1.0)));
+        for entries in flows {
+            builder.add_row(f64::NEG_INFINITY, 177_666.0, entries);
+        }
+        for (index, demand) in demands.into_iter().enumerate() {
+            builder.add_row(demand, demand, flows.map(|entries| entries[index]));
+        }
+        for _ in 0..5000 {
+            let entries = [1.0, 2.0].map(|value| (builder.add_column(0.0, 0.0, 1.0, true), value));
+            builder.add_row(1.0, f64::INFINITY, entries);
+        }
+        let search =
+            ConflictSearch { problem: &builder.build(), thread_count: 1, should_stop: &|| false };
+        let mut rows = list_rows(&search.find_elastic_ray().unwrap());
+        rows.sort_unstable();
+        assert_eq!(rows, Vec::from_iter(0..7));
     }
 
     #[test]
