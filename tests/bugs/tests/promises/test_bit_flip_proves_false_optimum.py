@@ -14,7 +14,8 @@ from pathlib import Path
 import pytest
 
 from support.base import wait_until
-from support.command_cluster import Cluster, require_success, run_shunter
+from support.cluster import Cluster
+from support.commands import require_success, run_shunter
 
 ROUND_COUNT = 4
 
@@ -55,7 +56,7 @@ def test_bit_flip_proves_false_optimum(directory, is_control, worker_count):
         job_id, corrupt_bounds = cluster.submit_job(path), []
 
         def flip_bits():
-            job = cluster.run_command("status", job_id)
+            job = cluster.try_command("status", job_id)
             assert job["status"] == "running", job
             if job["gap"] is None or job["gap"] > 0.4:
                 return False
