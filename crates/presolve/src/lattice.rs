@@ -63,10 +63,11 @@ pub fn find_objective_lattice(
         .then(|| ObjectiveLattice { step, offset: problem.objective_offset + shift.get_value() })
 }
 
-/// Returns the lattice of all integers, if the objective is an integer at each integer point.
+/// Returns the lattice with a step of 1, if the costs sum to an integer at each integer point.
 pub(crate) fn find_integer_lattice(problem: &Problem) -> Option<ObjectiveLattice> {
     let mut costs = problem.objective.iter().zip(&*problem.is_integer);
-    (is_integer(problem.objective_offset)
-        && costs.all(|(&cost, &is_integral)| cost == 0.0 || is_integral && is_integer(cost)))
-    .then_some(ObjectiveLattice { step: 1.0, offset: 0.0 })
+    let offset = if is_integer(problem.objective_offset) { 0.0 } else { problem.objective_offset };
+    costs
+        .all(|(&cost, &is_integral)| cost == 0.0 || is_integral && is_integer(cost))
+        .then_some(ObjectiveLattice { step: 1.0, offset })
 }

@@ -63,6 +63,14 @@ fn count_keeps_a_row_whose_rounding_error_spans_an_integer() {
 }
 
 #[test]
+fn fractional_offset_beside_a_large_fixed_cost_keeps_a_lattice() {
+    let text =
+        "min; 10 x + 10 y + 1234.56; st; x + y >= 1; bounds; x = 2000000000003; general; x y";
+    let lattice = run_presolve(text, Mode::Full).unwrap().lattice.unwrap();
+    assert_eq!((lattice.step, lattice.offset), (1.0, 1234.56));
+}
+
+#[test]
 fn nearly_redundant_rows_and_bounds_still_bind() {
     for (text, expected) in [
         ("min; -1e6 x - 2e6 y; st; x + y <= 1.9999999995; bounds; x <= 1; y <= 1", -2999999.9995),
