@@ -2,8 +2,6 @@
 //!
 //! They are the same code as in a cluster, joined by an in-memory network, so no port is open.
 
-mod inherited_proof;
-
 use std::{
     fs::Permissions,
     num::NonZeroUsize,
@@ -23,7 +21,6 @@ use shunter_transport::{ClusterId, Endpoint, Member, MemoryNetwork, Role, run_bl
 use shunter_worker::{SolverBackend, run_worker};
 use tokio_util::sync::CancellationToken;
 
-use self::inherited_proof::check_inherited_proof;
 use crate::{
     CommandResult,
     arguments::{ResultArguments, SolveArguments},
@@ -74,35 +71,15 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
     let create_stop_error = || ApiError::failed("interrupted before the solve started");
     let (submission, (coordinator, service)) =
         stop.run_until_cancelled(startup).await.ok_or_else(create_stop_error)??;
-    let repetition = (!directory.is_temporary).then(|| submission.clone());
     let stop_timeout = async {
         stop.cancelled().await;
         tokio::time::sleep(SUBMIT_STOP_TIMEOUT).await;
     };
-    let submit = async {
-        let job = submit_or_resume(&service, submission, &directory.path, output).await?;
-        // The solution file must not get a stored solution that the upgrade refuses.
-        let cancel_on_stop = async {
-            stop.cancelled().await;
-            service.cancel_job(&job.job_id, None).await
-        };
-        tokio::select! {
-            biased;
-            result = service.upgrade_running_job() => result?,
-            result = cancel_on_stop, if job.objective.is_none() => return result,
-        }
-        service.spawn_job_upgrades();
-        Ok(job)
-    };
-    let mut job = tokio::select! {
+    let submit = submit_or_resume(&service, submission, &directory.path, output);
+    let job = tokio::select! {
         job = run_until_replica_fails(&coordinator, submit) => job?,
         () = stop_timeout => return Err(create_stop_error()),
     };
-    if let Some(submission) = repetition {
-        let solve = (&service, &*directory.path);
-        let check = check_inherited_proof(solve, job, submission, &arguments, stop.clone(), output);
-        job = run_until_replica_fails(&coordinator, check).await?;
-    }
     print_warnings(&job.warnings);
     if job.options.audit && directory.is_temporary {
         print_notice(
@@ -300,6 +277,10 @@ async fn submit_or_resume(
         )),
         _ => error,
     })?;
+    if job.job_id != previous.job_id {
+        // It is the successor of a retired job.
+        return Ok(job);
+    }
     let options = &submission.options;
     let has_search_left = job.is_resumable || !job.status.is_finished();
     let is_gap_too_large = job.status == JobState::GapLimit && job.gap > Some(options.gap);

@@ -72,7 +72,6 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
         .filter(|member| member.id == id)
         .for_each(|member| member.address = address.clone());
     let service = Service::new(coordinator.clone(), members);
-    service.spawn_job_upgrades();
     tokio::spawn(service.clone().log_job_events());
     tokio::spawn(server.serve_requests(service));
     tracing::info!(

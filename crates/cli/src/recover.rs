@@ -3,10 +3,10 @@
 use std::{path::Path, sync::Arc};
 
 use serde::Serialize;
-use shunter_api::{describe_job, format_solution};
+use shunter_api::{describe_job, format_solution, judge_converted_job};
 use shunter_client::{ApiError, ErrorCode, JobStatus, format_objective};
 use shunter_coordinator::LedgerMachine;
-use shunter_ledger::{BlobHash, JobRecord};
+use shunter_ledger::{BlobHash, ConversionVerdict, JobRecord};
 use shunter_model::Array;
 use shunter_protocol::decode_incumbent;
 use shunter_reformulate::JobModel;
@@ -66,11 +66,19 @@ pub async fn recover_replica(arguments: RecoverArguments, output: Output) -> Com
     let mut warnings = vec![STALENESS_WARNING.to_owned()];
     warnings.extend(offline.is_damaged.then(|| DAMAGE_WARNING.to_owned()));
     warnings.extend(offline.may_be_truncated.then(|| TRUNCATION_WARNING.to_owned()));
-    let jobs = offline.state.0.iter_jobs().map(|job| describe_job(&job.record));
-    let jobs = jobs.collect::<Result<Vec<_>, _>>()?;
+    let mut records = Vec::from_iter(offline.state.0.iter_jobs().map(|job| job.record.clone()));
+    for record in records.iter_mut().filter(|record| record.is_unchecked()) {
+        let verdict = (load_job_data(&offline, record).await)
+            .and_then(|(model_blob, values)| judge_converted_job(record, model_blob, values));
+        record.apply_verdict(
+            verdict.unwrap_or(ConversionVerdict::Retire { is_model_reusable: false }),
+        );
+    }
+    let jobs = records.iter().map(describe_job).collect::<Result<Vec<_>, _>>()?;
     let (job, text) = match &arguments.solution {
         Some(path) => {
-            let (job, text) = extract_solution(&offline, arguments.job.as_deref(), path).await?;
+            let (job, text) =
+                extract_solution(&offline, &records, arguments.job.as_deref(), path).await?;
             (Some(job), text)
         }
         None => (None, format!("History {}\n{}", offline.history_id, describe_jobs(&jobs))),
@@ -99,28 +107,38 @@ pub async fn recover_replica(arguments: RecoverArguments, output: Output) -> Com
     output.print_result(&result, &text)
 }
 
-async fn extract_solution(
+/// Returns the model blob of `record`, and the values of its solution.
+async fn load_job_data(
     offline: &OfflineState<LedgerMachine>,
-    job_id: Option<&str>,
-    path: &Path,
-) -> Result<(JobStatus, String), ApiError> {
-    let is_selected = |record: &&JobRecord| job_id.is_none_or(|id| id == record.id.to_string());
-    let (record, incumbent) = (offline.state.0.iter_jobs().rev().map(|job| &job.record))
-        .filter(is_selected)
-        .find_map(|record| Some((record, record.get_best_solution()?)))
-        .ok_or_else(|| {
-            let subject = job_id.map_or("any job".to_owned(), |id| format!("job {id}"));
-            let message = format!("this replica has no solution of {subject}; try another replica");
-            ApiError::new(ErrorCode::NoSolution, message)
-        })?;
+    record: &JobRecord,
+) -> Result<(Array<u8>, Option<Vec<f64>>), ApiError> {
     let load_blob = async |hash: BlobHash| offline.get_blob(hash.0).await.map_err(ApiError::failed);
     let model_blob = Array::from_owner(load_blob(record.spec.model).await?);
-    let model = JobModel::decode_blob(model_blob).map_err(ApiError::failed)?;
+    let Some(incumbent) = record.get_best_solution() else { return Ok((model_blob, None)) };
     let base = match incumbent.base_blob {
         Some(hash) => Some(load_blob(hash).await?),
         None => None,
     };
-    let values = decode_incumbent(incumbent, base.as_deref()).map_err(ApiError::failed)?;
+    Ok((model_blob, Some(decode_incumbent(incumbent, base.as_deref()).map_err(ApiError::failed)?)))
+}
+
+async fn extract_solution(
+    offline: &OfflineState<LedgerMachine>,
+    records: &[JobRecord],
+    job_id: Option<&str>,
+    path: &Path,
+) -> Result<(JobStatus, String), ApiError> {
+    let is_selected = |record: &&JobRecord| job_id.is_none_or(|id| id == record.id.to_string());
+    let record =
+        (records.iter().filter(is_selected).rfind(|record| record.get_best_solution().is_some()))
+            .ok_or_else(|| {
+            let subject = job_id.map_or("any job".to_owned(), |id| format!("job {id}"));
+            let message = format!("this replica has no solution of {subject}; try another replica");
+            ApiError::new(ErrorCode::NoSolution, message)
+        })?;
+    let (model_blob, values) = load_job_data(offline, record).await?;
+    let model = JobModel::decode_blob(model_blob).map_err(ApiError::failed)?;
+    let values = values.expect("the record has a solution");
     write_file(path, format_solution(&model, record, &values)?.as_bytes())?;
     let job = describe_job(record)?;
     let text = format!(

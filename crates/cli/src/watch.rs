@@ -120,7 +120,6 @@ impl<'a> JobWatcher<'a> {
             && let Some((objective, bound)) = job.objective.zip(job.bound)
             && (objective - bound).abs() <= limit
             && !job.status.is_finished()
-            && !job.is_bound_inherited
         {
             job = source.request_cancellation(&self.job_id).await?;
         }

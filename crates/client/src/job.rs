@@ -34,7 +34,6 @@ pub struct JobOptions {
     /// Retain the refinements for the audit export.
     pub audit: bool,
     pub seed: u64,
-    // A client of version 0.1.0 refuses a status with unknown options, so unused ones are omitted.
     /// `PATTERN[=PENALTY]`: the matching rows may be violated, at this penalty per unit. Without one, their
     /// total violation is minimized before the objective.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -105,6 +104,8 @@ pub enum JobState {
     InfeasibleOrUnbounded,
     Counted,
     Failed,
+    /// An earlier version ended the job with a proof that may be wrong. See `earlier_result`.
+    Unverified,
 }
 
 impl JobState {
@@ -204,6 +205,16 @@ impl std::fmt::Display for StartReport {
     }
 }
 
+/// What an earlier version reported for a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct EarlierResult {
+    pub status: JobState,
+    pub bound: Option<f64>,
+    #[schema(value_type = Option<u64>)]
+    pub solution_count: Option<u128>,
+    pub detail: Option<String>,
+}
+
 /// The committed state of a job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct JobStatus {
@@ -231,9 +242,9 @@ pub struct JobStatus {
     pub last_improvement_at: Option<Timestamp>,
     /// Above 0 only for a job that an earlier version searched, whose result may then be wrong.
     pub uncertified_bound_count: u64,
-    /// Present and true while `bound` rests on the search of an earlier version.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_bound_inherited: bool,
+    /// Present for a retired job of an earlier version. These values are not proven.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier_result: Option<EarlierResult>,
     pub quarantined_leaf_count: u64,
     /// Running time, which the time limit applies to.
     pub elapsed_seconds: f64,
@@ -247,7 +258,7 @@ pub struct JobStatus {
     pub submitted_at: Timestamp,
     #[schema(value_type = Option<String>, format = DateTime)]
     pub finished_at: Option<Timestamp>,
-    /// The job stopped with an open tree, which `resume` continues.
+    /// The job stopped with an open tree, which `resume` continues. For a retired job, it starts a successor.
     pub is_resumable: bool,
     /// The current options, after updates.
     pub options: JobOptions,

@@ -27,8 +27,8 @@ pub use failover::{HttpTransport, build_base_url};
 pub use format::{format_count, format_duration, format_gap, format_objective};
 pub use identity::format_job_identity;
 pub use job::{
-    JobHistory, JobList, JobOptions, JobSolution, JobState, JobStatus, JobUpdate, ModelSummary,
-    Outage, ProgressPoint, StartMatch, StartOutcome, StartReport, UtilizationPoint,
+    EarlierResult, JobHistory, JobList, JobOptions, JobSolution, JobState, JobStatus, JobUpdate,
+    ModelSummary, Outage, ProgressPoint, StartMatch, StartOutcome, StartReport, UtilizationPoint,
 };
 pub use levels::LevelStatus;
 pub use plan::{JobConflict, JobViolations, PlanSummary, ViolatedRow};

@@ -23,8 +23,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    LedgerMachine, LedgerReplica, MarkKey, audit_archives, blob_cells::BlobCells, connections,
-    lost_blobs, served_blobs::ServedBlobs, term,
+    LedgerMachine, LedgerReplica, MarkKey, audit_archives, blob_cells::BlobCells, cluster_version,
+    connections, lost_blobs, served_blobs::ServedBlobs, term,
 };
 
 /// The model, the presolved model, a solution base and a starting solution.
@@ -117,6 +117,7 @@ impl Coordinator {
             config.scheduler.failure_timeout = Duration::ZERO;
         }
         let boot_id = config.replica.seed;
+        let endpoint = config.replica.endpoint.clone();
         let replica = Replica::start(config.replica, LedgerMachine::default()).await?;
         let shared = Shared {
             boot_id,
@@ -137,6 +138,8 @@ impl Coordinator {
         coordinator.spawn_task(connections::accept_workers(coordinator.clone()));
         coordinator.spawn_task(audit_archives::archive_audit_logs(coordinator.clone()));
         coordinator.spawn_task(lost_blobs::fail_jobs_with_lost_blobs(coordinator.clone()));
+        coordinator
+            .spawn_task(cluster_version::raise_cluster_version(coordinator.clone(), endpoint));
         coordinator.spawn_task(term::run_terms(coordinator.clone()));
         coordinator.spawn_task(coordinator.clone().publish_changes());
         Ok(coordinator)
@@ -162,23 +165,15 @@ impl Coordinator {
     ) -> impl Future<Output = Result<Reply, CoordinatorError>> + Send + use<> {
         let clock = self.read_job_clock();
         let unix_ms = (self.shared.wall_clock)();
-        if self.read_local(|ledger| ledger.may_have_unmarked_jobs) {
-            let action = Action::MarkInheritedJobs;
-            drop(self.replica.propose(Command {
-                unix_ms,
-                clocks: Vec::from_iter(clock),
-                run_id,
-                action,
-            }));
-        }
+        let version_check = self.read_local(|ledger| ledger.check_cluster_version(&action));
         let append = |run_id, action| {
             self.replica.propose(Command { unix_ms, clocks: Vec::from_iter(clock), run_id, action })
         };
         let commit = self.check_rollback().map(|()| {
             drop(self.find_term_action().map(|action| append(None, action)));
-            append(run_id, action)
+            version_check.map(|()| append(run_id, action))
         });
-        async move { Ok(commit?.await??) }
+        async move { Ok(commit??.await??) }
     }
 
     /// Returns the running time of the running job, which is ahead of the committed one.

@@ -122,13 +122,7 @@ impl Coordinator {
         };
         let (base_blob, difference) = self.encode_difference(base_blob, &values).await?;
         let column_count = values.len();
-        Ok(Ok(Incumbent {
-            objective,
-            column_count,
-            base_blob,
-            difference,
-            is_exactly_feasible: true,
-        }))
+        Ok(Ok(Incumbent { objective, column_count, base_blob, difference }))
     }
 
     pub async fn get_solution_values(

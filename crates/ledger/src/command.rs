@@ -5,7 +5,7 @@ use shunter_policy::TaskKind;
 use shunter_tree::{LeafId, ObjectiveLattice, Refinement, Statistics};
 
 use crate::{
-    AuditArchive, BlobHash, Incumbent, JobId, JobStatus, JobUpgrade, LevelSwitch, Operation,
+    AuditArchive, BlobHash, ConversionVerdict, Incumbent, JobId, JobStatus, LevelSwitch, Operation,
     Outage, Request, Rollback, RootPart, RunId, StartOutcome, WorkerId,
 };
 
@@ -62,8 +62,6 @@ pub enum Action {
         job: JobId,
         tree_epoch: u64,
     },
-    /// As [`Self::CommitSolution`], unless the solution undercuts the bound.
-    CommitInexactSolution(JobId, Incumbent),
     /// A client's write.
     Request(Box<Request>),
     /// Applies only to the audit log of the tree of `tree_epoch`.
@@ -72,11 +70,8 @@ pub enum Action {
         tree_epoch: u64,
         archive: AuditArchive,
     },
-    /// From this entry on, no job of rule version 0 ends with a proof before its upgrade.
-    MarkInheritedJobs,
-    /// Returns such a job to its state before presolve. It keeps its solution, and withdraws its bound and count.
-    DiscardInheritedSearch(JobId),
-    UpgradeJob(JobId, JobUpgrade),
+    JudgeConvertedJob(JobId, ConversionVerdict),
+    RaiseClusterVersion(u32),
     /// Changes no job. It copies a blob that an override had found on no replica to all of them.
     ReplicateBlob(BlobHash),
     /// Precedes the other commands of a leader's term, with the random id of that term.
@@ -165,8 +160,6 @@ pub enum Reply {
     Submitted(JobId),
     /// A presolve result, solution, root state or restart was not taken: there is an earlier or a better one.
     Ignored,
-    /// The solution was not taken, because it is this much better than the bound.
-    BelowBound(f64),
     /// One outcome for each batch.
     Refined(Vec<RefinementOutcome>),
 }
@@ -203,6 +196,12 @@ pub enum LedgerError {
     BoundRefuted(JobId),
     #[error("job {0} has switched to another objective level")]
     LevelSwitched(JobId),
+    #[error("job {0} of an earlier version does not change; `shunter resume` starts a successor")]
+    ConvertedJob(JobId),
+    #[error(
+        "this operation needs cluster version {required}, and the cluster has {current}; upgrade all coordinators"
+    )]
+    ClusterVersionTooLow { required: u32, current: u32 },
     /// The leader's refusal of a request. `code` is opaque to the ledger.
     #[error("{message}")]
     Refused { code: String, message: String },
@@ -218,13 +217,10 @@ impl Command {
         match &self.action {
             Action::Request(request) => request.operation.list_blobs(),
             Action::Prepare(_, Preparation::Presolved { blob, .. }) => vec![*blob],
-            Action::CommitSolution(_, incumbent) | Action::CommitInexactSolution(_, incumbent) => {
-                incumbent.list_blobs()
-            }
+            Action::CommitSolution(_, incumbent) => incumbent.list_blobs(),
             Action::RaiseBound(_, bound) => Vec::from_iter(bound.certificate),
             Action::CommitRoot(_, _, part) => vec![part.blob],
             Action::ArchiveAudit { archive, .. } => vec![archive.blob],
-            Action::UpgradeJob(_, upgrade) => vec![upgrade.model],
             Action::CommitGuidedSolution(_, solution) => solution.list_blobs(),
             Action::SwitchLevel(_, switch) => switch.list_blobs(),
             Action::ReplicateBlob(hash) => vec![*hash],

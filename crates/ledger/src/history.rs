@@ -60,10 +60,6 @@ impl History {
         indices.filter(is_candidate).min_by_key(get_span).expect("the larger group is not empty")
     }
 
-    pub(crate) fn clear_bounds(&mut self) {
-        self.points.iter_mut().for_each(|point| point.bound = f64::NEG_INFINITY);
-    }
-
     pub(crate) fn record_outage(&mut self, outage: Outage) {
         if self.outages.len() == OUTAGE_LIMIT {
             self.outages.remove(0);

@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use shunter_defects::{Defect, is_enabled};
-use shunter_tree::{
-    Cutoff, CutoffRule, LeafId, Refinement, Subtree, SubtreeNode, is_bound_undercut,
-};
+use shunter_tree::{Cutoff, CutoffRule, LeafId, Refinement, Subtree, SubtreeNode};
 
 use crate::{
     AuditLog, BlobHash, Conflict, History, HistoryPoint, Incumbent, JobChange, JobClock, JobId,
@@ -109,7 +107,7 @@ impl Job {
         let own = &self.record.spec;
         let is_same_model = match self.submission_hash {
             Some(hash) => submission_hash == Some(hash),
-            None => self.record.get_version_0_model().unwrap_or(own.model) == spec.model,
+            None => own.model == spec.model,
         };
         let get_rules = |spec: &JobSpec| (spec.options.objective_limit, spec.options.is_counting);
         let lacks_audit = spec.options.is_audited && !own.options.is_audited;
@@ -182,7 +180,6 @@ impl Job {
             return Reply::Ignored;
         }
         match preparation {
-            _ if self.record.needs_upgrade() => return Reply::Ignored,
             Preparation::Presolved { blob, lattice } => {
                 (self.record.presolved_blob, self.record.lattice) = (Some(blob), lattice);
                 self.tree = self.get_root_id().map(OpenTree::new);
@@ -209,16 +206,14 @@ impl Job {
         self.record.has_unbounded_ray || self.record.get_cutoff_rule().admits_objective(objective)
     }
 
-    /// As [`Self::commit_solution`], unless the solution undercuts the bound.
-    pub(crate) fn commit_inexact_solution(&mut self, solution: Incumbent, unix_ms: u64) -> Reply {
-        let record = &self.record;
-        match is_bound_undercut(record.bound, solution.objective) && !record.needs_upgrade() {
-            true => Reply::BelowBound(record.bound - solution.objective),
-            false => self.commit_solution(solution, unix_ms),
+    pub(crate) fn commit_solution(&mut self, mut solution: Incumbent, unix_ms: u64) -> Reply {
+        // No exact point is below the bound, so an objective slightly below it has a rounding error.
+        let bound = self.record.bound;
+        if solution.objective < bound
+            && !self.record.get_cutoff_rule().refutes_bound(solution.objective, bound)
+        {
+            solution.objective = bound;
         }
-    }
-
-    pub(crate) fn commit_solution(&mut self, solution: Incumbent, unix_ms: u64) -> Reply {
         let is_admitted = self.admits_objective(solution.objective);
         let (record, objective) = (&mut self.record, solution.objective);
         let is_better = objective < record.get_objective().unwrap_or(f64::INFINITY);
@@ -228,26 +223,12 @@ impl Job {
         record.incumbent = Some(solution);
         record.last_improvement_unix_ms = Some(unix_ms);
         self.discard_later_levels();
-        let record = &self.record;
-        if record.inheritance.is_some_and(|stored| is_bound_undercut(stored.bound, objective)) {
-            self.withdraw_inherited_results();
-        }
-        let record = &mut self.record;
-        let undercut = record.bound - objective;
-        if record.needs_upgrade()
-            && (is_bound_undercut(record.bound, objective)
-                || matches!(record.status, JobStatus::Infeasible | JobStatus::Cutoff))
-        {
-            self.discard_refuted_search(unix_ms);
-        } else if record.is_bound_refuted() {
+        if self.record.is_bound_refuted() {
+            let undercut = bound - objective;
             let message = format!(
-                "internal error: an exactly feasible solution is {undercut:e} better than the proven bound"
+                "internal error: a feasible solution is {undercut:e} better than the proven bound"
             );
             self.fail_job(message, unix_ms);
-        } else if is_bound_undercut(record.bound, objective) {
-            record.message = Some(format!(
-                "the solution uses the feasibility tolerance, and is {undercut:e} better than the bound on exactly feasible points"
-            ));
         }
         Reply::Done
     }
@@ -346,20 +327,6 @@ impl Job {
         Reply::Done
     }
 
-    /// Discards the presolve result and all that rests on it. Only the solution stays.
-    pub(crate) fn discard_search(&mut self) {
-        let record = &mut self.record;
-        (record.presolved_blob, record.lattice, record.message) = (None, None, None);
-        (record.bound, record.solution_count) = (f64::NEG_INFINITY, 0);
-        (record.open_node_count, record.quarantined_leaf_count) = (0, 0);
-        (record.has_unbounded_ray, record.statistics.uncertified_bound_count) = (false, 0);
-        record.epoch += 1;
-        (self.tree, self.lowest_cutoff) = (None, f64::INFINITY);
-        self.root = RootState { tree_epoch: self.root.tree_epoch + 1, ..RootState::default() };
-        self.quarantined_leaves.clear();
-        self.audit_log = AuditLog::default();
-    }
-
     pub(crate) fn quarantine_leaves(&mut self, ids: Vec<LeafId>) {
         if let Some(tree) = &self.tree {
             self.quarantined_leaves.extend(ids.into_iter().filter(|&id| tree.is_open(id)));
@@ -384,9 +351,6 @@ impl Job {
         }
         if self.record.solution_count == u128::MAX {
             return self.fail_job("the solution count exceeds 2^128 - 2".into(), unix_ms);
-        }
-        if self.record.needs_upgrade() {
-            self.settle_inherited_search(self.find_final_status(unix_ms));
         }
         match self.settle_level(self.find_final_status(unix_ms), unix_ms) {
             Some(JobStatus::Failed) => {
@@ -470,9 +434,7 @@ impl Job {
             Some(_) if is_proven => JobStatus::GapLimit,
             None if is_proven && self.lowest_cutoff == f64::INFINITY => JobStatus::Infeasible,
             None if is_proven => JobStatus::Cutoff,
-            _ if is_stalled && record.has_unbounded_ray && record.rule_version >= 1 => {
-                JobStatus::InfeasibleOrUnbounded
-            }
+            _ if is_stalled && record.has_unbounded_ray => JobStatus::InfeasibleOrUnbounded,
             _ if is_stalled => JobStatus::Failed,
             _ if is_out_of_time && record.has_unbounded_ray => JobStatus::InfeasibleOrUnbounded,
             _ if is_out_of_time => JobStatus::TimeLimit,

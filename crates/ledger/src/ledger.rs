@@ -27,8 +27,9 @@ pub struct Ledger {
     /// The queued jobs that the current command may have ended or given a deadline. Empty between commands.
     #[serde(skip)]
     changed_ids: Vec<JobId>,
-    /// Whether the leader has to propose [`Action::MarkInheritedJobs`] before any other action.
-    pub may_have_unmarked_jobs: bool,
+    /// 0 until it is first raised.
+    #[serde(default)]
+    pub(crate) cluster_version: u32,
 }
 
 impl Ledger {
@@ -55,7 +56,7 @@ impl Ledger {
     }
 
     pub fn get_running_job(&self) -> Option<&Job> {
-        self.iter_queue().next()
+        self.iter_queue().next().filter(|job| !job.record.is_unchecked())
     }
 
     /// Iterates over the running job and then the queued ones.
@@ -77,10 +78,6 @@ impl Ledger {
     /// Iterates in order of submission.
     pub fn iter_jobs(&self) -> impl DoubleEndedIterator<Item = &Job> {
         self.jobs.values()
-    }
-
-    pub(crate) fn iter_jobs_mut(&mut self) -> impl Iterator<Item = &mut Job> {
-        self.jobs.values_mut()
     }
 
     /// Returns the blobs that the state refers to.
@@ -115,10 +112,6 @@ impl Ledger {
                     .get_job_mut(id, JobStatus::is_active)?
                     .commit_solution(solution, unix_ms));
             }
-            Action::CommitInexactSolution(id, solution) => {
-                let job = self.get_job_mut(id, JobStatus::is_active)?;
-                return Ok(job.commit_inexact_solution(solution, unix_ms));
-            }
             Action::Refine(id, batches) => {
                 return Ok(Reply::Refined(self.get_running_job_mut(id)?.apply_batches(batches)));
             }
@@ -129,12 +122,16 @@ impl Ledger {
             Action::RestartTree { job, tree_epoch } => {
                 return Ok(self.get_running_job_mut(job)?.restart_tree(tree_epoch));
             }
-            Action::MarkInheritedJobs => {
-                self.iter_jobs_mut().for_each(Job::mark_inherited);
-                self.may_have_unmarked_jobs = false;
+            Action::JudgeConvertedJob(id, verdict) => {
+                if let Ok(Job { record, .. }) = self.get_job_mut(id, |_| true) {
+                    record.apply_verdict(verdict);
+                    if !record.status.is_active() {
+                        record.finished_unix_ms.get_or_insert(unix_ms);
+                    }
+                }
             }
-            Action::DiscardInheritedSearch(id) => {
-                return Ok(self.get_running_job_mut(id)?.discard_inherited_search());
+            Action::RaiseClusterVersion(version) => {
+                self.cluster_version = self.cluster_version.max(version);
             }
             Action::ReplicateBlob(_) => {}
             Action::CommitGuidedSolution(id, solution) => {
@@ -142,9 +139,6 @@ impl Ledger {
             }
             Action::SwitchLevel(id, switch) => {
                 return Ok(self.get_running_job_mut(id)?.switch_level(switch, unix_ms));
-            }
-            Action::UpgradeJob(id, upgrade) => {
-                return Ok(self.get_running_job_mut(id)?.apply_upgrade(upgrade));
             }
             Action::RaiseBound(id, bound) => self.get_running_job_mut(id)?.root.commit_bound(bound),
             Action::Tick => {}
@@ -183,6 +177,11 @@ impl Ledger {
                 return Ok(Reply::Ignored);
             }
             Operation::Submit(job) => self.submit_job(job, unix_ms).map(Reply::Submitted),
+            Operation::Change { job, .. } | Operation::Resubmit { job, .. }
+                if self.get_job(job).is_ok_and(|job| job.record.conversion.is_some()) =>
+            {
+                Err(LedgerError::ConvertedJob(job))
+            }
             Operation::Change { job, kind, change, start } => {
                 self.change_job(job, kind, change, start, unix_ms).map(|()| Reply::Done)
             }
@@ -206,9 +205,14 @@ impl Ledger {
         result
     }
 
+    /// A submit with the request id of a retired job is no repetition. It creates the successor.
+    fn find_repeated_job(&self, request_id: &str) -> Option<&Job> {
+        self.find_job_by_request_id(request_id).filter(|job| job.record.get_retirement().is_none())
+    }
+
     fn is_replacement_outdated(&self, job: &NewJob) -> bool {
         let replaced_job = job.replaced_job.and_then(|id| self.jobs.get(&id));
-        self.find_job_by_request_id(&job.spec.request_id).is_none()
+        self.find_repeated_job(&job.spec.request_id).is_none()
             && replaced_job.is_some_and(|replaced| {
                 replaced.record.get_best_objective() != job.replaced_objective
             })
@@ -216,9 +220,9 @@ impl Ledger {
 
     fn submit_job(&mut self, job: NewJob, unix_ms: u64) -> Result<JobId, LedgerError> {
         let NewJob {
-            spec, rule_version, submission_hash, starts, replaced_job, level_bounds, ..
+            spec, tolerances, submission_hash, starts, replaced_job, level_bounds, ..
         } = job;
-        if let Some(job) = self.find_job_by_request_id(&spec.request_id) {
+        if let Some(job) = self.find_repeated_job(&spec.request_id) {
             return job.match_submission(&spec, submission_hash);
         }
         if let Some(replaced_job) = replaced_job {
@@ -227,7 +231,7 @@ impl Ledger {
         self.submitted_count += 1;
         let id = JobId(self.submitted_count);
         self.jobs_by_request_id.insert(spec.request_id.clone(), id);
-        let mut job = Job::new(JobRecord::new(id, spec, rule_version, unix_ms));
+        let mut job = Job::new(JobRecord::new(id, spec, tolerances, unix_ms));
         job.submission_hash = submission_hash;
         job.record.levels = Levels::new(job.record.spec.model, level_bounds);
         starts.into_iter().for_each(|start| job.add_checked_start(start, unix_ms));
@@ -273,7 +277,9 @@ impl Ledger {
 
     fn delete_job(&mut self, id: JobId) -> Result<JobRecord, LedgerError> {
         let record = self.get_job_mut(id, |status| !status.is_active())?.record.clone();
-        self.jobs_by_request_id.remove(&record.spec.request_id);
+        if self.jobs_by_request_id.get(&record.spec.request_id) == Some(&id) {
+            self.jobs_by_request_id.remove(&record.spec.request_id);
+        }
         self.jobs.remove(&id);
         Ok(record)
     }
@@ -311,6 +317,9 @@ impl Ledger {
     fn advance_queue(&mut self, unix_ms: u64) {
         while let Some(id) = self.queue.front() {
             let job = self.jobs.get_mut(id).expect("a queued job exists");
+            if job.record.is_unchecked() {
+                break;
+            }
             if job.record.status == JobStatus::Queued {
                 job.record.status = JobStatus::Running;
                 job.record.epoch += 1;

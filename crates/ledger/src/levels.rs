@@ -220,7 +220,7 @@ impl JobRecord {
     pub fn get_last_level_result(&self) -> (Option<f64>, f64) {
         match self.levels.states.last().filter(|_| !self.levels.is_at_last_level()) {
             Some(level) => (level.get_objective(), level.bound),
-            None => (self.get_objective(), self.get_reported_bound()),
+            None => (self.get_objective(), self.bound),
         }
     }
 
@@ -273,7 +273,7 @@ impl Job {
     fn begin_search(&mut self, index: usize, unrepaired_starts: Vec<BlobHash>) {
         let record = &self.record;
         let (spec, submitted_unix_ms) = (record.spec.clone(), record.submitted_unix_ms);
-        let record = JobRecord::new(record.id, spec, record.rule_version, submitted_unix_ms);
+        let record = JobRecord::new(record.id, spec, record.tolerances, submitted_unix_ms);
         self.replace_search(index, Job::new(record));
         self.record.levels.unrepaired_starts = unrepaired_starts;
         self.level_epoch = self.record.epoch;

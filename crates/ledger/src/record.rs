@@ -2,12 +2,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shunter_tree::{CutoffRule, ObjectiveLattice, Statistics};
+use shunter_tree::{CutoffRule, ObjectiveLattice, Statistics, Tolerances};
 
-use crate::{BlobHash, Inheritance, JobId, Levels, RunId};
-
-/// The [`JobRecord::rule_version`] of a new job.
-pub const RULE_VERSION: u8 = 1;
+use crate::{BlobHash, Conversion, JobId, Levels, RunId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -49,6 +46,8 @@ pub enum JobStatus {
     InfeasibleOrUnbounded,
     Counted,
     Failed,
+    /// A retired job that had ended with a proof.
+    Unverified,
 }
 
 impl JobStatus {
@@ -67,8 +66,6 @@ pub struct Incumbent {
     pub base_blob: Option<BlobHash>,
     /// The values that differ from the base. It is small, so that one log entry commits a solution.
     pub difference: Bytes,
-    /// Whether it is feasible without the feasibility tolerance.
-    pub is_exactly_feasible: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,7 +95,7 @@ pub struct JobRecord {
     #[serde(default)]
     pub levels: Levels,
     pub status: JobStatus,
-    /// Why the job failed or is infeasible, or by how much the incumbent undercuts the bound.
+    /// Why the job failed or is infeasible.
     pub message: Option<String>,
     /// See [`crate::Conflict::rows`].
     pub conflict_rows: Vec<usize>,
@@ -108,7 +105,6 @@ pub struct JobRecord {
     pub lattice: Option<ObjectiveLattice>,
     pub has_unbounded_ray: bool,
     pub incumbent: Option<Incumbent>,
-    /// Decreases only when an inherited search is discarded.
     pub bound: f64,
     pub statistics: Statistics,
     pub open_node_count: u64,
@@ -118,14 +114,12 @@ pub struct JobRecord {
     pub submitted_unix_ms: u64,
     pub last_improvement_unix_ms: Option<u64>,
     pub finished_unix_ms: Option<u64>,
-    /// Selects the rules for cutoffs, bounds and final statuses, so that a stored log replays to the
-    /// same state. It is 0 for a job that was submitted under storage format 2 or 3, until its upgrade.
-    pub rule_version: u8,
-    pub inheritance: Option<Inheritance>,
+    pub tolerances: Tolerances,
+    pub conversion: Option<Conversion>,
 }
 
 impl JobRecord {
-    pub(crate) fn new(id: JobId, spec: JobSpec, rule_version: u8, unix_ms: u64) -> Self {
+    pub(crate) fn new(id: JobId, spec: JobSpec, tolerances: Tolerances, unix_ms: u64) -> Self {
         Self {
             id,
             spec,
@@ -148,8 +142,8 @@ impl JobRecord {
             submitted_unix_ms: unix_ms,
             last_improvement_unix_ms: None,
             finished_unix_ms: None,
-            rule_version,
-            inheritance: None,
+            tolerances,
+            conversion: None,
         }
     }
 
@@ -163,20 +157,28 @@ impl JobRecord {
 
     pub fn get_cutoff_rule(&self) -> CutoffRule {
         let JobOptions { gap, objective_limit, is_counting, .. } = self.get_search_options();
-        let is_version_0 = self.rule_version == 0;
-        CutoffRule { lattice: self.lattice, gap, objective_limit, is_counting, is_version_0 }
+        CutoffRule {
+            lattice: self.lattice,
+            gap,
+            objective_limit,
+            is_counting,
+            tolerances: self.tolerances,
+        }
     }
 
-    /// Returns whether an exactly feasible solution has shown the bound, and so the tree, to be invalid.
+    /// Returns whether a solution has shown the bound, and so the tree, to be invalid.
     pub fn is_bound_refuted(&self) -> bool {
         self.incumbent.as_ref().is_some_and(|incumbent| {
-            incumbent.is_exactly_feasible
-                && self.get_cutoff_rule().refutes_bound(incumbent.objective, self.bound)
+            self.get_cutoff_rule().refutes_bound(incumbent.objective, self.bound)
         })
     }
 
+    /// For a retired job: whether `resume` starts a successor.
     pub fn is_resumable(&self) -> bool {
-        self.has_search_left() && !self.is_bound_refuted()
+        match self.get_retirement() {
+            Some(retirement) => retirement.is_model_reusable,
+            None => self.has_search_left() && !self.is_bound_refuted(),
+        }
     }
 
     /// Returns whether the job is stopped with part of its search left.
@@ -192,9 +194,7 @@ impl JobRecord {
     pub fn list_blobs(&self) -> Vec<BlobHash> {
         let solution_blobs = self.incumbent.iter().flat_map(Incumbent::list_blobs);
         let start_blobs = self.starts.iter().map(|start| start.blob);
-        let submitted_model = self.get_version_0_model().filter(|&model| model != self.spec.model);
-        let model_blobs =
-            [self.spec.model].into_iter().chain(self.presolved_blob).chain(submitted_model);
+        let model_blobs = [self.spec.model].into_iter().chain(self.presolved_blob);
         model_blobs
             .chain(solution_blobs)
             .chain(start_blobs)

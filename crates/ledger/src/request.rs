@@ -1,6 +1,7 @@
 //! The writes of clients. Each is one log entry, together with its starts.
 
 use serde::{Deserialize, Serialize};
+use shunter_tree::Tolerances;
 
 use crate::{BlobHash, CheckedStart, JobChange, JobId, JobSpec, LedgerError, Reply};
 
@@ -50,7 +51,7 @@ pub enum Operation {
 #[serde(deny_unknown_fields)]
 pub struct NewJob {
     pub spec: JobSpec,
-    pub rule_version: u8,
+    pub tolerances: Tolerances,
     /// See [`crate::Job::submission_hash`].
     pub submission_hash: Option<BlobHash>,
     pub starts: Vec<CheckedStart>,
@@ -75,12 +76,11 @@ pub enum ChangeKind {
 }
 
 impl NewJob {
-    /// Returns a job of the current rule version, without starts.
+    /// Returns a job without starts.
     pub fn from_spec(spec: JobSpec) -> Self {
-        let rule_version = crate::RULE_VERSION;
         Self {
             spec,
-            rule_version,
+            tolerances: Tolerances::DEFAULT,
             submission_hash: None,
             starts: Vec::new(),
             replaced_job: None,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobHash, Incumbent, Job, JobStatus, Reply, Start, StartOutcome};
+use crate::{BlobHash, Incumbent, Job, JobStatus, Start, StartOutcome};
 
 const BEYOND_CUTOFF_MESSAGE: &str = "its objective is worse than the cutoff";
 
@@ -68,22 +68,10 @@ impl Job {
         let is_worse = record.get_objective().is_some_and(|incumbent| incumbent < objective);
         if !self.admits_objective(objective) {
             (start.outcome, start.message) = (StartOutcome::Ignored, BEYOND_CUTOFF_MESSAGE.into());
-        } else if let Reply::BelowBound(undercut) =
-            self.commit_unless_inexact_below_bound(solution, unix_ms)
-        {
-            start.outcome = StartOutcome::Pending;
-            start.message = format!(
-                "as given, it uses the feasibility tolerance to be {undercut:.1e} better than the proven bound"
-            );
         } else if is_worse {
             start.message += "; the job already has a better solution";
-        }
-    }
-
-    fn commit_unless_inexact_below_bound(&mut self, solution: Incumbent, unix_ms: u64) -> Reply {
-        match solution.is_exactly_feasible {
-            true => self.commit_solution(solution, unix_ms),
-            false => self.commit_inexact_solution(solution, unix_ms),
+        } else {
+            self.commit_solution(solution, unix_ms);
         }
     }
 
@@ -116,8 +104,7 @@ impl Job {
         self.record.levels.unrepaired_starts.retain(|&other| other != blob);
         // A worker reports a start after the commit of its solution, which only a cutoff prevents.
         let record = &mut self.record;
-        if record.rule_version >= 1
-            && matches!(outcome, StartOutcome::Accepted | StartOutcome::Repaired)
+        if matches!(outcome, StartOutcome::Accepted | StartOutcome::Repaired)
             && record.spec.options.objective_limit.is_some()
             && record.incumbent.is_none()
         {

@@ -6,17 +6,18 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     Ledger,
     audit_log::AuditArchive,
     convert_value,
+    cutoff::ObjectiveLattice,
     history::History,
-    inheritance::Inheritance,
     job::Job,
     open_tree::OpenTree,
-    record::{BlobHash, JobId, JobRecord, WorkerId},
+    record::{BlobHash, JobId, JobRecord, JobSpec, JobStatus, Start, Statistics, WorkerId},
     request_log::RequestLog,
     root_state::{RootPart, TaskKind},
     subtree::{LeafId, Refinement},
@@ -33,7 +34,6 @@ struct ConvertedLedger<'a> {
     submitted_count: u64,
     requests: ConvertedRequestLog<'a>,
     deadlines: BTreeSet<(u64, JobId)>,
-    may_have_unmarked_jobs: bool,
 }
 
 #[derive(Serialize)]
@@ -77,11 +77,48 @@ struct ConvertedRootState {
 
 #[derive(Serialize)]
 struct ConvertedRecord {
-    #[serde(flatten)]
-    unchanged_fields: JobRecord,
+    id: JobId,
+    spec: JobSpec,
+    starts: Vec<Start>,
+    status: JobStatus,
+    message: Option<String>,
+    epoch: u64,
+    presolved_blob: Option<BlobHash>,
+    lattice: Option<ObjectiveLattice>,
+    has_unbounded_ray: bool,
+    statistics: Statistics,
+    open_node_count: u64,
+    quarantined_leaf_count: u64,
+    running_seconds: f64,
+    submitted_unix_ms: u64,
+    last_improvement_unix_ms: Option<u64>,
+    finished_unix_ms: Option<u64>,
+    incumbent: Option<ConvertedIncumbent>,
+    bound: f64,
+    solution_count: u128,
     conflict_rows: Vec<usize>,
-    rule_version: u8,
-    inheritance: Option<Inheritance>,
+    tolerances: Tolerances,
+    conversion: Conversion,
+}
+
+#[derive(Serialize)]
+struct ConvertedIncumbent {
+    objective: f64,
+    column_count: usize,
+    base_blob: Option<BlobHash>,
+    difference: Bytes,
+}
+
+#[derive(Serialize)]
+struct Tolerances {
+    absolute_gap: f64,
+    relative_gap: f64,
+    limit_allowance: f64,
+}
+
+#[derive(Serialize)]
+enum Conversion {
+    Unchecked { is_begun_in_format_4: bool },
 }
 
 impl Ledger {
@@ -105,7 +142,6 @@ impl Ledger {
                 unchanged_fields: &self.requests,
                 deleted_jobs: deleted_jobs.collect(),
             },
-            may_have_unmarked_jobs: self.iter_jobs().any(|job| job.record.rule_version == 0),
             deadlines: self.queue.iter().filter_map(get_deadline).collect(),
         })
     }
@@ -140,6 +176,34 @@ fn convert_record(mut record: JobRecord) -> ConvertedRecord {
         conflict_rows.extend(indices.split(' ').filter_map(|index| index.parse::<usize>().ok()));
         message.truncate(text.len());
     }
-    let (rule_version, inheritance) = (record.rule_version, record.inheritance);
-    ConvertedRecord { unchanged_fields: record, conflict_rows, rule_version, inheritance }
+    let is_begun_in_format_4 = record.get_version_0_model().is_none();
+    ConvertedRecord {
+        bound: record.get_reported_bound(),
+        solution_count: record.get_reported_count(),
+        incumbent: record.incumbent.map(|solution| ConvertedIncumbent {
+            objective: solution.objective,
+            column_count: solution.column_count,
+            base_blob: solution.base_blob,
+            difference: solution.difference,
+        }),
+        conflict_rows,
+        tolerances: Tolerances { absolute_gap: 1e-6, relative_gap: 1e-9, limit_allowance: 5e-7 },
+        conversion: Conversion::Unchecked { is_begun_in_format_4 },
+        id: record.id,
+        spec: record.spec,
+        starts: record.starts,
+        status: record.status,
+        message: record.message,
+        epoch: record.epoch,
+        presolved_blob: record.presolved_blob,
+        lattice: record.lattice,
+        has_unbounded_ray: record.has_unbounded_ray,
+        statistics: record.statistics,
+        open_node_count: record.open_node_count,
+        quarantined_leaf_count: record.quarantined_leaf_count,
+        running_seconds: record.running_seconds,
+        submitted_unix_ms: record.submitted_unix_ms,
+        last_improvement_unix_ms: record.last_improvement_unix_ms,
+        finished_unix_ms: record.finished_unix_ms,
+    }
 }

@@ -54,6 +54,12 @@ impl JobRecord {
         self.inheritance.map_or(self.bound, |inheritance| inheritance.bound.max(self.bound))
     }
 
+    /// Returns the solution count that clients see.
+    pub fn get_reported_count(&self) -> u128 {
+        let inheritance = self.inheritance.filter(|_| self.status != JobStatus::Counted);
+        inheritance.map_or(0, |inheritance| inheritance.solution_count).max(self.solution_count)
+    }
+
     /// Returns the model that the submit has stored, if that was under rule version 0.
     pub fn get_version_0_model(&self) -> Option<BlobHash> {
         let submitted_model = self.inheritance.map(|inheritance| inheritance.submitted_model);

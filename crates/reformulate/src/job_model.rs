@@ -112,6 +112,10 @@ impl JobModel {
         })
     }
 
+    pub fn is_reformulated(&self) -> bool {
+        self.mapping.is_some()
+    }
+
     pub fn get_user_column_count(&self) -> usize {
         self.mapping.as_ref().map_or(self.linear.column_names.len(), |user| user.objective.len())
     }

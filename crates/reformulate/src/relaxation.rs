@@ -22,6 +22,12 @@ pub struct RowPattern {
     pub(crate) penalty: Option<f64>,
 }
 
+impl RowPattern {
+    pub fn has_penalty(&self) -> bool {
+        self.penalty.is_some()
+    }
+}
+
 impl FromStr for RowPattern {
     type Err = String;
 

@@ -75,3 +75,21 @@ impl FirstOrderRoot {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+    use crate::packing::decode_payload;
+
+    #[test]
+    fn snapshot_of_commit_d1d5aa71_is_readable() {
+        let archive =
+            concat!(env!("CARGO_MANIFEST_DIR"), "/../cli/tests/data/rail-format-4.tar.xz");
+        let name = "state/blob-2fdd48ef69eb9c2a3bee5d4e15d9c26d94fc753d784e40da460c3007e8b41203";
+        let payload = Command::new("tar").args(["-xOf", archive, name]).output().unwrap().stdout;
+        let snapshot: RootSnapshot = decode_payload(&payload).unwrap();
+        assert!(!snapshot.cuts.is_empty() && (200_000.0..216_144.0).contains(&snapshot.bound));
+    }
+}

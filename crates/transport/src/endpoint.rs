@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use rustls::ServerConfig;
@@ -46,7 +47,9 @@ pub struct Endpoint {
     network: Arc<dyn Network>,
     cluster_id: ClusterId,
     role: Role,
-    versions: RangeInclusive<u32>,
+    /// Clones share it.
+    min_version: Arc<AtomicU32>,
+    max_version: u32,
     tls: Option<NodeTls>,
     api: Option<(Arc<ServerConfig>, mpsc::Sender<ApiClient>)>,
 }
@@ -59,7 +62,8 @@ impl Endpoint {
             network: Arc::new(TcpNetwork),
             cluster_id: config.cluster_id,
             role,
-            versions: PROTOCOL_VERSIONS,
+            min_version: Arc::new(AtomicU32::new(*PROTOCOL_VERSIONS.start())),
+            max_version: *PROTOCOL_VERSIONS.end(),
             tls,
             api: None,
         })
@@ -67,7 +71,15 @@ impl Endpoint {
 
     /// Creates an endpoint without TLS, for a `network` that does not leave the process.
     pub fn new_in_process(network: Arc<dyn Network>, cluster_id: ClusterId, role: Role) -> Self {
-        Self { network, cluster_id, role, versions: PROTOCOL_VERSIONS, tls: None, api: None }
+        Self {
+            network,
+            cluster_id,
+            role,
+            min_version: Arc::new(AtomicU32::new(*PROTOCOL_VERSIONS.start())),
+            max_version: *PROTOCOL_VERSIONS.end(),
+            tls: None,
+            api: None,
+        }
     }
 
     /// Makes later listeners also serve TLS clients that do not ask for a node's server name, with
@@ -80,11 +92,20 @@ impl Endpoint {
 
     /// Replaces [`PROTOCOL_VERSIONS`], so that one build can test a cluster of several releases.
     pub fn with_protocol_versions(self, versions: RangeInclusive<u32>) -> Self {
-        Self { versions, ..self }
+        Self {
+            min_version: Arc::new(AtomicU32::new(*versions.start())),
+            max_version: *versions.end(),
+            ..self
+        }
     }
 
     pub fn get_protocol_versions(&self) -> RangeInclusive<u32> {
-        self.versions.clone()
+        self.min_version.load(Relaxed)..=self.max_version
+    }
+
+    /// Makes this endpoint and its clones refuse new connections with a peer that lacks `version`.
+    pub fn raise_min_version(&self, version: u32) {
+        self.min_version.fetch_max(version.min(self.max_version), Relaxed);
     }
 
     pub fn get_cluster_id(&self) -> ClusterId {
@@ -180,11 +201,11 @@ impl Endpoint {
         let own = Greeting {
             cluster_id: self.cluster_id,
             role: self.role,
-            versions: self.versions.clone(),
+            versions: self.get_protocol_versions(),
         };
         let Greeting { role: peer_role, versions, .. } =
             exchange_greetings(&mut stream, own).await?;
-        let protocol_version = *versions.end().min(self.versions.end());
+        let protocol_version = self.max_version.min(*versions.end());
         if let Some(expected_role) = expected_role.filter(|role| *role != peer_role) {
             let message = format!("the peer claims role {peer_role:?}, expected {expected_role:?}");
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));

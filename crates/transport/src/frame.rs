@@ -8,8 +8,8 @@ use serde::de::DeserializeOwned;
 use shunter_encoding::{append_message, create_invalid_data_error, decode_message};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-/// The largest payload of a frame. Larger data travels as a blob, in chunks.
-pub const MAX_FRAME_BYTES: usize = 64 << 20;
+/// The largest payload of a frame: 2^22 leaf ids. Larger data travels as a blob, in chunks.
+pub const MAX_FRAME_BYTES: usize = 72 << 20;
 const HEADER_BYTES: usize = 4;
 /// Small, because a coordinator holds one reader for each of 10,000 workers.
 const MIN_READ_BYTES: usize = 4 << 10;

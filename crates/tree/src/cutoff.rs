@@ -1,4 +1,7 @@
 //! The one definition of which cutoff an incumbent justifies, and of what a cutoff prunes.
+//!
+//! The ledger replays stored commands with this arithmetic. A change of it needs a field of [`Tolerances`]
+//! whose serde default keeps the present results.
 
 use serde::{Deserialize, Serialize};
 
@@ -7,12 +10,36 @@ const MAX_EXACT_INTEGER: f64 = (1u64 << 53) as f64;
 
 /// A lattice point that is above the objective limit by at most this many steps may be the limit itself.
 const LIMIT_STEP_ERROR: f64 = 1e-8;
-/// What the inaccuracy of continuous values may add to an objective that is at the limit.
-const LIMIT_ALLOWANCE: f64 = 5e-7;
+
+/// The tolerances of a [`CutoffRule`]. Each job stores its own, so a new default changes no stored job.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tolerances {
+    /// Without a lattice, an objective is optimal within the larger of the two gaps.
+    pub absolute_gap: f64,
+    pub relative_gap: f64,
+    /// What the inaccuracy of continuous values may add to an objective that is at the limit.
+    pub limit_allowance: f64,
+}
+
+impl Tolerances {
+    pub const DEFAULT: Self =
+        Self { absolute_gap: 1e-6, relative_gap: 1e-9, limit_allowance: 5e-7 };
+
+    fn get_optimality_tolerance(self, objective: f64) -> f64 {
+        (self.relative_gap * objective.abs()).max(self.absolute_gap)
+    }
+}
+
+impl Default for Tolerances {
+    fn default() -> Self {
+        Self::DEFAULT
+    }
+}
 
 /// Returns the distance within which a non-integral `objective` counts as optimal.
 pub fn get_optimality_tolerance(objective: f64) -> f64 {
-    (1e-9 * objective.abs()).max(1e-6)
+    Tolerances::DEFAULT.get_optimality_tolerance(objective)
 }
 
 /// Returns whether `objective` is below `bound` by more than the optimality tolerance.
@@ -131,8 +158,7 @@ pub struct CutoffRule {
     pub objective_limit: Option<f64>,
     /// Whether the job counts feasible points. An incumbent then justifies no cutoff.
     pub is_counting: bool,
-    /// Selects the arithmetic of the ledger's rule version 0, which the logs of such jobs need.
-    pub is_version_0: bool,
+    pub tolerances: Tolerances,
 }
 
 impl CutoffRule {
@@ -141,15 +167,12 @@ impl CutoffRule {
         if lattice.is_resolvable(value) {
             return Some(Rounding::Float(lattice));
         }
-        (!self.is_version_0 && lattice.is_representable(value, 1.0))
-            .then_some(Rounding::Integer(lattice))
+        lattice.is_representable(value, 1.0).then_some(Rounding::Integer(lattice))
     }
 
     /// Returns the lowest cutoff that the options and an incumbent with this objective justify.
     pub fn get_cutoff(&self, incumbent_objective: Option<f64>) -> Cutoff {
         let from_limit = self.objective_limit.map(|limit| match self.get_lattice(limit) {
-            Some(lattice) if self.is_version_0 => lattice.find_next_point(limit),
-            None if self.is_version_0 => limit + get_optimality_tolerance(limit),
             Some(Rounding::Float(lattice)) => {
                 let point = Rounding::Float(lattice).round_up(limit);
                 let error = LIMIT_STEP_ERROR * lattice.step.min(1.0)
@@ -161,7 +184,7 @@ impl CutoffRule {
                 }
             }
             Some(lattice) => lattice.find_next_point(limit),
-            None => limit + LIMIT_ALLOWANCE + 16.0 * f64::EPSILON * limit.abs(),
+            None => limit + self.tolerances.limit_allowance + 16.0 * f64::EPSILON * limit.abs(),
         });
         let from_incumbent = incumbent_objective.filter(|_| !self.is_counting).map(|objective| {
             // A gap above 1 is capped, so that a better incumbent never raises the cutoff.
@@ -170,7 +193,7 @@ impl CutoffRule {
             let allowance = allowance - 3.0 * self.get_point_error(objective);
             let value = objective - allowance.max(self.get_tolerance(objective));
             // The error of continuous values can put `objective` just above its lattice point.
-            if self.is_version_0 { value } else { value.min(self.round_bound(value)) }
+            value.min(self.round_bound(value))
         });
         self.convert_to_cutoff(
             from_limit.into_iter().chain(from_incumbent).fold(f64::INFINITY, f64::min),
@@ -198,7 +221,6 @@ impl CutoffRule {
         let mut bound = open_bound.min(lowest_cutoff);
         // A point between the limit and its cutoff is no solution, but it closes its leaf.
         if let Some(limit) = self.objective_limit
-            && !self.is_version_0
             && lowest_cutoff < f64::INFINITY
             && self.get_lattice(limit).is_none_or(|lattice| lattice.round_up(limit) > limit)
         {
@@ -211,9 +233,6 @@ impl CutoffRule {
     /// Returns the bound to report once `objective` is proven optimal. Without a lattice, the proof
     /// stops short of the objective by the optimality tolerance.
     pub fn compute_optimal_bound(&self, objective: f64) -> f64 {
-        if self.is_version_0 {
-            return objective;
-        }
         let value = Self { gap: 0.0, ..*self }.get_cutoff(Some(objective)).value;
         match self.lattice.filter(|_| self.get_point_error(objective) > 0.0) {
             // The computed point is inexact. Its error spans only one decimal of 13 digits.
@@ -230,8 +249,7 @@ impl CutoffRule {
     fn get_point_error(&self, value: f64) -> f64 {
         match self.get_lattice(value) {
             Some(Rounding::Float(lattice))
-                if !self.is_version_0
-                    && !lattice.is_representable(value, 1.0)
+                if !lattice.is_representable(value, 1.0)
                     && !lattice.is_representable(value, 1024.0) =>
             {
                 lattice.get_slack(value)
@@ -243,8 +261,8 @@ impl CutoffRule {
     /// Returns whether an exactly feasible point with `objective` shows that `bound` is invalid.
     pub fn refutes_bound(&self, objective: f64, bound: f64) -> bool {
         let is_point_skipped = |lattice: Rounding| bound - objective > 0.5 * lattice.get_step();
-        is_bound_undercut(bound, objective)
-            || !self.is_version_0 && self.get_lattice(objective).is_some_and(is_point_skipped)
+        bound - objective > self.tolerances.get_optimality_tolerance(objective)
+            || self.get_lattice(objective).is_some_and(is_point_skipped)
     }
 
     /// Returns whether `bound` proves that `objective` is optimal.
@@ -260,9 +278,8 @@ impl CutoffRule {
     fn get_tolerance(&self, objective: f64) -> f64 {
         match self.get_lattice(objective) {
             Some(_) => 0.0,
-            None if self.is_version_0 => get_optimality_tolerance(objective),
             // The factor keeps the reported bound within the tolerance despite rounding.
-            None => get_optimality_tolerance(objective) * (1.0 - 1e-6),
+            None => self.tolerances.get_optimality_tolerance(objective) * (1.0 - 1e-6),
         }
     }
 }

@@ -22,7 +22,7 @@ mod subtree;
 
 pub use branch::{Branch, Decision, Leaf, LeafId, Side};
 pub use cutoff::{
-    Cutoff, CutoffRule, ObjectiveLattice, get_optimality_tolerance, is_bound_undercut,
+    Cutoff, CutoffRule, ObjectiveLattice, Tolerances, get_optimality_tolerance, is_bound_undercut,
 };
 pub use encoding::{decode_nodes, encode_nodes};
 pub use exploration::{Exploration, Hint, OpenLeaf};

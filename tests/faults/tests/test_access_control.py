@@ -15,7 +15,7 @@ from faultcheck.client import ROUTES, CommandClient, Credentials, HttpClient
 
 #: The server name that selects the protocol between nodes, and the length of its greeting.
 NODE_SERVER_NAME = "coordinator.shunter.invalid"
-GREETING_LENGTH = 25
+GREETING_LENGTH = 29
 SUBMIT_REQUEST = {"model": asdict(SMALL_MODEL), "options": {"request_id": "a"}}
 
 

@@ -42,6 +42,7 @@ TERMINATION_BY_STATE = {
     "cutoff": (SolverStatus.warning, TerminationCondition.minFunctionValue),
     "unbounded": (SolverStatus.warning, TerminationCondition.unbounded),
     "infeasible_or_unbounded": (SolverStatus.warning, TerminationCondition.infeasibleOrUnbounded),
+    "unverified": (SolverStatus.warning, TerminationCondition.unknown),
     "failed": (SolverStatus.error, TerminationCondition.internalSolverError),
 }
 

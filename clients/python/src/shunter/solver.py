@@ -95,8 +95,7 @@ def is_within_gap(job: JobStatus, absolute_gap: float | None) -> bool:
     """Test a positive `absolute_gap`. At a gap of 0, a job ends by itself."""
     if not absolute_gap or job.objective is None or job.bound is None:
         return False
-    is_reached = abs(job.objective - job.bound) <= absolute_gap
-    return is_reached and not job.fields.get("is_bound_inherited")
+    return abs(job.objective - job.bound) <= absolute_gap
 
 
 def get_stop_reason(job: JobStatus, absolute_gap: float | None) -> JobState:

@@ -26,6 +26,7 @@ JobState = Literal[
     "infeasible_or_unbounded",
     "counted",
     "failed",
+    "unverified",
 ]
 
 

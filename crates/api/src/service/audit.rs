@@ -84,8 +84,7 @@ impl Service {
     ) -> Result<impl Stream<Item = Result<Vec<u8>, ApiError>> + use<>, ApiError> {
         let permit = EXPORT_PERMITS.acquire().await;
         let mut snapshot = self.read_job(parse_job_id(job_id)?, take_snapshot).await?;
-        // An export claims only what its own tree proves.
-        snapshot.record.inheritance = None;
+        snapshot.record.restore_earlier_result();
         let record = &snapshot.record;
         if !record.spec.options.is_audited {
             let message = format!("job {job_id} kept no refinements; submit it with --audit");

@@ -2,7 +2,7 @@
 
 use jiff::Timestamp;
 use shunter_client::{ApiError, JobStatus, JobUpdate, StartMatch, Upload};
-use shunter_ledger::{BlobHash, ChangeKind, JobChange, JobId, LimitChange, Operation};
+use shunter_ledger::{BlobHash, ChangeKind, JobChange, JobId, LimitChange, Operation, Reply};
 
 use super::{
     Service, parse_job_id,
@@ -81,7 +81,7 @@ impl Service {
         mut update: JobUpdate,
         request_id: Option<&str>,
     ) -> Result<JobStatus, ApiError> {
-        let id = parse_job_id(job_id)?;
+        let mut id = parse_job_id(job_id)?;
         validate_limits(update.gap, update.time_limit)?;
         let change = JobChange {
             gap: update.gap,
@@ -96,17 +96,28 @@ impl Service {
         let key = create_key(request_id, &[&fields, start_file.as_deref().unwrap_or_default()])?;
         let mut findings = None;
         let prepare_operation = async {
+            let upload = start_file
+                .map(|content| Upload { file_name: "start".to_owned(), content: content.into() });
+            let mut record = self.read_record(id).await?;
+            if kind == ChangeKind::Resume && record.get_retirement().is_some() {
+                record = self.follow_successor(record).await?;
+                if record.id == id {
+                    return self.prepare_resumed_successor(&record, &update, upload).await;
+                }
+                id = record.id;
+            }
             let mut start = None;
-            if let Some(content) = start_file {
-                let record = self.read_record(id).await?;
-                let upload = Upload { file_name: "start".to_owned(), content: content.into() };
+            if let Some(upload) = upload {
                 let (spec, prepared) = self.prepare_start_file(&record, upload).await?;
                 findings = Some(StartFindings::new(&prepared));
                 start = Some(self.check_start(&spec, prepared).await?);
             }
             Ok(Operation::Change { job: id, kind, change, start })
         };
-        let (_, _guard) = self.commit_request(key, prepare_operation.await).await?;
+        let (reply, _guard) = self.commit_request(key, prepare_operation.await).await?;
+        if let Reply::Submitted(successor_id) = reply {
+            id = successor_id;
+        }
         self.read_changed_status(id, findings).await.map_err(convert_error_after_commit)
     }
 

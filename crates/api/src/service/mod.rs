@@ -4,6 +4,7 @@ mod audit;
 mod audit_certificate;
 mod change;
 mod cluster;
+mod converted_jobs;
 mod detail;
 mod error;
 mod estimate;
@@ -22,9 +23,9 @@ mod status;
 mod streaming;
 mod submission;
 mod submit;
+mod successor;
 #[cfg(test)]
 mod tests;
-mod upgrade;
 mod variable_keys;
 
 use std::{
@@ -34,6 +35,7 @@ use std::{
 };
 
 use bytes::Bytes;
+pub use converted_jobs::judge_converted_job;
 use parking_lot::Mutex;
 use shunter_client::{ApiError, JobHistory, JobList, JobState, JobStatus};
 use shunter_coordinator::Coordinator;
@@ -60,8 +62,8 @@ pub struct Service {
     change_lock: Arc<tokio::sync::Mutex<()>>,
     /// The lock of each membership request in progress, by the hash of its id.
     membership_locks: Arc<Mutex<BTreeMap<BlobHash, Weak<tokio::sync::Mutex<()>>>>>,
-    /// The job whose inherited search this replica has last checked. An upgrade holds the lock.
-    checked_inherited_job: Arc<tokio::sync::Mutex<Option<JobId>>>,
+    /// Held while a job of an earlier version is checked, which needs the memory of its model.
+    conversion_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 pub struct JobPage {
@@ -87,9 +89,10 @@ impl Service {
             start_checks: Arc::default(),
             change_lock: Arc::default(),
             membership_locks: Arc::default(),
-            checked_inherited_job: Arc::default(),
+            conversion_lock: Arc::default(),
         };
         service.coordinator.spawn_task(service.clone().switch_levels());
+        service.coordinator.spawn_task(service.clone().check_converted_jobs());
         service
     }
 
@@ -201,7 +204,14 @@ impl Service {
             Vec::from_iter(select(ledger).into_iter().map(|job| job.record.clone()))
         };
         let records = self.coordinator.read(clone_records).await.map_err(convert_error)?;
-        records.iter().map(|record| self.complete_status(record)).collect()
+        let mut jobs = Vec::with_capacity(records.len());
+        for mut record in records {
+            if record.is_unchecked() {
+                record = self.read_record(record.id).await?;
+            }
+            jobs.push(self.complete_status(&record)?);
+        }
+        Ok(jobs)
     }
 
     async fn read_status(&self, id: JobId) -> Result<JobStatus, ApiError> {
@@ -212,9 +222,18 @@ impl Service {
         self.read_job(id, |job| job.record.clone()).await
     }
 
-    async fn read_job<T>(&self, id: JobId, select: impl FnOnce(&Job) -> T) -> Result<T, ApiError> {
-        let result = self.coordinator.read(|ledger| ledger.get_job(id).map(select)).await;
-        result.map_err(convert_error)?.map_err(convert_error)
+    /// Checks a job of an earlier version first, so that no reply has an unchecked result.
+    async fn read_job<T>(&self, id: JobId, select: impl Fn(&Job) -> T) -> Result<T, ApiError> {
+        let select_checked = |ledger: &Ledger| {
+            ledger.get_job(id).map(|job| (!job.record.is_unchecked()).then(|| select(job)))
+        };
+        loop {
+            let result = self.coordinator.read(select_checked).await.map_err(convert_error)?;
+            match result.map_err(convert_error)? {
+                Some(value) => return Ok(value),
+                None => self.check_converted_job(id).await?,
+            }
+        }
     }
 
     /// Adds the leader's soft state to the committed status.
@@ -222,7 +241,6 @@ impl Service {
         let (mut job, summary) = (describe_job(record)?, self.coordinator.get_summary());
         (job.worker_count, job.thread_count) =
             (summary.worker_count, summary.thread_count as usize);
-        job.warnings.extend(status::describe_inheritance(record, &job));
         let live_job = summary.job.as_ref();
         match (job.status, live_job) {
             (JobState::Running, Some(live)) if live.job_id == record.id => {

@@ -2,7 +2,8 @@
 
 use shunter_client::{ApiError, ErrorCode, JobStatus};
 use shunter_ledger::{
-    Action, BlobHash, JobId, JobRecord, Ledger, LedgerError, Operation, Reply, Request, RequestKey,
+    Action, BlobHash, ConversionVerdict, JobId, JobRecord, Ledger, LedgerError, Operation, Reply,
+    Request, RequestKey,
 };
 use tokio::sync::MutexGuard;
 
@@ -81,7 +82,9 @@ impl Service {
             Err(error) if error.code == ErrorCode::UnknownJob => {
                 let find_record = |ledger: &Ledger| ledger.find_deleted_record(id);
                 let record = self.coordinator.read(find_record).await.map_err(convert_error)?;
-                let record = record.ok_or(error)?;
+                let mut record = record.ok_or(error)?;
+                // A job that an earlier version has deleted cannot be checked.
+                record.apply_verdict(ConversionVerdict::Retire { is_model_reusable: false });
                 let mut job = JobStatus { is_resumable: false, ..describe_job(&record)? };
                 job.warnings.push(format!("job {id} has been deleted since this request"));
                 Ok((record, job))

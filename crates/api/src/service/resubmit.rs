@@ -4,6 +4,8 @@ use shunter_client::{ApiError, JobOptions};
 use shunter_ledger::{
     Action, BlobHash, CheckedStart, JobId, JobRecord, LedgerError, Operation, Reply,
 };
+use shunter_model::{Array, Model, decode_row_blocks};
+use shunter_transport::run_blocking;
 
 use super::{
     Service, Submission, change::StartFindings, error::convert_error, job_builder::build_job,
@@ -83,6 +85,14 @@ impl Service {
             Ok::<_, ApiError>((BlobHash::hash_bytes(&blob), blob))
         })
         .await?;
+        // An earlier version stored other optional lists with the same model.
+        if hash != record.spec.model && self.contains_blob(record.spec.model) {
+            let blobs = [blob, self.get_blob(record.spec.model).await?].map(Array::from_owner);
+            let decode =
+                |blob: Array<u8>| (Model::decode_blob(blob.clone()), decode_row_blocks(blob));
+            let [model, stored_model] = run_blocking(move || blobs.map(decode)).await;
+            return Ok(if model == stored_model { record.spec.model } else { hash });
+        }
         if record.list_blobs().contains(&hash) && !self.contains_blob(hash) {
             let action = Action::ReplicateBlob(self.put_blob(blob).await?);
             self.coordinator.propose(action).await.map_err(convert_error)?;

@@ -3,10 +3,10 @@
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use shunter_client::{
-    ApiError, JobHistory, JobOptions, JobState, JobStatus, ModelSummary, Outage, ProgressPoint,
-    StartMatch, StartOutcome, StartReport, UtilizationPoint,
+    ApiError, EarlierResult, JobHistory, JobOptions, JobState, JobStatus, ModelSummary, Outage,
+    ProgressPoint, StartMatch, StartOutcome, StartReport, UtilizationPoint,
 };
-use shunter_ledger::{self as ledger, History, Incumbent, Inheritance, JobRecord, Level};
+use shunter_ledger::{self as ledger, History, Incumbent, JobRecord, Level};
 use shunter_model::Sense;
 
 use super::{
@@ -112,6 +112,12 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         deadline: record.spec.options.deadline_unix_ms.map(convert_time),
         ..metadata.options
     };
+    let earlier_result = record.get_retirement().map(|earlier| EarlierResult {
+        status: convert_state(earlier.status),
+        bound: convert_finite(sense, cap_bound(earlier.bound, record.get_objective())),
+        solution_count: options.count.then_some(earlier.solution_count),
+        detail: earlier.message.clone(),
+    });
     Ok(JobStatus {
         job_id: record.id.to_string(),
         name: options.name.clone(),
@@ -121,11 +127,12 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         gap: if status == JobState::Optimal { Some(0.0) } else { compute_gap(objective, bound) },
         node_count: record.statistics.node_count,
         open_node_count: record.open_node_count,
-        solution_count: options.count.then_some(record.get_reported_count()),
-        is_bound_inherited: record.is_bound_inherited(),
+        solution_count: (options.count && earlier_result.is_none())
+            .then_some(record.solution_count),
+        earlier_result,
         phase: if status.is_finished() { "finished".to_owned() } else { status.to_string() },
         waiting_reason: None,
-        detail: detail.or_else(|| describe_unproven_level(&levels)),
+        detail: describe_retirement(record).or(detail).or_else(|| describe_unproven_level(&levels)),
         last_improvement_at: record.last_improvement_unix_ms.map(convert_time),
         uncertified_bound_count: record.statistics.uncertified_bound_count,
         quarantined_leaf_count: record.quarantined_leaf_count,
@@ -154,34 +161,16 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
     })
 }
 
-/// Returns the warning for a `job` that an earlier version began, and this one has continued.
-pub fn describe_inheritance(record: &JobRecord, job: &JobStatus) -> Option<String> {
-    let describe_claim =
-        |bound: f64, solution_count: u128| match convert_finite(get_sense(&job.model), bound) {
-            _ if job.options.count => format!("the count {solution_count}"),
-            Some(bound) => format!("the bound {bound}"),
-            None => "no bound".to_owned(),
-        };
-    match record.inheritance {
-        Some(Inheritance { result: Some(result), .. }) => Some(format!(
-            "the search of an earlier version ended as {} with {}, which may be wrong; \
-             a second search gives the final status",
-            convert_state(result.status),
-            describe_claim(result.bound, result.solution_count),
-        )),
-        Some(Inheritance { stored_progress, .. })
-            if record.rule_version == 0
-                && record.presolved_blob.is_some()
-                && stored_progress != (record.epoch, record.running_seconds) =>
-        {
-            Some(format!(
-                "the search of an earlier version has {}, which may be wrong; \
-             a second search follows it, and gives the final status",
-                describe_claim(record.bound, record.solution_count),
-            ))
-        }
-        _ => None,
-    }
+fn describe_retirement(record: &JobRecord) -> Option<String> {
+    let (status, id) = (convert_state(record.get_retirement()?.status), record.id);
+    let remedy = match record.is_resumable() {
+        true => format!("`shunter resume {id}`"),
+        false => format!("a submit with --start-job {id}"),
+    };
+    Some(format!(
+        "an earlier version left this job as {status}, and its bound or proof may be wrong; \
+         a repeated solve, or {remedy}, searches again from its solution"
+    ))
 }
 
 pub fn describe_start(
@@ -225,6 +214,7 @@ pub fn convert_state(status: ledger::JobStatus) -> JobState {
         ledger::JobStatus::InfeasibleOrUnbounded => JobState::InfeasibleOrUnbounded,
         ledger::JobStatus::Counted => JobState::Counted,
         ledger::JobStatus::Failed => JobState::Failed,
+        ledger::JobStatus::Unverified => JobState::Unverified,
     }
 }
 
@@ -234,7 +224,8 @@ pub fn describe_history(job: &JobStatus, history: &History) -> JobHistory {
         .map(|point| ProgressPoint {
             elapsed_seconds: point.running_seconds,
             objective: point.objective.and_then(|value| convert_finite(sense, value)),
-            bound: convert_finite(sense, cap_bound(point.bound, point.objective)),
+            bound: convert_finite(sense, cap_bound(point.bound, point.objective))
+                .filter(|_| job.earlier_result.is_none()),
             node_count: point.node_count,
         })
         .collect();

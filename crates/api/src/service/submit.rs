@@ -141,15 +141,20 @@ impl Service {
         findings: &mut Option<StartFindings>,
     ) -> Result<Operation, ApiError> {
         let request_id = submission.options.request_id.as_deref().unwrap_or_default();
-        let find_record =
-            |ledger: &Ledger| Some(ledger.find_job_by_request_id(request_id)?.record.clone());
-        match self.coordinator.read(find_record).await.map_err(convert_error)? {
-            Some(record) => {
-                self.prepare_resubmit(record, submission, submission_hash, findings).await
+        let find_id = |ledger: &Ledger| Some(ledger.find_job_by_request_id(request_id)?.record.id);
+        let mut retired = None;
+        if let Some(id) = self.coordinator.read(find_id).await.map_err(convert_error)? {
+            let record = self.read_record(id).await?;
+            if record.get_retirement().is_none() {
+                return self.prepare_resubmit(record, submission, submission_hash, findings).await;
             }
-            None => {
-                self.prepare_new_job(submission, submission_hash, stored_solution, findings).await
-            }
+            retired = Some(record);
+        }
+        let job =
+            self.prepare_new_job(submission, submission_hash, stored_solution, findings).await?;
+        match retired {
+            Some(retired) => self.prepare_submitted_successor(&retired, job).await,
+            None => Ok(Operation::Submit(job)),
         }
     }
 
@@ -159,7 +164,7 @@ impl Service {
         submission_hash: BlobHash,
         stored_solution: StoredSolution,
         findings: &mut Option<StartFindings>,
-    ) -> Result<Operation, ApiError> {
+    ) -> Result<NewJob, ApiError> {
         let (options, start_job) = (submission.options.clone(), submission.parse_start_job()?);
         let (start_objective, job_solution) = match start_job {
             Some(id) => self.load_start_from_job(id, &mut submission).await?.unzip(),
@@ -203,7 +208,7 @@ impl Service {
             job.starts.push(checked);
         }
         // The solution lock covers neither the commits of another leader nor those of abandoned requests.
-        Ok(Operation::Submit(NewJob { replaced_objective: start_objective, ..job }))
+        Ok(NewJob { replaced_objective: start_objective, ..job })
     }
 
     /// Returns the objective and the solution of job `id`. A replacement must run even without one.

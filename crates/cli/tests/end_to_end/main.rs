@@ -3,6 +3,7 @@
 mod access;
 mod cluster;
 mod conflicts;
+mod converted_cluster;
 mod decomposition;
 mod documents;
 mod embedded;

@@ -2,14 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use shunter_api::{Service, Submission};
-use shunter_client::{ErrorCode, JobOptions};
+use shunter_api::Service;
+use shunter_client::JobOptions;
 use shunter_coordinator::{Coordinator, CoordinatorConfig};
-use shunter_model::parse_model;
 use shunter_replication::{FileDisk, ReplicaOptions};
 use shunter_transport::{ClusterConfig, Endpoint, MemoryNetwork, Role};
 
-use crate::process::Sandbox;
+use crate::{converted_cluster::read_submission, process::Sandbox};
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/replanned-job");
 
@@ -33,7 +32,7 @@ pub async fn start_stored_replica(
 /// Commit 6533434 solved `week.lp` on one replica, and then took this submit as job 2. It stored no hash of
 /// its inputs, and another form of the model.
 #[test]
-fn repeated_replanning_submit_names_its_stored_job() {
+fn repeated_replanning_submit_starts_a_successor() {
     let sandbox = Sandbox::new();
     let options = JobOptions {
         request_id: Some("changed".into()),
@@ -41,24 +40,13 @@ fn repeated_replanning_submit_names_its_stored_job() {
         change_penalty: Some(100.0),
         ..JobOptions::default()
     };
-    let model =
-        parse_model(&std::fs::read(format!("{FIXTURE}/week.lp")).unwrap()[..], "week.lp", None)
-            .unwrap();
-    let submission = Submission {
-        model,
-        options,
-        start: None,
-        fix: None,
-        decomposition: None,
-        variable_keys: None,
-    };
     let result = tokio::runtime::Runtime::new().unwrap().block_on(async {
         start_stored_replica(&sandbox, FIXTURE, Arc::default())
             .await
-            .submit_job(submission, None)
+            .submit_job(read_submission(&sandbox, "week.lp", options), None)
             .await
     });
-    let error = result.unwrap_err();
-    assert_eq!(error.code, ErrorCode::Conflict);
-    assert!(error.message.contains("belongs to job 2"), "{error}");
+    let job = result.unwrap();
+    assert_eq!((&*job.job_id, job.options.start_job.as_deref()), ("3", Some("1")));
+    assert!(job.warnings.concat().contains("repeats the search of job 2"), "{job:?}");
 }

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use shunter_client::JobState;
-use shunter_transport::{ClusterConfig, Endpoint, MemoryNetwork, Role};
-use shunter_worker::{SolverBackend, WorkerConfig, run_worker};
+use shunter_api::Submission;
+use shunter_client::{ErrorCode, JobOptions, JobState, Upload};
+use shunter_transport::{ClusterConfig, MemoryNetwork};
 
 use crate::{
-    process::{Sandbox, wait_until},
+    converted_cluster::{read_submission, spawn_worker, wait_for_end},
+    process::Sandbox,
     replanned_job::start_stored_replica,
 };
 
@@ -16,23 +17,30 @@ const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/fixed-job
 /// Commit 6533434 took two submits of `model.lp` on one replica, without a worker. Job 1 fixes `open`
 /// at 0, which leaves only amplified violations, and job 2 at 1.
 #[test]
-fn upgrade_fails_only_the_fixed_job_that_needs_unfixed_bounds() {
+fn retired_job_with_fixings_needs_its_files_for_a_successor() {
     let (sandbox, network) = (Sandbox::new(), Arc::new(MemoryNetwork::default()));
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let service = runtime.block_on(start_stored_replica(&sandbox, FIXTURE, network.clone()));
-    runtime.block_on(async { service.spawn_job_upgrades() });
     let cluster = ClusterConfig::load(&sandbox.get_path("cluster.toml")).unwrap();
-    let config = WorkerConfig::new(vec![cluster.replicas[0].address.clone()], 1, 1);
-    let endpoint = Endpoint::new_in_process(network, cluster.cluster_id, Role::Worker);
-    runtime.spawn(run_worker(config, endpoint, SolverBackend::default(), Default::default()));
-
-    let [closed_job, open_job] = ["1", "2"].map(|job_id| {
-        wait_until("the end of the job", || {
-            let jobs = runtime.block_on(service.list_jobs()).ok()?.jobs;
-            jobs.into_iter().find(|job| job.job_id == job_id && job.status.is_finished())
-        })
-    });
-    assert_eq!((closed_job.status, closed_job.objective), (JobState::Failed, None));
-    assert!(runtime.block_on(service.has_missing_bounds("1")).unwrap());
-    assert_eq!((open_job.status, open_job.objective), (JobState::Optimal, Some(50.0)));
+    spawn_worker(&runtime, &cluster, network);
+    for (job_id, fixing, expected) in [
+        ("1", "open 0\n", (JobState::Infeasible, None)),
+        ("2", "open 1\n", (JobState::Optimal, Some(50.0))),
+    ] {
+        let retired = runtime.block_on(service.get_job(job_id)).unwrap();
+        assert_eq!((retired.status, retired.is_resumable), (JobState::Cancelled, false));
+        let error =
+            runtime.block_on(service.resume_job(job_id, Default::default(), None)).unwrap_err();
+        assert!(
+            error.code == ErrorCode::Conflict && error.message.contains("--start-job"),
+            "{error}"
+        );
+        let options =
+            JobOptions { request_id: retired.options.request_id, ..JobOptions::default() };
+        let fix = Some(Upload { file_name: "fix.sol".into(), content: fixing.into() });
+        let submission = Submission { fix, ..read_submission(&sandbox, "model.lp", options) };
+        let successor = runtime.block_on(service.submit_job(submission, None)).unwrap();
+        let successor = wait_for_end(&runtime, std::slice::from_ref(&service), &successor.job_id);
+        assert_eq!((successor.status, successor.objective), expected);
+    }
 }

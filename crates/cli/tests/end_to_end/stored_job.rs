@@ -1,4 +1,4 @@
-//! Data directories of earlier versions, whose jobs must keep their results and be able to finish.
+//! Data directories of earlier versions, whose jobs must keep their data, and continue or get a successor.
 //!
 //! `unfinished-job` and `root-states` hold a snapshot with open leaves, later log entries, the model blobs
 //! and an incumbent. `jobs-format-*` hold the log of jobs with every option and status, and what
@@ -9,7 +9,8 @@ use std::{path::Path, sync::Arc};
 
 use serde_json::Value;
 use shunter_coordinator::LedgerMachine;
-use shunter_ledger::Ledger;
+use shunter_ledger::{Job, Ledger};
+use shunter_policy::TaskKind;
 use shunter_replication::{FileDisk, Health, Replica, ReplicaOptions, read_offline_state};
 use shunter_transport::{ClusterId, Endpoint, MemoryNetwork, Role};
 
@@ -56,18 +57,15 @@ fn get_count(job: &Value) -> u64 {
     job["solution_count"].as_u64().unwrap_or(0)
 }
 
-/// Resumes a copy of the directory `state`, with which `command` ends, until the job has ended.
+/// Repeats `command` on a copy of the directory `state`, with which it ends, until its job has ended.
 fn assert_short_runs_are_monotone(sandbox: &Sandbox, command: &str, field: &str) {
     copy_directory(sandbox, "state", "state-copy");
-    let mut previous = sandbox.run_json("recover --data-dir state")["jobs"][0].clone();
+    let mut previous = sandbox.run_json(&format!("{command}-copy --time-limit 0"));
     let mut limit_seconds = 0.02;
     while previous["status"] == "time_limit" {
         let job = sandbox.run_json(&format!("{command}-copy --time-limit {limit_seconds}"));
         for name in [field, "node_count"] {
-            assert!(
-                job[name].as_f64() >= Some(previous[name].as_f64().unwrap()),
-                "{previous}\n{job}"
-            );
+            assert!(job[name].as_f64() >= previous[name].as_f64(), "{previous}\n{job}");
         }
         (previous, limit_seconds) = (job, 1.5 * limit_seconds);
     }
@@ -84,29 +82,27 @@ fn fixture_has_a_snapshot_and_later_log_entries() {
 }
 
 #[test]
-fn stored_count_keeps_its_incumbent_and_resumes_to_the_exact_total() {
+fn stored_count_keeps_its_incumbent_and_its_successor_finds_the_exact_total() {
     let sandbox = Sandbox::new();
     let expected_count = write_model(&sandbox).solve_exactly().1;
     copy_directory(&sandbox, FIXTURE, "state");
     let stored = sandbox.run_json("recover --data-dir state --solution stored.sol");
     assert_eq!(stored["status"], "time_limit");
-    assert!((1..expected_count).contains(&get_count(&stored)), "{stored}");
+    assert!((1..expected_count).contains(&get_count(&stored["earlier_result"])), "{stored}");
     assert!(stored["open_node_count"].as_u64() > Some(1), "{stored}");
     assert_eq!(sandbox.run_json("check knapsack.lp stored.sol")["objective"], stored["objective"]);
 
     assert_short_runs_are_monotone(&sandbox, SOLVE_COMMAND, "solution_count");
     let outcome = sandbox.run_command(&format!("{SOLVE_COMMAND} --json"));
     let job = outcome.expect_json(0);
-    assert_contains(&outcome.stderr, "Resuming after");
-    assert_eq!((&job["job_id"], &job["status"]), (&stored["job_id"], &"counted".into()));
+    assert_contains(&outcome.stderr, "repeats the search of job 1");
+    assert_eq!((&job["job_id"], &job["status"]), (&"2".into(), &"counted".into()));
     assert_eq!(get_count(&job), expected_count);
-    let stored_result = format!("ended as counted with the count {expected_count},");
-    assert_contains(&job["warnings"].to_string(), &stored_result);
     assert!(job["objective"].as_f64() >= stored["objective"].as_f64());
 }
 
 #[test]
-fn stored_root_states_resume_to_the_optimum() {
+fn successor_of_a_job_with_root_states_of_format_3_reaches_the_optimum() {
     let sandbox = Sandbox::new();
     sandbox.run_json("generate rail --variables 2500 --seed 6 --output rail.mps");
     copy_directory(&sandbox, ROOT_STATE_FIXTURE, "state");
@@ -123,9 +119,68 @@ fn stored_root_states_resume_to_the_optimum() {
     );
     let outcome = sandbox.run_command("solve rail.mps --threads 4 --data-dir state --json");
     let job = outcome.expect_json(0);
-    assert_contains(&outcome.stderr, "Resuming after");
+    assert_contains(&outcome.stderr, "repeats the search of job 1");
     assert_eq!((&job["status"], &job["objective"]), (&"optimal".into(), &91_694.5.into()));
-    assert_contains(&job["warnings"].to_string(), "an earlier version ended as optimal");
+}
+
+/// Commit d1d5aa71 wrote the archive with this command and `--threads 4 --time-limit 32`.
+#[test]
+fn job_of_format_4_continues_with_its_tree_penalties_root_state_and_decomposition() {
+    let sandbox = Sandbox::new();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/rail-format-4.tar.xz");
+    assert!(sandbox.build_command("tar").args(["-xf", archive]).status().unwrap().success());
+    let read_job = || read_ledger(&sandbox).iter_jobs().next().unwrap().clone();
+    let stored = read_job();
+    assert_eq!(stored.tree.as_ref().unwrap().leaf_count(), 43);
+    let status = &sandbox.run_json("recover --data-dir state")["jobs"][0];
+    assert_eq!(
+        (&status["objective"], &status["bound"]),
+        (&222_495.5.into(), &216_143.917_502_980_13.into())
+    );
+
+    sandbox.run_json("generate rail --variables 8500 --seed 6 --output rail.mps");
+    let command = "solve rail.mps --relax-rows power_*=100000 --audit --data-dir state";
+    let list_versions = |job: &Job| {
+        [TaskKind::Relax, TaskKind::Decompose].map(|kind| job.root.parts[kind].unwrap().version)
+    };
+    // The ledger takes a successor of a root state only if that has reached the stored bound.
+    let mut limit_seconds = 6;
+    let job = wait_until("a successor of a stored root state", || {
+        limit_seconds *= 2;
+        let status =
+            sandbox.run_json(&format!("{command} --threads 2 --time-limit {limit_seconds}"));
+        assert_eq!((&status["job_id"], &status["detail"]), (&"1".into(), &Value::Null));
+        Some(read_job()).filter(|job| list_versions(job) != list_versions(&stored))
+    });
+    assert_eq!(job.record.presolved_blob, stored.record.presolved_blob);
+    assert!(job.record.bound >= stored.record.bound);
+    assert!(job.record.get_objective() <= stored.record.get_objective());
+}
+
+fn read_ledger(sandbox: &Sandbox) -> Ledger {
+    let disk = Arc::new(FileDisk::open(sandbox.get_path("state")).unwrap());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    Ledger::clone(
+        &runtime.block_on(read_offline_state(disk, LedgerMachine::default())).unwrap().state.0,
+    )
+}
+
+/// Returns `job` with the results of the earlier version, and removes from `expected` what follows from them.
+fn restore_earlier_result(job: &Value, expected: &mut Value) -> Value {
+    let mut restored = job.clone();
+    if let Some(fields) = job["earlier_result"].as_object() {
+        let status = job["status"].as_str().unwrap();
+        assert!(["unverified", "time_limit", "cancelled", "failed"].contains(&status), "{job}");
+        assert!(["bound", "gap", "solution_count"].iter().all(|name| job[name].is_null()), "{job}");
+        restored.as_object_mut().unwrap().extend(fields.clone());
+        let was_active = expected["finished_at"].is_null();
+        expected.as_object_mut().unwrap().retain(|name, _| match &**name {
+            "gap" | "is_resumable" | "revision" => false,
+            "phase" | "finished_at" => !was_active,
+            _ => true,
+        });
+    }
+    restored
 }
 
 /// Asserts that `actual` has each field of `expected`. A later version may add fields.
@@ -139,7 +194,7 @@ fn assert_same_fields(actual: &Value, expected: &Value, path: &str) {
     }
 }
 
-fn assert_log_replays_to_stored_results(fixture_name: &str, rule_version: u8) {
+fn assert_log_replays_to_stored_results(fixture_name: &str, is_format_4: bool) {
     let fixture = format!("{}/tests/data/{fixture_name}", env!("CARGO_MANIFEST_DIR"));
     let sandbox = Sandbox::new();
     copy_directory(&sandbox, &fixture, ".");
@@ -148,7 +203,10 @@ fn assert_log_replays_to_stored_results(fixture_name: &str, rule_version: u8) {
     let recovery = sandbox.run_json("recover --data-dir state");
     let jobs = recovery["jobs"].as_array().unwrap();
     assert_eq!(jobs.len(), expected_jobs.len());
-    for (job, expected) in jobs.iter().zip(&expected_jobs) {
+    for (job, mut expected) in jobs.iter().zip(expected_jobs) {
+        // Job 21 has a default penalty.
+        assert_eq!(job["earlier_result"].is_null(), is_format_4 && job["job_id"] != "21", "{job}");
+        let job = &restore_earlier_result(job, &mut expected["job"]);
         let job_id = expected["job"]["job_id"].as_str().unwrap();
         assert_same_fields(job, &expected["job"], &format!("job {job_id}"));
         if let Some(solution) = expected["solution"].as_str() {
@@ -157,33 +215,29 @@ fn assert_log_replays_to_stored_results(fixture_name: &str, rule_version: u8) {
         }
     }
 
-    let disk = Arc::new(FileDisk::open(sandbox.get_path("state")).unwrap());
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let ledger =
-        runtime.block_on(read_offline_state(disk, LedgerMachine::default())).unwrap().state.0;
+    let ledger = read_ledger(&sandbox);
     let decoded = Ledger::decode_snapshot(&ledger.encode_snapshot()).unwrap();
     assert!(
         decoded.iter_jobs().map(|job| &job.record).eq(ledger.iter_jobs().map(|job| &job.record))
     );
-    assert!(decoded.iter_jobs().all(|job| job.record.rule_version == rule_version));
 }
 
 #[test]
 fn log_of_format_2_replays_to_stored_results() {
-    assert_log_replays_to_stored_results("jobs-format-2", 0);
+    assert_log_replays_to_stored_results("jobs-format-2", false);
 }
 
 #[test]
 fn log_of_format_3_replays_to_stored_results() {
-    assert_log_replays_to_stored_results("jobs-format-3", 0);
+    assert_log_replays_to_stored_results("jobs-format-3", false);
 }
 
 #[test]
 fn log_of_format_4_replays_to_stored_results() {
-    assert_log_replays_to_stored_results("jobs-format-4", 1);
+    assert_log_replays_to_stored_results("jobs-format-4", true);
 }
 
 #[test]
 fn snapshot_of_format_4_restores_to_stored_results() {
-    assert_log_replays_to_stored_results("jobs-format-4-snapshot", 1);
+    assert_log_replays_to_stored_results("jobs-format-4-snapshot", true);
 }

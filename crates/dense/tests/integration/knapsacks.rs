@@ -13,7 +13,7 @@ const RULE: CutoffRule = CutoffRule {
     gap: 0.0,
     objective_limit: None,
     is_counting: false,
-    is_version_0: false,
+    tolerances: shunter_tree::Tolerances::DEFAULT,
 };
 
 struct Knapsack {

@@ -1,6 +1,5 @@
 //! The crate's integration tests, in one binary that is linked once.
 
-mod inheritance;
 mod levels;
 mod open_tree;
 mod promises;

@@ -153,13 +153,8 @@ fn large_tree_survives_snapshots_and_pruning() {
     }
     leaves.sort_by(|left, right| left.1.total_cmp(&right.1));
     let objective = leaves[leaves.len() / 2].1;
-    let incumbent = Incumbent {
-        objective,
-        column_count: 1,
-        base_blob: None,
-        difference: Default::default(),
-        is_exactly_feasible: true,
-    };
+    let incumbent =
+        Incumbent { objective, column_count: 1, base_blob: None, difference: Default::default() };
     apply_action(&mut ledger, Action::CommitSolution(JOB, incumbent));
     leaves.retain(|&(_, bound)| bound < objective);
     assert_leaves(&ledger, &leaves);

@@ -78,7 +78,6 @@ impl Fixture {
             column_count: 1,
             base_blob: Some(blob),
             difference: Default::default(),
-            is_exactly_feasible: true,
         };
         self.apply(Action::CommitSolution(JOB, solution)).unwrap()
     }
@@ -276,28 +275,25 @@ fn a_restart_keeps_the_bound_and_refuses_the_leaves_of_the_old_tree() {
 }
 
 #[test]
-fn a_solution_that_needs_the_tolerance_cannot_undercut_the_bound() {
+fn a_solution_that_undercuts_the_bound_fails_the_job() {
     let mut fixture = Fixture::start_job(JobOptions::default());
     fixture.commit_solution(9.0);
     fixture.apply(Action::RaiseBound(JOB, 6.0.into())).unwrap();
-    let incumbent = fixture.get_record().incumbent.clone().unwrap();
-    let replies = [5.5, 7.0].map(|objective| {
-        let solution = Incumbent { objective, is_exactly_feasible: false, ..incumbent.clone() };
-        fixture.apply(Action::CommitInexactSolution(JOB, solution)).unwrap()
-    });
-    assert_eq!(replies, [Reply::BelowBound(0.5), Reply::Done]);
+    for (objective, expected_status) in [(7.0, JobStatus::Running), (5.5, JobStatus::Failed)] {
+        fixture.commit_solution(objective);
+        let record = fixture.get_record();
+        assert_eq!((record.status, record.get_objective()), (expected_status, Some(objective)));
+    }
 }
 
-/// Open bug: the status caps the bound at the objective.
 #[test]
-#[should_panic(expected = "reported_bound=5.9999996")]
 fn a_solution_that_needs_the_tolerance_does_not_lower_the_reported_bound() {
     let mut fixture = Fixture::start_job(JobOptions::default());
     fixture.commit_solution(9.0);
     fixture.apply(Action::RaiseBound(JOB, 6.0.into())).unwrap();
     let incumbent = fixture.get_record().incumbent.clone().unwrap();
-    let solution = Incumbent { objective: 6.0 - 4e-7, is_exactly_feasible: false, ..incumbent };
-    fixture.apply(Action::CommitInexactSolution(JOB, solution)).unwrap();
+    let solution = Incumbent { objective: 6.0 - 4e-7, ..incumbent };
+    fixture.apply(Action::CommitSolution(JOB, solution)).unwrap();
     let record = fixture.get_record();
     let reported_bound = record.bound.min(record.get_objective().unwrap());
     assert!(reported_bound >= 6.0, "reported_bound={reported_bound}");

@@ -22,8 +22,8 @@ const MAX_PROPOSALS_IN_FLIGHT: usize = 2;
 /// Checkpoints that nobody waits for share one log entry within this time.
 const BATCH_DELAY: Duration = Duration::from_millis(20);
 const MAX_PROPOSAL_BYTES: usize = 1 << 20;
-const BATCH_HEADER_BYTES: usize = 56;
-const REFINEMENT_HEADER_BYTES: usize = 25;
+const BATCH_HEADER_BYTES: usize = 200;
+const REFINEMENT_HEADER_BYTES: usize = 53;
 const SUBTREE_NODE_BYTES: usize = 4;
 
 /// What remains to be done for a checkpoint once it is committed.

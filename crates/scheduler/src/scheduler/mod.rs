@@ -252,10 +252,6 @@ impl Scheduler {
             self.outbox.propose_action(Action::Tick);
         }
         let Some(run) = &mut active.run else {
-            // Its upgrade can replace the model.
-            if record.rule_version == 0 {
-                return;
-            }
             return active.presolve.assign_task(
                 record.id,
                 &self.workers,
