@@ -117,3 +117,21 @@ fn split_sections(payload: &[u8]) -> Option<[&[u8]; 4]> {
 fn decode_section<T: DeserializeOwned>(section: &[u8]) -> Option<T> {
     postcard::from_bytes(&zstd::decode_all(section).ok()?).ok()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn state_of_commit_d1d5aa71_is_readable() {
+        let archive =
+            concat!(env!("CARGO_MANIFEST_DIR"), "/../cli/tests/data/rail-format-4.tar.xz");
+        let name = "state/blob-a52c7c42cd5f7a02fcfa6e479af7b4d5e69dc8065b18feb9a2774f0a4161191b";
+        let payload = Command::new("tar").args(["-xOf", archive, name]).output().unwrap().stdout;
+        let section = split_sections(&payload).unwrap()[0];
+        let (partition, _): (Partition, RootCuts) = decode_section(section).unwrap();
+        assert_eq!(decode_snapshot(&payload).unwrap().0.points.len(), partition.block_count);
+    }
+}
