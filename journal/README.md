@@ -1,0 +1,458 @@
+# Journal
+
+Each entry describes the project at the time of its writing; the [manual](../README.md#documentation) describes it today.
+The entry of a bug has the name of its test, with underscores. `scripts/index-journal` writes this index.
+
+## Design decisions
+
+- [The constants of the allowance rule](allowance-rule.md)
+- [Input with two readings is refused](ambiguous-input.md)
+- [Text that could be a name or an expression](ambiguous-text.md)
+- [The barrier after membership changes](barrier-witnesses.md)
+- [The baseline commit](baseline.md)
+- [One canonical model](canonical-model.md)
+- [Certifying LP bounds](certification.md)
+- [Refinements against other checkpoints](checkpoint-schemes.md)
+- [How clients find the leader, and what `no_quorum` may claim](client-failover.md)
+- [Collecting: what moves between workers, and from whom](collecting.md)
+- [Commit marks](commit-marks.md)
+- [Entries that were appended during a snapshot never counted towards the next one](compaction-trigger.md)
+- [Conflict learning and the conflict search](conflict-learning.md)
+- [A first schedule whatever the formulation](construction.md)
+- [Jobs of earlier versions: continue or retire](converted-jobs.md)
+- [What the numerical fixes cost on the MIPLIB models](cost-on-public-models.md)
+- [Improving the covering part of a large schedule](covering-search.md)
+- [A basis from the first-order method](crossover.md)
+- [Cuts](cuts.md)
+- [The dashboard under failures and interaction](dashboard.md)
+- [The objective and its limit as decimal numbers](decimal-objective.md)
+- [Decomposition](decomposition.md)
+- [Branching in the dense engine](dense-branching.md)
+- [Early incumbents for the dense engine](dense-core-search.md)
+- [Enumerating the bottom of the tree](dense-enumeration.md)
+- [The dense simplex kernel](dense-kernel.md)
+- [When the dense engine is used](dense-selection.md)
+- [The systemd units gave up, and the Slurm script left its cache](deployment-files.md)
+- [Differential testing](differential-testing.md)
+- [From a first-order solution to a schedule](diving.md)
+- [Two live processes with one replica id](duplicate-replicas.md)
+- [Tiny violations decided answers](exact-completion.md)
+- [Checking the promises from outside](fault-checks.md)
+- [Scenarios for restores, requests and progress](fault-scenarios.md)
+- [The first-order LP engine](first-order.md)
+- [Commands that changed files that were not theirs](foreign-files.md)
+- [A tree at full size](full-size-tree.md)
+- [What a gap target may prune](gap-target.md)
+- [The general engine and its heuristics](general-search.md)
+- [Histories](histories.md)
+- [One meaning for integer bounds and all-integer rows](integer-normalization.md)
+- [One-row knapsacks](knapsack.md)
+- [The bound of the full-size model](large-bound.md)
+- [Schedules for the full-size model](large-models.md)
+- [Choosing split disjunctions](lattice-splits.md)
+- [What one leader can commit](leader-load.md)
+- [Leaders that cannot write, and elections that cannot finish](leader-that-cannot-write.md)
+- [Leaving local optima](local-optima.md)
+- [Cuts below the root, restarts, and node LPs](local-roots.md)
+- [Strong branching in lockstep](lockstep-probing.md)
+- [A margin beside a number with 4 or 5 decimal places](margins.md)
+- [Model readers](model-readers.md)
+- [Uploading a model](model-upload.md)
+- [Dives as a neighbourhood method](neighbourhood-dives.md)
+- [Cheaper trees: plunges, kernels and branching](node-selection.md)
+- [One completion replaces eleven passes](one-completion.md)
+- [Strength on one machine](one-machine.md)
+- [One refinement operation at every level](one-refinement-operation.md)
+- [The ledger's open tree: speed, snapshots and stalls](open-tree.md)
+- [A job's own solution was refused as a cutoff, as fixings or as a start](own-solution-round-trip.md)
+- [Models and starts that the Python package changed or misreported](plugin-conversions.md)
+- [Regressions of the plugins' new handling of names](plugin-regressions.md)
+- [Telling a poison leaf from bad luck](poison-leaves.md)
+- [A population of solutions](population.md)
+- [Presolve](presolve.md)
+- [Cuts from probing](probing-cuts.md)
+- [Suspected stalls and lost trees](progress-leads.md)
+- [The wheel and the plugins](python-packaging.md)
+- [Raft log, snapshots and blobs](raft-storage.md)
+- [Crew and rail generators](railway-generator.md)
+- [Ramp-up: doubling, racing, or both](ramp-up.md)
+- [A verified solution waited for two LPs, and was lost at the time limit](re-solve-withholds-solution.md)
+- [Recovery barrier](recovery-barrier.md)
+- [Logical constraints, relaxed rows and change penalties](reformulation.md)
+- [Strict models that ended as `failed`](refused-leaves.md)
+- [Cut loops in regions](region-loops.md)
+- [A suspected regression of `--relax-rows` was variation between runs](relaxed-rows-gap.md)
+- [A stronger root from many cut loops](root-generations.md)
+- [Cuts that use more cores](root-separation.md)
+- [Root strength on public models](root-strength.md)
+- [The rounding of a solution put its objective on the wrong side of the bound](rounding-crosses-bound.md)
+- [The thread pool, the root and the frontier](search-pool.md)
+- [Seeded defects](seeded-defects.md)
+- [Bounding and heuristics for set cover](set-cover.md)
+- [Each worker process held its own copy of the model](shared-model-memory.md)
+- [One root for all workers](shared-root.md)
+- [The simplex method can miss a ray](simplex-misses-ray.md)
+- [The simulator accepted every restart of a tree](simulated-restarts.md)
+- [Simulator](simulator.md)
+- [A leader with slow syncs hands over](slow-leader.md)
+- [Small models that took seconds](small-model-stalls.md)
+- [Finding leaks with a soak run](soak.md)
+- [The model alone decides which solutions are accepted](solution-acceptance.md)
+- [Merging the improvements of many workers](solution-merging.md)
+- [The sparse dual simplex](sparse-simplex.md)
+- [Disagreements between the documents, and their exceptions](stated-exceptions.md)
+- [A job is identified by its inputs](submission-identity.md)
+- [An encoding that lets stored types grow](tagged-encoding.md)
+- [One policy for the work outside the tree](task-policy.md)
+- [One cluster fixture for the regression tests](test-cluster-fixture.md)
+- [The run on 1,000 machines](thousand-machines.md)
+- [`--time-limit` omitted the preparation and counted a stalled disk; a factorization ignored the stop](time-limit-accounting.md)
+- [Tolerances in presolve, propagation and cuts](tolerances.md)
+- [The tree-size estimate, restarts, and probing on many machines](tree-size.md)
+- [Failures count against the worker first](worker-failures.md)
+- [The memory of a worker](worker-memory.md)
+
+## Bugs
+
+- [After a submit without a job, a model that fitted was refused as too large](abandoned_submit_causes_false_space_refusal.md)
+- [Three disks that fill together](all_disks_full_prevent_delete.md)
+- [`solve` refused rounded capacities, and `check` accepted what `solve` refused](amplification_rule_disagrees_with_check.md)
+- [The audit checker accepted `optimal` without a proof](audit_accepts_unproven_optimum.md)
+- [The audit checker excused a false proof as a rounding error](audit_excuses_false_proof_as_rounding.md)
+- [The audit export panicked on a row with crossed sides](audit_export_panics_on_crossed_sides.md)
+- [`--audit` grew the coordinator's memory with the running time](audit_grows_coordinator_memory.md)
+- [The audit checker refuted models with very small or large coefficients](audit_refutes_extreme_coefficients.md)
+- [The audit checker refuted jobs with a large presolved constant](audit_refutes_large_change_penalty.md)
+- [The audit checker's lattice arithmetic merged or skipped points](audit_refutes_large_decimal_objective.md)
+- [The audit checker refuted an optimum with Unix timestamps](audit_refutes_optimum_with_epoch_times.md)
+- [audit_refutes_optimum_with_lowered_offset, audit_lattice_offset_hides_wrong_optimum](audit_refutes_optimum_with_lowered_offset.md)
+- [The audit export named a column in two ways](audit_refutes_penalty_and_sos_jobs.md)
+- [The audit checker refuted a feasible solution with large row terms](audit_refutes_solution_with_large_row.md)
+- [The cluster's CA can sign for any site](authority_enters_no_trust_store.md)
+- [The check of a backup passed an incomplete copy](backup_check_passes_incomplete_copy.md)
+- [`worker --advertise ::1` disabled transfers between workers](bare_ipv6_advertise_disables_peer_transfer.md)
+- [Big-M rows with their own slack stall](big_m_rows_with_own_slack_stall.md)
+- [The transfer of one model deposed the leader](blob_on_shared_link_deposes_leader.md)
+- [block_without_solution_starves_proofs](block_without_solution_starves_proofs.md)
+- [A blocked restore ran at the next election](blocked_restore_runs_at_next_election.md)
+- [Reported bounds that were not the proven ones](bound_passes_feasible_point.md)
+- [A worker that was killed during a cache write left a file for ever](cache_keeps_partial_downloads.md)
+- [Solution files of CBC and Xpress were misread](cbc_solution_with_rows_reported_infeasible.md)
+- [Shortages whose conflict had all rows](certified_conflict_is_discarded.md)
+- [`--change-penalty` left a large rail model without a bound](change_penalty_leaves_rail_model_without_bound.md)
+- [A clock that stepped back dropped the record of a deleted job](clock_step_drops_deleted_record.md)
+- [Workers on cloned machines fetched each blob one after another](cloned_cache_serializes_transfers.md)
+- [A complete fixing beside a total of 1e9 was infeasible](complete_fix_with_margin_and_large_total_is_infeasible.md)
+- [Two overlapping `replica remove` commands stopped the cluster](concurrent_removals_leave_no_quorum.md)
+- [A repeated submit that overlapped the first one dropped its start](concurrent_repeated_submit_drops_start.md)
+- [Naming a conflict delayed `infeasible`](conflict_delays_infeasible.md)
+- [A conflict of a model with logical constraints had a solution](conflict_with_logical_constraint_is_feasible.md)
+- [HiGHS read a converted semi-integer column as semicontinuous](converted_semi_integer_is_continuous_in_highs.md)
+- [The dense engine stalled on rows with several big-M terms](core_search_delays_big_m_schedule.md)
+- [The core search held a timetable of 19 columns at the root for 43 s](core_search_delays_small_timetable.md)
+- [A model of 4 rows and 8 columns never left the root](core_search_never_ends_on_small_model.md)
+- [One corrupt blob on the last copy discarded the other jobs](corrupt_blob_discards_other_jobs.md)
+- [A damaged end of a single replica's log](corrupt_last_frame_loses_job.md)
+- [A blob that changed under the running leader gave a wrong optimum](corrupt_mapped_blob_gives_wrong_optimum.md)
+- [A corrupt snapshot on the last disk discarded all jobs](corrupt_snapshot_discards_all_jobs.md)
+- [A flipped bit in a worker's cache file gave a wrong optimum](corrupt_worker_cache_gives_wrong_optimum.md)
+- [`--count` failed on a bounded polygon without column bounds](count_fails_without_upper_bounds.md)
+- [A count included a value beyond a shifted side](count_includes_value_beyond_shifted_side.md)
+- [A `counted` job had no solution](counted_job_without_solution.md)
+- [A range row with crossed sides could not be relaxed](crossed_range_row_cannot_be_relaxed.md)
+- [csv_hash_row_with_bad_value_dropped](csv_hash_row_with_bad_value_dropped.md)
+- [The CSV reader guessed, and skipped what did not fit](csv_header_detection_drops_fixings.md)
+- [The row numbers of a CSV file were read as names](csv_row_numbers_read_as_names.md)
+- [A cutoff excluded an optimum that needs the tolerance](cutoff_above_rounded_optimum_has_no_solution.md)
+- [A cutoff excluded the reported optimum of a model with times near 1.7e9](cutoff_at_optimum_with_epoch_times.md)
+- [A cutoff at the reported optimum had no solution](cutoff_at_reported_optimum_has_no_solution.md)
+- [A point that moved to the cutoff skipped the strict rule](cutoff_becomes_objective_with_capped_penalties.md)
+- [An unattainable cutoff became the objective](cutoff_becomes_objective_with_relaxed_rows.md)
+- [A cutoff below the optimum left the strict rule undecided](cutoff_below_optimum_stalls_share_model.md)
+- [`--cutoff` excluded a tie if a cost or the constant has over 15 digits](cutoff_excludes_tie_with_long_constant.md)
+- [A cutoff improved the optimum of a model with rounded batch sizes](cutoff_improves_optimum_of_rounded_batches.md)
+- [A valid cutoff made a lot-sizing model of 5 rows fail](cutoff_quarantines_unbounded_integer_model.md)
+- [A cutoff stalls a model with free columns](cutoff_stalls_model_with_free_columns.md)
+- [A cutoff at the reported optimum excludes it near 1.7e9 (open)](cutoff_still_excludes_optimum_near_1e9.md)
+- [The dashboard and the report misstated jobs](dashboard_and_report_misstate_jobs.md)
+- [The dashboard followed a job id through a restore](dashboard_follows_job_id_through_restore.md)
+- [The default penalty left violations that the model can avoid](default_penalty_avoidable_violation.md)
+- [The default penalty delays a solve and its stop](default_penalty_delays_stop.md)
+- [The default penalty depended on the machine's speed](default_penalty_depends_on_machine_speed.md)
+- [`--relax-rows '*'` ended a feasible network as `failed`](default_penalty_fails_feasible_network.md)
+- [A cutoff delays the first solution of a small relaxed model](default_penalty_slows_small_model.md)
+- [The default penalty stalls a model with 3 wide integer columns](default_penalty_stalls_wide_integers.md)
+- [A delayed `replica remove` undid a later `replica add`](delayed_replica_remove_undoes_add.md)
+- [After a refusal, `delete` freed no space for up to 10 minutes](delete_after_refusal_frees_no_space.md)
+- [`delete` freed no disk space](delete_frees_no_disk_space.md)
+- [The dense engine enumerated a tie](dense_engine_stalls_inside_limits.md)
+- [Directed rounding failed a small LP](directed_rounding_fails_small_lp.md)
+- [The dual correction stalled the conflict search of a full-size shortage](dual_correction_stalls_conflict_search.md)
+- [Drifting duals stalled the first-order bound](dual_drift_stalls_first_order_bound.md)
+- [A cost on the duration between unbounded event times left a large model without a bound](duration_cost_leaves_large_model_without_bound.md)
+- [A replacement with a full disk kept the files of deleted jobs](empty_replica_keeps_deleted_jobs.md)
+- [One pass could take a worker's only thread without end](endless_pass_takes_only_thread.md)
+- [Branching on unbounded integers that cancel did not end](endless_search_on_integer_ray.md)
+- [A failover lost the conflict of an infeasible job](failover_loses_conflict_rows.md)
+- [The far side of a range gave a wrong optimum](far_side_of_range_gives_wrong_optimum.md)
+- [A node's fatal error was not JSON](fatal_error_breaks_json_log.md)
+- [Starts that were dropped, or had a false outcome](feasible_start_is_dropped_when_job_stops.md)
+- [A firewall rejection made a worker exit as `unauthorized`](firewall_reject_stops_worker_for_good.md)
+- [`--fix` of a solution that `check` accepts is `infeasible`](fix_of_checked_highs_solution_is_infeasible.md)
+- [`--fix` of a job's own solution stalled on large values](fix_of_own_large_solution_stalls.md)
+- [`--fix` with the job's own solution was infeasible](fix_of_own_rounded_solution_is_infeasible.md)
+- [A fixed charge hid a penalty from the choice of the engine](fixed_charge_hides_penalty_from_engine_choice.md)
+- [A job with `--fix` returned a plan that `check` refused](fixed_job_returns_point_that_check_refuses.md)
+- [Fixed MPS with a blank column name was refused](fixed_mps_blank_column_name_refused.md)
+- [A strict threshold that `--fix` supplied was undone](fixed_threshold_is_undone.md)
+- [A partial `--fix` lost its strict threshold if the other variables could be 0](fixed_threshold_is_undone_if_zero_is_feasible.md)
+- [A follower times out a small submit](follower_times_out_small_submit.md)
+- [A follower turned the leader's refusal into `outcome_unknown`](follower_turns_bad_request_into_outcome_unknown.md)
+- [Long polls at followers used up the leader's connections](forwarded_polls_exhaust_leader_connections.md)
+- [Free columns stalled the root in rational arithmetic](free_columns_stall_root_in_exact_certification.md)
+- [Free event times kept the bound of a large model weak](free_event_times_weaken_large_bound.md)
+- [A worker did not start on a full cache disk](full_cache_disk_stops_worker.md)
+- [`delete` could not free a disk without any free block](full_disk_prevents_release_of_deleted_jobs.md)
+- [On full disks, a later attempt of an answered submit recreated a deleted job](full_disks_forget_answered_submit.md)
+- [On full disks, a repeated submit got `no_quorum` although its job existed](full_disks_refuse_submit_whose_job_exists.md)
+- [With one replica down, a follower whose log filled its disk stopped the solve](full_follower_never_compacts_log.md)
+- [`solve > FILE` on a full disk deleted the finished solve](full_output_disk_discards_local_solve.md)
+- [`delete` could not free a replica that a full disk had stopped](full_replica_keeps_deleted_jobs.md)
+- [`check` refused Gurobi's solution of a model with a constant](gurobi_solution_with_constant_reported_infeasible.md)
+- [A handshake's estimate of the round trip deposed a slow leader](handshake_estimate_deposes_slow_leader.md)
+- [A header comment changed a bound without a message](header_comment_changes_optimum.md)
+- [A heuristic's proof omitted the margin above a cutoff](heuristic_proof_omits_margin_above_cutoff.md)
+- [The big-M of an indicator rounded its side](indicator_big_m_gains_from_rounding.md)
+- [Presolve excluded the optimum of an indicator equation](indicator_equation_gives_wrong_optimum.md)
+- [A start with rounded values waited for a cold LP](inexact_start_stays_pending.md)
+- [Small models stall if the result of an SOS must be integer](integer_results_of_sos_stall.md)
+- [A large coefficient kept tied nodes open](integer_share_quantities_never_end.md)
+- [An interrupted catch-up had removed a solution](interrupted_catch_up_removes_solution.md)
+- [This version certified the wrong proof of an earlier one](job_of_earlier_version_keeps_wrong_bound.md)
+- [Kept cuts slowed a small schedule](kept_cuts_stall_small_schedule.md)
+- [Killing workers in order failed a healthy job](killed_workers_fail_healthy_job.md)
+- [The knapsack engine ignored `--memory-limit`](knapsack_exceeds_memory_limit.md)
+- [Rows of large amounts lost the dense engine](large_amounts_with_slack_lose_dense_engine.md)
+- [large_change_penalty_rounds_objective](large_change_penalty_rounds_objective.md)
+- [An integral objective was not solved exactly from 5.1e14 on](large_integer_objective_not_exact.md)
+- [An integer row with a side above 1.5e15 ended as `failed`](large_integer_side_fails.md)
+- [The bound of a large model was capped at 100 times its LP bound](large_model_bound_capped.md)
+- [The size of a model decided which points presolve kept](large_model_loses_tolerance.md)
+- [A small rounded model stalls at the penalty 1e15](large_penalty_stalls_rounded_model.md)
+- [A leader whose entries did not arrive kept leading](leader_that_cannot_append_keeps_leading.md)
+- [A leader with a closed port kept leading](leader_with_closed_port_keeps_leading.md)
+- [A local solve that repeats its `--data-dir`](local_restart_discards_start.md)
+- [A local restart drops `--audit`, `--seed` and `--name`](local_restart_drops_audit.md)
+- [The kernel killed a solve in a cgroup in which one thread fits](local_solve_killed_in_cgroup.md)
+- [A local solve on a full disk waited 120 s for a quorum](local_solve_waits_on_full_disk.md)
+- [A long queue made every command slow](long_queue_slows_restart.md)
+- [Two loosened checks](loosened_count_and_reference.md)
+- [The advice after a lost model could not be followed](lost_model_advice_cannot_be_followed.md)
+- [A lot sizing model with a large production rate stalls (open)](lot_sizing_with_large_rate_stalls.md)
+- [`free` dropped an upper bound](lp_free_after_upper_bound_drops_bound.md)
+- [A reversed LP inequality absorbed the next row](lp_reversed_row_absorbs_next_row.md)
+- [An LP row with the prefix `#` or `//` stayed active](lp_row_with_comment_prefix_stays_active.md)
+- [Sections that the LP reader did not know](lp_scenarios_applied_to_base_model.md)
+- [Typed expressions and misspelled bounds became columns](lp_typed_expression_becomes_new_column.md)
+- [lp_with_free_columns_fails](lp_with_free_columns_fails.md)
+- [Many workers hid that presolve fits into none of them](many_workers_hide_memory_shortage.md)
+- [The optimum of a Markov model exceeds a point that `check` accepts (open)](markov_optimum_exceeds_checked_solution.md)
+- [`--memory-limit` was exceeded without an error](memory_limit_below_minimum_gives_no_error.md)
+- [A memory shortage passed to another job after a restore](memory_shortage_blocks_other_job_after_restore.md)
+- [A memory test counted the peak of pytest](memory_test_counts_its_parent.md)
+- [A cost total with a minimum spend gets no good solution](minimum_spend_total_prevents_good_solution.md)
+- [A model that fitted only the leader's disk prevented delete](model_that_fits_only_the_leader_prevents_delete.md)
+- [A member address that moves from one live process to another](moved_address_splits_cluster.md)
+- [The MPS bound type `PI` was refused as unknown](mps_partial_integer_bound_is_unknown.md)
+- [Presolve panicked on a NaN bound](nan_panic_in_presolve.md)
+- [Negative penalty columns improved the objective](negative_penalty_columns_improve_objective.md)
+- [Negative shortages meet a budget below the least cost](negative_shortages_meet_infeasible_budget.md)
+- [network_cut_excludes_optimum, network_cut_on_generated_rail_model](network_cut_excludes_optimum.md)
+- [A new combiner took the block bound for weak](new_combiner_rates_blocks_as_weak.md)
+- [A new start of a job with `--fix` gets 0 for an omitted constant](new_start_of_fixed_job_omits_constant.md)
+- [The rounding error of an incumbent raised the bound past the optimum](noisy_incumbent_raises_lattice_bound.md)
+- [objective_charges_violations_that_plan_lacks, tiny_violation_charged_but_not_listed](objective_charges_violations_that_plan_lacks.md)
+- [A variable for the total cost left a large model without a usable bound](objective_variable_ruins_large_bound.md)
+- [An omitted sum column stalled a batch model](omitted_sum_column_stalls_batch_model.md)
+- [Two kinds of one-thread solve still depend on timing](one_thread_results_depend_on_timing.md)
+- [One-thread solves differed once the tree restarted](one_thread_solve_differs_after_tree_restart.md)
+- [One-thread solves differed with a gap or a start](one_thread_solve_differs_with_gap_or_start.md)
+- [The oracle of the tolerance rule ignored computed numbers](oracle_ignores_data_noise.md)
+- [An override discarded the most recent log because of one corrupt blob](override_ignores_log_with_corrupt_blob.md)
+- [A submit that fitted on no disk stopped a majority of the coordinators](oversized_submit_stops_equal_disks.md)
+- [Shunter refused its own solution file](own_solution_file_refused.md)
+- [pandas_series_csv_refused, highs_status_line_taken_for_column](pandas_series_csv_refused.md)
+- [Two concurrent removals passed the leadership back and forth](parallel_removals_exchange_leadership.md)
+- [During the transfer of a large model, a small one that fitted was refused](partial_transfer_causes_false_space_refusal.md)
+- [A paused replica blocks all writers of the scenario `requests`](paused_replica_blocks_all_test_writers.md)
+- [A penalty on the last digit of a computed number stalled a job](penalty_on_data_noise_stalls_job.md)
+- [The trials of a default penalty overran `--time-limit`](penalty_trials_overrun_time_limit.md)
+- [Large constants and fixed integers cut off the optimum in PuLP and Pyomo](plugins_large_decimal_constant_cuts_off_optimum.md)
+- [`count` refused fixed continuous columns](plugins_refuse_count_of_integer_model.md)
+- [A capacity with 11 or 12 digits failed a facility job](precise_capacity_fails_facility_job.md)
+- [Loading and presolve exceeded a stated `--memory-limit`](presolve_exceeds_memory_limit.md)
+- [Rounding errors of presolve changed optima and counts from 1e11 on](presolve_rounds_large_numbers.md)
+- [PuLP 3 dropped a decimal side that was no integer](pulp_decimal_side_is_dropped.md)
+- [The decimal subtraction of the PuLP 3 plugin cut off the optimum](pulp_decimal_subtraction_turns_error_into_margin.md)
+- [A parameter such as 2/3 cut off the optimum in Pyomo](pyomo_computed_parameter_cuts_off_optimum.md)
+- [Pyomo constraints with equal names were refused](pyomo_constraints_with_equal_names.md)
+- [A Pyomo variable with a discrete domain was solved as continuous](pyomo_discrete_domain_solved_as_continuous.md)
+- [Variables that Pyomo's writer omits, and values that the plugins replaced](pyomo_fixed_variables_missing_from_solution.md)
+- [A Pyomo variable's label depends on the other variables](pyomo_label_depends_on_other_variables.md)
+- [The Pyomo plugin takes a large computed number as typed](pyomo_large_computed_number_counts_as_typed.md)
+- [A Pyomo quotient of timestamps kept its binary error](pyomo_microsecond_quotient_keeps_binary_error.md)
+- [Timestamps with microseconds cut off the optimum in Pyomo](pyomo_microsecond_timestamps_cut_off_optimum.md)
+- [Names that the plugins wrote and the readers refused](pyomo_names_give_bad_file.md)
+- [A quotient of epoch times cut off the optimum in Pyomo](pyomo_quotient_of_epoch_times_cuts_off_optimum.md)
+- [Pyomo refused `fix` after `Var.fix` changed a value](pyomo_refixed_variable_refuses_fix.md)
+- [A Pyomo variable with the label of an SOS got no value](pyomo_sos_label_hides_variable.md)
+- [Pyomo's `timelimit` lost to the solver's options](pyomo_timelimit_loses_to_solver_options.md)
+- [Pyomo patterns were matched against lossy labels](pyomo_wildcard_skips_rows_with_colliding_labels.md)
+- [A Python client forgot a job that it had listed or awaited](python_client_forgets_listed_or_awaited_job.md)
+- [The Python client waited for ever on a silent connection](python_client_hangs_on_silent_connection.md)
+- [A Python solve on a cluster lacked the local one's handling of files and options](python_cluster_solve_skips_path_checks.md)
+- [Python mappings that the solution reader misread](python_mapping_misread.md)
+- [Python refused a `cluster.toml` with a byte order mark](python_refuses_cluster_file_with_bom.md)
+- [Python reset the mode of a row file](python_row_file_loses_permissions.md)
+- [A standard stream as an output replaced the log file](python_stdout_output_replaces_log_file.md)
+- [`start=result.values` was a partial start](python_values_omit_zeros_of_reference.md)
+- [Python's `wait_for_job` could return a running job](python_wait_returns_running_job.md)
+- [A small LP file kept a parser busy for minutes](quadratic_lp_line_blocks_all_submits.md)
+- [Every attempt of a `replica add` was refused, and the replica became a voter](queued_refusal_overrides_replica_add.md)
+- [A strict rule solved large components in rational arithmetic](rational_completion_of_large_component_stalls_job.md)
+- [A job was `queued` 4.4 s after its deadline](read_shows_job_past_its_deadline.md)
+- [`/readyz` succeeded on a replica that had missed a restore](readyz_succeeds_after_missed_restore.md)
+- [After `sudo shunter recover`, the replica could not start](recover_as_root_blocks_start.md)
+- [A shortage of space frees no superseded root state](refusal_keeps_superseded_blobs.md)
+- [A job stalled on disks that only their log had filled](refused_blob_never_compacts_log.md)
+- [Refused deletes bypassed the limit of the log on full disks](refused_deletes_bypass_full_disk_log_limit.md)
+- [A refused membership change was reported as a failure](refused_membership_change_is_failure.md)
+- [A refused submit keeps a deleted model on the leader](refused_replan_retains_deleted_model.md)
+- [`replica add` was refused, and then took effect](refused_replica_add_takes_effect.md)
+- [A refused resume did not say how to get the stored solution](refused_resume_omits_recover.md)
+- [A refused solve converts the directory of an earlier version](refused_solve_converts_directory.md)
+- [Refused submits use up the space reserve](refused_submits_exhaust_space_reserve.md)
+- [The default penalty raised the cost of a rounded model](relax_rows_worsens_feasible_rounded_model.md)
+- [Relaxed demand rows stalled the bound of a lot-sizing model](relaxed_demand_rows_stall_bound.md)
+- [A feasible model with all rows relaxed kept its root bound](relaxed_lot_sizing_keeps_root_bound.md)
+- [An LP with large penalties ended as `failed` at its optimum](relaxed_lp_fails_at_its_optimum.md)
+- [Over slow links, the leader with the highest id could not be removed](removed_leader_wins_its_handover.md)
+- [A test required an improvement of a local optimum](repair_test_ends_at_local_optimum.md)
+- [A repaired start beat the optimum by using the tolerance](repaired_start_gains_from_tolerance.md)
+- [A repaired start stayed `pending`](repaired_start_stays_pending.md)
+- [A repeated `solve` with `--fix` reported its accepted start as violated](repeated_fixed_solve_ignores_accepted_start.md)
+- [A one-thread solve waited for a checkpoint at each repeated optimum](repeated_optimum_waits_for_checkpoints.md)
+- [A repeated proof contradicted the stored optimum, and `solve` printed that optimum](repeated_proof_confirms_contradicted_optimum.md)
+- [A repeated proof replaced a plan that `check` accepts with a worse one](repeated_proof_replaces_checked_plan_with_worse.md)
+- [The repeated proof used another default penalty](repeated_proof_uses_other_default_penalty.md)
+- [A second restore waited for running replicas](repeated_restore_waits_without_cause.md)
+- [Repeating a solve of 6533434 with its own `--start` ended as `failed`](repeated_start_fails_upgraded_solve.md)
+- [A repeated submit dropped its new start](repeated_submit_drops_start.md)
+- [A repeated submit did not return a lost model](repeated_submit_leaves_model_lost.md)
+- [A repeated submit reported another start](repeated_submit_misreports_start.md)
+- [Sums in a model file were binary](repeated_terms_leave_rounding_residue.md)
+- [A replacement blocks the solutions of another job](replace_blocks_solutions_of_other_job.md)
+- [After a worker restart, the tree of a large job was never searched again](replaced_worker_never_searches.md)
+- [`--replace` started from an older plan than the replaced job's last](replacement_starts_from_outdated_plan.md)
+- [Repeated submits that were refused, or silently kept the job's limits](replanning_retry_refused_after_upgrade.md)
+- [`replica add` failed at a round trip of 0.8 s](replica_add_fails_over_slow_link.md)
+- [report_after_restart_compares_with_wrong_plan](report_after_restart_compares_with_wrong_plan.md)
+- [The report compared the plan with a later start](report_compares_with_later_start.md)
+- [A report mixed two solutions](report_mixes_two_solutions.md)
+- [A report omitted the change of a fixed variable that is in no row](report_omits_fixed_variable_without_rows.md)
+- [One request could exhaust a coordinator's memory](request_exhausts_coordinator_memory.md)
+- [Writes that took effect twice, or were reported wrongly](request_ids.md)
+- [A space check counted the reserve as free during its resize](reserve_resize_passes_space_check.md)
+- [A restart of an empty replica blocked a restore](restart_of_empty_replica_blocks_restore.md)
+- [A restart of an unemptied replica blocks a restore](restart_of_unemptied_replica_blocks_restore.md)
+- [Restarting followers bypassed the space check](restarting_followers_bypass_space_check.md)
+- [A restore during an election erased a running cluster](restore_during_election_erases_cluster.md)
+- [A restore from a damaged backup erased the intact disks](restore_of_damaged_backup_erases_intact_disks.md)
+- [`resume` or a worker restart discarded the whole tree](resume_discards_tree.md)
+- [A local solve offered its directory before it was synced](resume_hint_before_sync.md)
+- [`resume` turned a refuted proof into `optimal`](resume_turns_refuted_proof_into_optimal.md)
+- [A resumed local solve lost a part of its time limit](resumed_solve_loses_time_limit.md)
+- [An integer total cost, or one with a further row, left a large model without a usable bound](retained_total_cost_ruins_large_bound.md)
+- [The retry of a membership change failed, although the change took effect](retried_membership_change_fails.md)
+- [A repeated request fails after the deletion of its job](retry_after_delete_changes_outcome.md)
+- [A reused space check let a model stop both followers](reused_space_check_stops_followers.md)
+- [Root cuts froze the bound of a small timetable](root_cuts_freeze_bound_of_timetable.md)
+- [A credential rotation stopped workers for good under systemd](rotation_stops_worker_for_good.md)
+- [A rounded blend took minutes, and its optimum varied](rounded_blend_takes_minutes.md)
+- [The bound passed an optimum whose values cancel](rounded_exact_optimum_closes_leaf.md)
+- [Rounded fixings erased a real shortage](rounded_fixing_erases_real_shortage.md)
+- [Rounded fixings made a job `infeasible` or `failed`](rounded_fixings.md)
+- [Probabilities with 9 digits ended a Markov model as `failed`](rounded_probabilities_fail_maintenance_job.md)
+- [The re-solve of an inexact solution blocked workers](rounded_start_freezes_every_worker.md)
+- [One name in two encodings was two columns](same_name_in_two_encodings_is_two_columns.md)
+- [When the disks filled a second time, a repeated submit was refused](second_full_disk_refuses_existing_job.md)
+- [A worker waited for a fetch that another had dropped](shared_cache_worker_waits_for_dropped_fetch.md)
+- [A fixed 0.5 was violated and amplified beside a long fixing](short_fixing_is_amplified.md)
+- [Workers that lived less than 90 s never searched a large job](short_lived_workers_never_start_window_tree.md)
+- [A blob never crossed a link with a low rate](slow_link_never_replicates_blob.md)
+- [Slow links delayed requests beyond 10 s, and `bootstrap` failed](slow_links_delay_requests.md)
+- [Slow links between all replicas refused every write](slow_links_refuse_all_writes.md)
+- [A worker waited for a slow peer although the leader was idle](slow_peer_delays_healthy_workers.md)
+- [A start whose check outlasted its request was ignored](slow_start_check_is_ignored.md)
+- [A solution that took over 4.2 s to send was never committed](slow_uplink_never_commits_solution.md)
+- [A slow worker kept the root while healthy workers had no node](slow_worker_keeps_root_after_other_restarts.md)
+- [Tie-breaking costs kept mas74 and mas76 from the dense engine](small_costs_disable_dense_engine.md)
+- [A small start file exhausted the coordinators](small_csv_start_aborts_quorum.md)
+- [A small integer model named no conflict](small_integer_model_names_no_conflict.md)
+- [A coordinator with less memory refused a request that had committed](smaller_coordinator_refuses_committed_request.md)
+- [A restart for a smaller gap chose another default penalty](smaller_gap_changes_default_penalty.md)
+- [A smaller gap replaced a plan of an earlier version with a worse one](smaller_gap_replaces_checked_plan_with_worse.md)
+- [A restart for a smaller gap warned about positional names](smaller_gap_warns_about_positional_names.md)
+- [Options that a repeated local solve could not honor](solution_file_overwrites_reference_of_resume.md)
+- [A large coefficient turned the tolerance into a large gain](solution_gains_from_tolerance_in_cost_row.md)
+- [A message above the frame limit was repeated for ever](solution_over_frame_limit_never_commits.md)
+- [A client followed a job id through a restore](solve_prints_other_models_result_after_restore.md)
+- [A line of the MPS section `SOS` was a member if it could be one, and otherwise a header](sos_line_misread_as_header_or_member.md)
+- [sos_member_with_tab_becomes_header](sos_member_with_tab_becomes_header.md)
+- [Missing limits of the model readers](sos_name_multiplies_memory.md)
+- [Over slow links, an update with a start never committed through a follower](space_checks_time_out_forwarded_start.md)
+- [The search of a speed profile quarantined leaves](speed_profile_quarantines_leaves.md)
+- [The admission of a dead process restarted a healthy voter](stale_admission_restarts_needed_voter.md)
+- [One outdated credential file blocked the clients](stale_credential_on_one_replica_blocks_clients.md)
+- [A leader with an outdated token refused all clients](stale_token_on_the_leader_refuses_clients.md)
+- [A worker carried the state of a lost job into another one](stale_worker_ends_reused_job_id_as_optimal.md)
+- [A learner with a stalled disk was never removed](stalled_learner_is_never_removed.md)
+- [A stalled stderr prevented the handover](stalled_log_file_prevents_handover.md)
+- [A start below the bound failed a job whose worker had just started](start_below_bound_fails_resumed_job.md)
+- [A start improves the optimum of a model with share limits (open)](start_improves_optimum_of_share_limits.md)
+- [A start kept a gain of up to one optimality tolerance](start_keeps_small_gain.md)
+- [A stopped replica counted as having space, so the last reserve was used up](stopped_replica_counts_as_having_space.md)
+- [The default penalty of an earlier version keeps a job above the optimum of a new one](stored_default_penalty_raises_cost.md)
+- [A strict inequality in an indicator on integer columns was undone](strict_indicator_on_integers_is_undone.md)
+- [A completion of least violation ignored the costs](strict_row_changes_optimum_of_rounded_transport.md)
+- [A strict row kept an unrelated search from ending](strict_row_makes_unrelated_search_endless.md)
+- [The thread count changed the optimum of a blend](thread_count_changes_optimum_of_blend.md)
+- [Root heuristics solved the same point again and again](tied_solutions_stall_root_heuristics.md)
+- [`--time-limit` did not limit the LPs of a default penalty](time_limit_does_not_interrupt_penalty_lp.md)
+- [The time limit ran while the last worker was silent](time_limit_runs_while_workers_are_cut_off.md)
+- [A reservoir plan with integer volumes enumerated its ties](tolerance_cover_stalls_integer_volumes.md)
+- [Further forms of a total cost left a large model without a usable bound](total_cost_variants_ruin_large_bound.md)
+- [An unbounded job with a cutoff ended undecided](unbounded_job_with_cutoff_between_lattice_points.md)
+- [Jobs with an unbounded relaxation did not end](unbounded_relaxation_never_ends.md)
+- [Six event times without an upper bound left a large model without any bound](unbounded_time_columns_leave_large_model_without_bound.md)
+- [A disk that was not emptied cancelled a restore](unemptied_disk_cancels_restore.md)
+- [A repeated solve failed if only `--fix` bounded an indicator](unfixed_check_fails_stored_job.md)
+- [An I/O error on one blob made the whole directory unreadable](unreadable_blob_hides_all_jobs.md)
+- [Three ordinary files were refused](unused_column_named_like_keyword_refused.md)
+- [`up` deleted the process ids of running nodes](up_deletes_ids_of_running_nodes.md)
+- [The upgrade discarded the tree of a job with a scaled row](upgrade_discards_tree_of_scaled_row.md)
+- [The upgrade of a job discarded valid results, and missed an indicator's side](upgrade_discards_valid_rounded_solution.md)
+- [An upgrade refuses the unchanged model of a `--data-dir`](upgrade_refuses_unchanged_model.md)
+- [The rule search of an upgrade ignored a stop, and fails a valid job with `--fix`](upgrade_rule_search_blocks_fixed_job.md)
+- [An upgraded job with `--fix` ended as `optimal` with a plan that `check` refused](upgraded_fixed_job_returns_point_that_check_refuses.md)
+- [An upload made the client's own probes fail](upload_starves_leader_probes.md)
+- [Uploads were held whole in the leader's memory](uploads_queue_in_leader_memory.md)
+- [`pip install --target` lost the wheel's binary](wheel_in_target_directory_loses_binary.md)
+- [A schedule of 4 jobs in whole seconds was not solved in 11 million nodes](wide_integer_slack_stalls_dense_engine.md)
+- [The violations of many rows undid a margin of 1e-5](wider_ray_undoes_strict_inequality.md)
+- [New workers left a window tree alone for 90 s](window_tree_pauses_after_worker_restart.md)
+- [After an outage, a worker did not log that it was refused](worker_hides_refusal_after_outage.md)
+- [A restart of the idle worker changed the result of a one-thread job](worker_restart_changes_one_thread_result.md)
+- [Workers and clients never learned of new replicas](workers_orphaned_after_replica_replacement.md)
+- [wrong_optimum_uncertified_bound, false_infeasible_ray, wrong_optimum_huge_value](wrong_optimum_uncertified_bound.md)
+- [`--cutoff 0` excluded an objective of exactly 0](zero_cutoff_excludes_decimal_tie.md)
