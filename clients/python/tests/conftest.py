@@ -109,3 +109,8 @@ def endless_model(tmp_path, endless_rows):
     path = tmp_path / "endless.lp"
     path.write_text("\n".join([*lines, "Binary", *items, "End"]))
     return path
+
+
+@pytest.fixture(autouse=True, scope="session")
+def isolate_commit_marks(tmp_path_factory):
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))

@@ -402,7 +402,7 @@ def test_selected_job_scrolls_into_view_with_a_legible_axis(page, cluster, tmp_p
     assert max(map(float, progress.locator(".axis-spacer div").all_text_contents())) <= 20
 
 
-def test_open_page_refuses_the_next_owner_of_its_job_id(page, small_model, tmp_path):
+def test_open_page_refuses_the_next_owner_of_its_job_id(page, small_model, tmp_path, monkeypatch):
     directory, backup = tmp_path / "cluster", tmp_path / "backup"
     with Cluster(directory, worker_count=1) as cluster:
         solve_job(cluster, small_model, name="saved")
@@ -415,6 +415,8 @@ def test_open_page_refuses_the_next_owner_of_its_job_id(page, small_model, tmp_p
         page.context.set_offline(True)
     shutil.rmtree(directory)
     backup.rename(directory)
+    # The commit mark of the lost job would pause the cluster.
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
     with Cluster(directory, worker_count=1) as cluster:
         other_job = solve_job(cluster, small_model, name="other", fix={"freight": 0})
         assert other_job.job_id == "2"

@@ -63,15 +63,16 @@ impl SearchPool {
                 .spawn(move || run_thread_reporting_panic(&shared, index))
                 .expect("failed to spawn a search thread")
         };
-        let threads = (0..shared.thread_count).map(spawn_thread).collect();
         let reported_cpu_time = read_process_cpu_time().into();
-        let pool = Self {
-            shared,
-            threads,
+        let mut pool = Self {
+            shared: shared.clone(),
+            threads: Vec::new(),
             root_schedule: Default::default(),
             root_exchange: Default::default(),
             reported_cpu_time,
         };
+        // If a spawn fails, dropping `pool` stops the threads that have started.
+        pool.threads.extend((0..shared.thread_count).map(spawn_thread));
         pool.root_schedule.start_due_jobs(&pool.shared);
         pool
     }

@@ -4,6 +4,7 @@ With --control, that worker has one thread.
 """
 
 import json
+import os
 import subprocess
 
 from support.base import get_binary, require_programs, wait_until
@@ -48,6 +49,8 @@ def test_broken_worker_fails_job(directory, is_control):
             assert worker["name"] == 'rack"7' and "thread" in worker["reason"], worker
             assert 'workers{name="rack\\"7"} 1' in cluster.api.fetch_path(1, "/metrics")[1]
             assert "Worker rack&#34;7" in cluster.api.fetch_path(1, "/v1/dashboard")[1]
+            task_directory = f"/proc/{cluster.processes['broken'].pid}/task"
+            assert wait_until(lambda: len(os.listdir(task_directory)) < 24, 60), "leaked threads"
         wait_until(lambda: cluster.run_command("status", job_id)["bound"], 120, "a bound")
         assert cluster.run_command("status", job_id)["status"] == "running"
 
