@@ -7,13 +7,18 @@ import json
 import os
 import subprocess
 
-from support.base import get_binary, require_programs, wait_until
+from support.base import SOURCE_DIRECTORY, get_binary, require_programs, wait_until
 from support.cluster import Cluster
 from support.commands import require_success, run_shunter
 
-# The address space has no room for the stacks of this many threads.
-LIMIT_COMMAND = ["prlimit", "--as=3000000000"]
 THREAD_COUNT = 256
+
+
+def create_limit_command(directory):
+    require_programs("cc")
+    source, library = SOURCE_DIRECTORY / "tests/bugs/support/thread_limit.c", directory / "limit.so"
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library], check=True)
+    return ["env", f"LD_PRELOAD={library}"]
 
 
 def generate_model(directory):
@@ -23,9 +28,12 @@ def generate_model(directory):
 
 
 def start_broken_worker(cluster, thread_count=THREAD_COUNT):
-    require_programs("prlimit")
     cluster.start_worker(
-        "broken", "--name", 'rack"7', thread_count=thread_count, prefix=LIMIT_COMMAND
+        "broken",
+        "--name",
+        'rack"7',
+        thread_count=thread_count,
+        prefix=create_limit_command(cluster.directory),
     )
 
 
@@ -71,7 +79,6 @@ def test_job_of_a_broken_worker_resumes_beside_a_healthy_one(directory):
 
 
 def test_local_solve_without_threads_fails_with_the_cause(directory):
-    require_programs("prlimit")
     command = [
         get_binary(),
         "solve",
@@ -80,6 +87,8 @@ def test_local_solve_without_threads_fails_with_the_cause(directory):
         "--json",
     ]
     job = json.loads(
-        subprocess.run([*LIMIT_COMMAND, *command], capture_output=True, timeout=120).stdout
+        subprocess.run(
+            [*create_limit_command(directory), *command], capture_output=True, timeout=120
+        ).stdout
     )
     assert job["status"] == "failed" and "thread" in job["detail"], job
