@@ -6,6 +6,7 @@ import math
 import sys
 from dataclasses import dataclass, field
 from fractions import Fraction
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -140,10 +141,22 @@ class Export:
 
 
 def read_export(path: Path) -> Export:
+    """Reads the export of a job with one objective."""
+    (export,) = read_sections(path)
+    return export
+
+
+def read_sections(path: Path) -> list[Export]:
+    """Returns one section for each objective level that has begun."""
     open_file = gzip.open if path.suffix == ".gz" else open
     with open_file(path, "rt", encoding="utf-8") as file:
         records = [json.loads(line) for line in file]
     require(bool(records) and records[0]["type"] == "header", "the first line is not a header")
+    starts = [index for index, record in enumerate(records) if record["type"] == "header"]
+    return [parse_section(records[start:end]) for start, end in pairwise([*starts, len(records)])]
+
+
+def parse_section(records: list[JsonObject]) -> Export:
     header, end = records[0], records[-1]
     version = header["format_version"]
     require(version in FORMAT_VERSIONS, f"format_version is {version}, not in {FORMAT_VERSIONS}")

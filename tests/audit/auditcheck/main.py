@@ -22,9 +22,10 @@ from .export import (
     Export,
     Lattice,
     get_optimality_tolerance,
-    read_export,
+    read_sections,
     require,
 )
+from .levels import has_trivial_bound, list_level_exports
 from .model import Model, read_model, read_presolved_model
 from .replay import Claim, replay_refinements
 
@@ -50,6 +51,8 @@ def check_export(export: Export, options: Options) -> Counter[str]:
     conclusions.check_user_values(export, original)
     conclusions.check_solution(export, original)
     conclusions.check_status(export)
+    if has_trivial_bound(export, original):
+        return +counts + Counter({"bounds implied by column bounds": 1, SUPPORT_KEY: 1})
     if export.header["presolved_mps"] is None:
         require(not export.refinements and not export.open_leaves, "a tree has no presolved model")
     if export.header["presolved_mps"] is not None and status not in UNBOUNDED_STATUSES:
@@ -213,12 +216,12 @@ def main() -> int:
     counts, exit_code = Counter[str](), 0
     for path in arguments.exports:
         try:
-            export = read_export(path)
-            export_counts = check_export(export, options)
-            counts += export_counts
-            if message := describe_unconfirmed_result(export, export_counts):
-                print(f"{path}: unconfirmed: {message}", file=sys.stderr)
-                exit_code = exit_code or UNCONFIRMED_EXIT_CODE
+            for export in list_level_exports(read_sections(path)):
+                export_counts = check_export(export, options)
+                counts += export_counts
+                if message := describe_unconfirmed_result(export, export_counts):
+                    print(f"{path}: unconfirmed: {message}", file=sys.stderr)
+                    exit_code = exit_code or UNCONFIRMED_EXIT_CODE
         except AuditError as error:
             print(f"{path}: refuted: {error}", file=sys.stderr)
             exit_code = 1

@@ -25,7 +25,7 @@ const AUDIT_FORMAT_VERSION: u32 = 3;
 /// Bounds the memory that the models of exports occupy. Further requests wait.
 static EXPORT_PERMITS: Semaphore = Semaphore::const_new(2);
 
-/// The state of a job at one instant.
+/// The state of a job, or of one of its objective levels, at one instant.
 struct AuditSnapshot {
     record: JobRecord,
     root_id: Option<LeafId>,
@@ -48,6 +48,8 @@ pub(super) enum AuditLine {
     Header {
         format_version: u32,
         job: Box<JobStatus>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        level: Option<Value>,
         objective: Option<f64>,
         bound: Value,
         objective_limit: Option<f64>,
@@ -83,16 +85,36 @@ impl Service {
         job_id: &str,
     ) -> Result<impl Stream<Item = Result<Vec<u8>, ApiError>> + use<>, ApiError> {
         let permit = EXPORT_PERMITS.acquire().await;
-        let mut snapshot = self.read_job(parse_job_id(job_id)?, take_snapshot).await?;
-        snapshot.record.restore_earlier_result();
-        let record = &snapshot.record;
+        let (mut record, snapshots) = self.read_job(parse_job_id(job_id)?, take_snapshots).await?;
+        record.restore_earlier_result();
         if !record.spec.options.is_audited {
             let message = format!("job {job_id} kept no refinements; submit it with --audit");
             return Err(ApiError::bad_input(message));
         }
-        let job = self.complete_status(record)?;
-        let model = self.load_model(record).await?;
-        let values = self.load_values(record).await?;
+        let (job, mut writers) = (self.complete_status(&record)?, Vec::new());
+        for mut snapshot in snapshots {
+            snapshot.record.restore_earlier_result();
+            writers.push(self.load_section(job.clone(), snapshot).await?);
+        }
+        Ok(stream_output(move |output| {
+            let _permit = permit;
+            writers.into_iter().try_for_each(|write_section| write_section(output))
+        }))
+    }
+
+    /// Returns a function that writes the lines of `snapshot`, and may block.
+    async fn load_section(
+        &self,
+        job: JobStatus,
+        snapshot: AuditSnapshot,
+    ) -> Result<impl FnOnce(&mut dyn std::io::Write) -> Result<(), ApiError> + use<>, ApiError>
+    {
+        let record = &snapshot.record;
+        let model = self.load_model_blob(record.get_search_model()).await?;
+        let mut values = None;
+        if let Some(incumbent) = &record.incumbent {
+            values = Some(self.load_incumbent(incumbent).await?);
+        }
         let mut prepared = None;
         if let Some(hash) = record.presolved_blob {
             let blob = Array::from_owner(self.get_blob(hash).await?);
@@ -103,8 +125,7 @@ impl Service {
             certificate = Some(self.get_blob(hash).await?);
         }
         let service = self.clone();
-        Ok(stream_output(move |output| {
-            let _permit = permit;
+        Ok(move |output: &mut dyn std::io::Write| {
             let certificate = (certificate.zip(prepared.as_ref()))
                 .map_or(Ok(None), |(payload, prepared)| convert_certificate(&payload, prepared))?;
             let presolved = prepared.map(|prepared| prepared.get_problem().clone());
@@ -114,12 +135,16 @@ impl Service {
             let header = AuditLine::Header {
                 format_version: AUDIT_FORMAT_VERSION,
                 job: job.into(),
+                level: model.get_levels().get(snapshot.record.levels.current_index).map(|level| {
+                    let tolerances = [level.absolute_tolerance, level.relative_tolerance];
+                    json!({"scale": level.scale, "tolerances": tolerances})
+                }),
                 objective: snapshot.record.get_objective(),
                 bound: encode_number(cap_bound(
                     snapshot.record.bound,
                     snapshot.record.get_objective(),
                 )),
-                objective_limit: snapshot.record.spec.options.objective_limit,
+                objective_limit: snapshot.record.get_search_options().objective_limit,
                 objective_lattice: snapshot.record.lattice,
                 root_leaf_id: snapshot.root_id.map(|id| id.to_string()),
                 presolved_mps: presolved.map(format_presolved_mps),
@@ -131,8 +156,17 @@ impl Service {
             let load_archive = |hash| Handle::current().block_on(service.get_blob(hash));
             let archives = snapshot.refinements.iter_blobs().map(load_archive);
             encode_lines(header, archives, &snapshot, certificate, output)
-        }))
+        })
     }
+}
+
+fn take_snapshots(job: &Job) -> (JobRecord, Vec<AuditSnapshot>) {
+    // The proof of infeasibility can be that of a guide, which is the search of no level.
+    let snapshots = match job.record.status {
+        shunter_ledger::JobStatus::Infeasible => vec![take_snapshot(job)],
+        _ => (0..).map_while(|index| job.get_level_search(index)).map(take_snapshot).collect(),
+    };
+    (job.record.clone(), snapshots)
 }
 
 fn take_snapshot(job: &Job) -> AuditSnapshot {
