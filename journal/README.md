@@ -60,6 +60,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Uploading a model](model-upload.md)
 - [Dives as a neighbourhood method](neighbourhood-dives.md)
 - [Cheaper trees: plunges, kernels and branching](node-selection.md)
+- [Objective levels in place of the default penalty](objective-levels.md)
 - [One completion replaces eleven passes](one-completion.md)
 - [Strength on one machine](one-machine.md)
 - [One refinement operation at every level](one-refinement-operation.md)
@@ -69,6 +70,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Regressions of the plugins' new handling of names](plugin-regressions.md)
 - [Telling a poison leaf from bad luck](poison-leaves.md)
 - [A population of solutions](population.md)
+- [Presolve, cuts and certificates on exact data](presolve-on-exact-data.md)
 - [Presolve](presolve.md)
 - [Cuts from probing](probing-cuts.md)
 - [Suspected stalls and lost trees](progress-leads.md)
