@@ -44,7 +44,11 @@ pub(crate) fn complete_solution(
         Ok(objective) if iterate_violations(problem, &values).next().is_none() => {
             return Some((objective, values));
         }
-        Err(violations) if !violations.iter().all(is_correctable) => return None,
+        Err(violations) if !violations.iter().all(is_correctable) => {
+            let violation = violations.iter().find(|violation| !is_correctable(violation));
+            tracing::trace!(?violation, "refused a candidate");
+            return None;
+        }
         _ => clamp_continuous_values(problem, &mut values),
     }
     let (components, budget) = find_violated_components(problem, &values);
