@@ -15,7 +15,7 @@ The source of `search` lost 4,203 lines and gained 1,408. The 22 files about tol
 | When to complete | Only if the acceptance test refuses | Not built. It accepts `flow >= 1e-5`, `flow <= 1e7 share`, `share <= open` at `open` = 0, with a violation of 1e-12 |
 | | **Whenever a row is violated at all** | 0.1 to 0.3 ms for a component of 28 nonzeros |
 | Method | Rational arithmetic first | Not built. The previous code did that up to 100 columns, and its test blend took 4 to 16 s |
-| | **Refinement first** | That test takes 0.3 s. Of about 220 public models, one had a component that did not converge |
+| | **Refinement first** | That test takes 0.3 s. Of over 200 public models, three had a component that did not converge |
 | Magnifications | 1, 2^17, 2^34 | Literal Markov chains that are infeasible by 1e-17 ended as `optimal` |
 | | 1, 2^24, 2^48 | The same. The last round's ray was not certified, so the previous round's point stood |
 | | **The same, and such a ray leads to the rational solve** | They are refused |
@@ -47,5 +47,7 @@ These are single runs on a shared machine.
 | `rail`, `consist` and `integrated` with 400,000 variables, 60 s on 4 threads | 60 candidates, none refused. The slowest completion takes 0.23 s, with 108,625 continuous columns |
 | The model that stalled at the penalty 1e15, 16 seeds | All `optimal` within 0.4 s |
 | The largest share of completions in a public model | rentacar: 1.7 of 3.5 s |
+
+The runs on the corpus and on 400,000 variables predate the last two changes above: the larger magnifications, and the valuation of rounding errors.
 
 **Limit.** In a component of over 5,000 nonzeros, an estimate decides whether noise matters. Nearly dependent rows there can magnify it beyond that estimate.
