@@ -83,5 +83,6 @@ These are all cases of `tests/numerics/cases` whose answer differs from that of 
 
 `check` now accepts the points of `closed_depot_ships` and of the two amplification cases, which violate a row by at most 5e-7, and names that row as a violation of the canonical model.
 
-The oracle does not solve 10 further models in 30 s, so their cases assert the status and the agreement of their solves, as before. One of them changes too:
-`rounded_lp_fails_without_solution` had 361.658.
+The oracle does not solve 10 further models in 30 s, so their cases assert the status and the agreement of their solves, as before. HiGHS at 1e-10 confirms nine of those optima
+on the oracle's canonical model. It calls the tenth, `default_penalty_stalls_feasible_model`, infeasible; its optimum is that of d1d5aa71.
+`rounded_lp_fails_without_solution` changes from 361.658108 to 360.651864.
