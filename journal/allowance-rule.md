@@ -86,3 +86,18 @@ These are all cases of `tests/numerics/cases` whose answer differs from that of 
 The oracle does not solve 10 further models in 30 s, so their cases assert the status and the agreement of their solves, as before. HiGHS at 1e-10 confirms nine of those optima
 on the oracle's canonical model. It calls the tenth, `default_penalty_stalls_feasible_model`, infeasible; its optimum is that of d1d5aa71.
 `rounded_lp_fails_without_solution` changes from 361.658108 to 360.651864.
+
+## What the seeded comparison found
+
+Seeds 0 to 19,999 are 161,326 solves, of which 22 failed on commit 8bba49b4. None of them was a plain solve.
+
+| Failures | Variant | Symptom |
+|---:|---|---|
+| 11 | `--feasibility-tolerance` | Markov models accepted points that are infeasible only in the last digit |
+| 5 | Padding | An infeasible model needed over 10 s |
+| 2 | Padding and a start | A penalty of 1e9 in a cost row made rounding error worth 1e-5 |
+| 2 | Relaxed rows | The oracle's own simplex cycled, until it got Bland's rule |
+| 1 | Relaxed rows | A fractional constant beside 2e13 lost the objective's lattice |
+| 1 | The own solution as a fixing | Seed 19731 was infeasible: a side of 1e9 does not resolve the 1e-10 of fixed values |
+
+Testing the oracle against HiGHS at a tolerance of 1e-10 was a wrong guess: on a budget row in cents, HiGHS then reported -259 for an optimum of -478.
