@@ -7,7 +7,7 @@ use super::{
     components::Components,
     digits::{Digits, compute_relative_error, has_more_places, is_margin},
 };
-use crate::{Logic, Problem, activity::DecimalSum, add_decimals, is_integer};
+use crate::{Logic, Problem, add_decimals, is_integer};
 
 /// No allowance of the table is larger, and `check` accepts a violation of this size.
 pub const MAX_ALLOWANCE: f64 = 1e-6;
@@ -38,7 +38,7 @@ pub(super) struct AllowanceRule<'a> {
     components: OnceCell<Components>,
     /// By column: the largest relative error of a capacity in its component.
     capacity_errors: OnceCell<Vec<f64>>,
-    /// By column: the largest violation of a row of its component that has only fixed columns.
+    /// By column: 1 if its component has a violated row with only fixed columns, and otherwise 0.
     fixed_row_violations: OnceCell<Vec<f64>>,
 }
 
@@ -195,25 +195,25 @@ impl<'a> AllowanceRule<'a> {
         let problem = self.problem;
         let conditional_rows =
             HashSet::<_>::from_iter(self.logic.indicators.iter().map(|item| item.row));
-        let add_term = |sum: DecimalSum, (column, coefficient): (usize, f64)| {
+        let get_value = |column: usize| {
             let lower = problem.column_lower[column];
-            let value = self.fixed_values[column]
-                .or((lower == problem.column_upper[column]).then_some(lower));
-            Some(sum.add_product(coefficient, value?))
+            self.fixed_values[column].or((lower == problem.column_upper[column]).then_some(lower))
         };
+        let values = Vec::from_iter(
+            (0..problem.column_count()).map(|column| get_value(column).unwrap_or(0.0)),
+        );
         self.get_components().compute_maxima(|row| {
-            let activity = problem.get_row(row).iter().try_fold(DecimalSum::default(), add_term);
-            activity.filter(|_| !conditional_rows.contains(&row)).map_or(0.0, |activity| {
-                let (lower, upper) = self.widen_row(row);
-                let magnitude = problem
-                    .get_row(row)
-                    .values
-                    .iter()
-                    .fold(lower.abs().min(upper.abs()), |sum, value| sum + value.abs());
-                // Twice the working precision leaves this much of decimal terms that cancel exactly.
-                activity.compute_distance(lower).max(-activity.compute_distance(upper))
-                    - 1e-22 * magnitude
-            })
+            if conditional_rows.contains(&row)
+                || self.iterate_columns(row).any(|column| get_value(column).is_none())
+            {
+                return 0.0;
+            }
+            let (lower, upper) = self.widen_row(row);
+            let is_below =
+                lower.is_finite() && problem.compare_activity(row, &values, lower).is_lt();
+            let is_above =
+                upper.is_finite() && problem.compare_activity(row, &values, upper).is_gt();
+            f64::from(is_below || is_above)
         })
     }
 

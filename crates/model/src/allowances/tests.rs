@@ -107,3 +107,18 @@ fn integer_rows_are_rounded_to_attainable_sides() {
         assert_eq!(get_sides(&canonical, 0), expected, "{coefficient} x in {sides:?}");
     }
 }
+
+#[test]
+fn fixed_values_move_if_they_miss_a_big_m_row_by_1e_minus_15() {
+    let mut builder = ProblemBuilder::default();
+    let [end, start] = [(); 2].map(|()| builder.add_column(0.0, 0.0, 100.0, false));
+    let switch = builder.add_column(0.0, 0.0, 1.0, true);
+    builder.add_row(-999_999_993.666_666_6, INFINITY, [(end, 1.0), (start, -1.0), (switch, -1e9)]);
+    let problem = builder.build();
+    for (value, must_move) in [(7.966_666_656_666_667, true), (7.966_666_156_666_666, false)] {
+        let fixings = vec![(end, 14.299_999_556_666_666), (start, value), (switch, 1.0)];
+        let canonical =
+            widen_problem(&problem, &AllowanceOptions { fixings, ..Default::default() });
+        assert_eq!(canonical.column_lower[end] < canonical.column_upper[end], must_move);
+    }
+}
