@@ -63,6 +63,9 @@ Without costs the relaxation is so degenerate that a dive ended with 179,810 uns
 The guide solves nearly the model that the penalty gave, so a run on an idle machine should separate these causes. A level whose guide takes over half of a limit
 gets no search of its own, and reports only the bound 0. The guide's bound cannot replace that without a range of the costs.
 
+The model of `test_default_penalty_stalls_wide_integers` passed once, and was wrongly taken as fixed. Four seeds all end as `optimal`, but the first level needs
+8 to 26 s and 17,000 to 41,000 nodes, against the test's 10 s. Its violation is a multiple of 0.1, which the continuous slacks hide. Integer slacks in that unit are untried.
+
 ## Checks
 
 400 random models with up to four objectives, weights, tolerances, continuous columns and relaxed rows agree with Gurobi 13 within 1e-5. On one model with two objectives of equal priority and
