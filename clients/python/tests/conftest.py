@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import select
 import signal
 import subprocess
 import time
@@ -24,6 +25,9 @@ class Cluster:
         self.file = directory / "cluster.toml"
         options = [f"--data-dir={directory}", f"--workers={worker_count}", "--threads=1", "--json"]
         self.process = subprocess.Popen([find_binary(), "up", *options], stdout=subprocess.PIPE)
+        if not select.select([self.process.stdout], [], [], TIMEOUT_SECONDS)[0]:
+            self.__exit__()
+            raise TimeoutError(f"`up` was not ready within {TIMEOUT_SECONDS} s")
         self.nodes = json.loads(self.process.stdout.readline())["processes"]
         self.client = shunter.Client(self.file)
         self.token = (directory / "credentials/api.token").read_text().strip()
