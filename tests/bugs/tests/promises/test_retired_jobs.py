@@ -23,6 +23,7 @@ OWN_START = "repeated_start_fails_upgraded_solve"
 FIXED = "upgraded_fixed_job_returns_point_that_check_refuses"
 ROUNDED = "upgrade_discards_valid_rounded_solution"
 REFORMULATED = "upgrade_resumes_reformulated_model"
+INVALID_JOB = f"{ROUNDED}/invalid_solution"
 SLOW_FIXED_JOB = "upgrade_rule_search_blocks_fixed_job/stopped_job"
 # The arguments of `solve` for each data directory. A model that takes long has a limit.
 COMMANDS = {
@@ -66,12 +67,27 @@ COMMANDS = {
     f"{REFORMULATED}/logic": "logic.lp --relax-rows cover",
     f"{REFORMULATED}/integer_range": "integer_range.lp",
 }
+# The default penalty of `--relax-rows`, which only the stored objective includes.
+STORED_PENALTIES = {
+    f"{OTHER_PENALTY}/finished_job": 1e6,
+    f"{OTHER_PENALTY}/finished_cutoff_job": 1e6,
+    "smaller_gap_changes_default_penalty/stopped_job": 1e6,
+    f"{ROUNDED}/excess_charges": 1e7,
+    f"{REFORMULATED}/logic": 1e6,
+}
 # These hold whatever a new job of the same binary reports.
 KNOWN_RESULTS = {
     f"{WRONG_BOUND}/finished_job": {"status": "optimal", "objective": 151.5},
     f"{WRONG_BOUND}/wrong_count": {"status": "counted", "solution_count": 7},
     f"{WRONG_BOUND}/right_count": {"status": "counted", "solution_count": 7},
     f"{OWN_START}/finished_job": {"status": "optimal", "objective": 7988.706077},
+    f"{OWN_START}/finished_job_without_start": {"status": "optimal", "objective": 7988.706077},
+    f"{OTHER_PENALTY}/finished_job": {"status": "optimal", "objective": 3_000_005},
+    f"{OTHER_PENALTY}/finished_cutoff_job": {"status": "optimal", "objective": 3_000_005},
+    "unfixed_check_fails_stored_job/finished_job": {"status": "optimal"},
+    f"{WRONG_BOUND}/stopped_job": {"status": "gap_limit"},
+    f"{ROUNDED}/equivalent_side": {"status": "gap_limit"},
+    f"{FIXED}/gap_open_job": {"status": "gap_limit"},
     f"{FIXED}/stopped_job": {"status": "infeasible"},
     f"{FIXED}/finished_job": {"status": "infeasible"},
     f"{FIXED}/gap_job": {"status": "infeasible"},
@@ -114,6 +130,13 @@ def read_stored_job():
     return {**job, "solution_hash": solution_hash}
 
 
+def assert_plan_is_no_worse(job, retired, stored_penalty):
+    sign = -1 if job["model"]["is_maximization"] else 1
+    objective = job["plan"]["true_cost"] if job["objective"] is None else job["objective"]
+    charge = stored_penalty * job["levels"][0]["objective"] if stored_penalty else 0
+    assert sign * (objective - retired["objective"]) + charge <= 1e-9 + 1e-15 * charge
+
+
 @pytest.mark.parametrize("name", COMMANDS)
 def test_job_keeps_its_data_and_its_successor_has_the_result_of_a_new_job(copy_job, name):
     command, retired = copy_job(name), read_stored_job()
@@ -141,7 +164,11 @@ def test_job_keeps_its_data_and_its_successor_has_the_result_of_a_new_job(copy_j
         if job["status"] == "infeasible":
             assert name in KNOWN_RESULTS and not Path("plan.sol").exists()
         elif job["objective"] is not None and "--relax-rows" not in command:
-            assert run_shunter("check", command[1], "plan.sol")["feasible"]
+            checked = run_shunter("check", command[1], "plan.sol")
+            assert checked["feasible"]
+            assert checked["objective"] == pytest.approx(job["objective"], abs=1e-6)
+        if retired["solution_hash"] and job["status"] != "infeasible" and name != INVALID_JOB:
+            assert_plan_is_no_worse(job, retired, STORED_PENALTIES.get(name))
     assert read_stored_job() == retired
 
 
