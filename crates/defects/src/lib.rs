@@ -24,6 +24,7 @@ pub enum Defect {
     IgnoreCertificateRounding,
     DropBlockLeaf,
     RepeatSharedCost,
+    CommitClaimedBound,
 }
 
 /// Returns whether this process runs with `defect`.

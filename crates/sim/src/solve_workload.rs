@@ -286,8 +286,20 @@ impl SolveWorkload {
             |ledger: &Ledger| Some(ledger.find_job_by_request_id(&job.request_id)?.record.clone());
         let record = coordinator.read(find_record).await.ok()?;
         self.context.count_event("status answered");
-        if !coordinator.get_summary().failing_workers.is_empty() {
-            self.context.count_event("status with a failing worker");
+        for worker in &coordinator.get_summary().failing_workers {
+            self.context.check_condition(
+                self.bound_fault.is_none()
+                    || !worker.reason.contains("certificate")
+                    || worker.name == format!("host{BROKEN_WORKER_HOST}"),
+                || format!("a correct worker is refuted: {worker:?}"),
+            );
+            self.context.count_event(
+                match self.bound_fault.filter(|_| worker.reason.contains("certificate")) {
+                    Some(BoundFault::HighClaims) => "status with a refuted author",
+                    Some(_) => "status with a refuted confirmer",
+                    None => "status with a failing worker",
+                },
+            );
         }
         let current = record.as_ref().map(Progress::from_record);
         let is_current = earlier

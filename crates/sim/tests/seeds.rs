@@ -29,6 +29,9 @@ fn solve_scenario_has_no_violation() {
         "probed fixings proposed",
         "restart proposed",
         "status with a failing worker",
+        "root bound proposed",
+        "status with a refuted author",
+        "status with a refuted confirmer",
         "commit mark ahead of a replica",
     ] {
         assert!(events.contains(expected), "no seed has the event {expected:?}");

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from random_models import create_block_model, create_job
 
-from auditcheck.export import read_export
+from auditcheck.export import AuditError, read_export
 from auditcheck.main import Options, check_export
 
 CHECKER = Path(__file__).parents[1] / "check_audit.py"
@@ -100,3 +100,23 @@ def test_block_bound_is_confirmed(run_command, tmp_path, is_linked):
     counts = check_export(read_export(tmp_path / "audit.jsonl"), limits)
     assert counts["block bounds confirmed"] and not counts["block bounds undecided"]
     assert counts["results implied by certificates"] == 1
+
+
+def test_root_bound_is_confirmed_in_exact_arithmetic(run_command, tmp_path):
+    model_path, export_path = tmp_path / "model.mps", tmp_path / "audit.jsonl"
+    run_command("generate", "rail", "--variables", "40000", "--output", model_path)
+    job_id = run_command("submit", model_path, "--audit")["job_id"]
+    deadline = time.monotonic() + 300
+    while True:
+        run_command("audit", job_id, "--output", export_path)
+        export = read_export(export_path)
+        if any(certificate["cuts"] for certificate in export.dual_certificates):
+            break
+        assert time.monotonic() < deadline, "no export has a dual certificate with cuts"
+        time.sleep(0.5)
+    run_command("cancel", job_id)
+    limits = Options(sample_size=0, is_original_skipped=True)
+    assert check_export(export, limits)["certificate sums confirmed"] == 1
+    export.dual_certificates[0]["bound"] += 0.01
+    with pytest.raises(AuditError, match="sums to"):
+        check_export(export, limits)

@@ -31,3 +31,9 @@ def run_audit_checker(path, *options):
         raise SetupError(process.stderr.splitlines()[-1])
     message = (process.stderr.splitlines() or [""])[-1]
     return process.returncode, message.removeprefix(f"{path}: ")
+
+
+def assert_not_refuted(path):
+    """For a model that HiGHS may not decide, so that the checker has nothing to confirm."""
+    exit_code, message = run_audit_checker(path)
+    assert (exit_code, message.partition(":")[0]) in [(0, ""), (3, "unconfirmed")], message

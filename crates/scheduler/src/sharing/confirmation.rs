@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use shunter_defects::{Defect, is_enabled};
 use shunter_protocol::{CertificateBound, SharingUpdate, ToWorker};
 use shunter_tree::get_optimality_tolerance;
 
@@ -86,7 +87,11 @@ impl Confirmations {
             if claim.certificate.blob != result.blob || !claim.pending.remove(&confirmer) {
                 return true;
             }
-            let bounds = [claim.certificate.bound, result.bound];
+            let claimed = claim.certificate.bound;
+            let bounds = [
+                claimed,
+                if is_enabled(Defect::CommitClaimedBound) { claimed } else { result.bound },
+            ];
             let known = self.confirmed.map_or(f64::NEG_INFINITY, |confirmed| confirmed.bound);
             // An author never overrules another worker.
             if (confirmer != author || claim.dissent.is_none())

@@ -5,7 +5,7 @@ With --control, the coefficients are 1e-8 and 1e14.
 
 import pytest
 
-from support.audits import export_audit, run_audit_checker
+from support.audits import assert_not_refuted, export_audit, run_audit_checker
 from support.base import require
 
 # The model, the triggering coefficient, that of the control, and the optimum for a coefficient.
@@ -46,4 +46,7 @@ def test_audit_refutes_extreme_coefficients(directory, is_control, name):
     model_path.write_text(text.format(coefficient) + "General\n z\nEnd\n")
     job, export_path = export_audit(directory, model_path, "--feasibility-tolerance", 0)
     require(job["objective"] == pytest.approx(compute_optimum(coefficient)), f"wrong result: {job}")
-    assert run_audit_checker(export_path) == (0, "")
+    if name == "dropped_by_highs":
+        assert_not_refuted(export_path)
+    else:
+        assert run_audit_checker(export_path) == (0, "")

@@ -3,7 +3,7 @@
 With --control, the times start at 0.
 """
 
-from support.audits import export_audit, run_audit_checker
+from support.audits import assert_not_refuted, export_audit
 from support.base import require
 
 
@@ -21,4 +21,4 @@ def test_audit_refutes_optimum_with_epoch_times(directory, is_control):
     )
     job, path = export_audit(directory, model)
     require(job["status"] == "optimal" and abs(job["objective"] - 2030 / 3) < 1e-4, str(job))
-    assert run_audit_checker(path) == (0, "")
+    assert_not_refuted(path)

@@ -3,8 +3,8 @@
 With --control, the row's side is 1,000 times smaller.
 """
 
-from support.audits import export_audit, run_audit_checker
-from support.base import describe_result, require
+from support.audits import assert_not_refuted, export_audit
+from support.base import require
 from support.commands import try_shunter
 
 MODEL = """\
@@ -27,7 +27,4 @@ def test_audit_refutes_solution_with_large_row(directory, is_control):
             _, export_path = export_audit(directory, model_path, "--solution", solution_path)
             verdict = try_shunter("check", model_path, solution_path)
             require(verdict["feasible"], f"`check` gives {verdict}")
-            exit_code, message = run_audit_checker(export_path)
-            assert exit_code == 0, describe_result(
-                f"the checker accepts the solution of {coefficient} x + y = {side}", message
-            )
+            assert_not_refuted(export_path)

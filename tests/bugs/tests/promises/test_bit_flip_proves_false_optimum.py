@@ -49,15 +49,21 @@ def test_bit_flip_proves_false_optimum(directory, is_control, worker_count):
     require_success(run_shunter("generate", "rail", "--variables", 20000, "--output", path))
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()
-        workers = [
-            cluster.start_worker(f"worker{index}", thread_count=2 // worker_count)
-            for index in range(worker_count)
-        ]
+
+        def start_worker(index):
+            return cluster.start_worker(f"worker{index}", thread_count=2 // worker_count)
+
+        workers = [start_worker(index) for index in range(worker_count)]
         job_id, corrupt_bounds = cluster.submit_job(path), []
 
         def flip_bits():
             job = cluster.try_command("status", job_id)
             assert job["status"] == "running", job
+            # A worker that detects the corruption may exit.
+            for index, worker in enumerate(workers):
+                if worker.poll() is not None:
+                    assert "memory is corrupt" in cluster.get_log_path(f"worker{index}").read_text()
+                    workers[index] = start_worker(index)
             if job["gap"] is None or job["gap"] > 0.4:
                 return False
             # Each flip at least doubles the bound, which takes it above the objective.
@@ -65,7 +71,10 @@ def test_bit_flip_proves_false_optimum(directory, is_control, worker_count):
             worker = workers[len(corrupt_bounds) % worker_count]
             corrupt_bound = set_exponent_bit(job["bound"])
             replacement = job["bound"] if is_control else corrupt_bound
-            worker.send_signal(signal.SIGSTOP)
+            os.kill(worker.pid, signal.SIGSTOP)
+            event = os.waitid(os.P_PID, worker.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            if event.si_code != os.CLD_STOPPED:
+                return False
             copy_count = replace_in_memory(worker.pid, job["bound"], replacement)
             worker.send_signal(signal.SIGCONT)
             corrupt_bounds.extend([corrupt_bound] * (copy_count > 0))
