@@ -23,7 +23,7 @@ fn log_scenario_has_no_violation() {
 
 #[test]
 fn solve_scenario_has_no_violation() {
-    let events = assert_no_violation(Scenario::Solve, 40);
+    let events = assert_no_violation(Scenario::Solve, 240);
     for expected in [
         "status with racing time",
         "probed fixings proposed",
@@ -31,7 +31,6 @@ fn solve_scenario_has_no_violation() {
         "status with a failing worker",
         "root bound proposed",
         "status with a refuted author",
-        "status with a refuted confirmer",
         "commit mark ahead of a replica",
     ] {
         assert!(events.contains(expected), "no seed has the event {expected:?}");

@@ -189,9 +189,7 @@ fn certificate_of_an_audited_job_proves_each_bound_with_a_complete_block_tree() 
         let (problem, partition) = generate_block_model(shape, seed);
         let mut cluster = Cluster::new(&problem, partition, 2, seed);
         (cluster.is_audited, cluster.findings.work_rate) = (true, 50_000.0);
-        cluster.run_until(|cluster| {
-            cluster.state.as_ref().is_some_and(|state| state.bound.is_finite())
-        });
+        cluster.run_until(|cluster| cluster.findings.bound.get().is_finite());
         cluster.restart_processes(2);
         cluster.run_until(is_proven_optimal);
         let payload = cluster.findings.certificate.take();
