@@ -66,6 +66,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [One refinement operation at every level](one-refinement-operation.md)
 - [The ledger's open tree: speed, snapshots and stalls](open-tree.md)
 - [A job's own solution was refused as a cutoff, as fixings or as a start](own-solution-round-trip.md)
+- [Parallel test stages](parallel-test-stages.md)
 - [Models and starts that the Python package changed or misreported](plugin-conversions.md)
 - [Regressions of the plugins' new handling of names](plugin-regressions.md)
 - [Telling a poison leaf from bad luck](poison-leaves.md)
@@ -134,6 +135,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The check of a backup passed an incomplete copy](backup_check_passes_incomplete_copy.md)
 - [`worker --advertise ::1` disabled transfers between workers](bare_ipv6_advertise_disables_peer_transfer.md)
 - [Big-M rows with their own slack stall](big_m_rows_with_own_slack_stall.md)
+- [One flipped bit proves a false optimum](bit_flip_proves_false_optimum.md)
 - [The transfer of one model deposed the leader](blob_on_shared_link_deposes_leader.md)
 - [block_without_solution_starves_proofs](block_without_solution_starves_proofs.md)
 - [A blocked restore ran at the next election](blocked_restore_runs_at_next_election.md)
