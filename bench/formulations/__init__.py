@@ -8,6 +8,8 @@ from . import (
     districts,
     held_out_c,
     held_out_d,
+    held_out_e,
+    held_out_f,
     hiring,
     mileage,
     outsourcing,
@@ -27,4 +29,6 @@ SHAPES: dict[str, Callable[[Random, int], Model]] = {
     "retiming": retiming.build_model,
     "held_out_c": held_out_c.build_model,
     "held_out_d": held_out_d.build_model,
+    "held_out_e": held_out_e.build_model,
+    "held_out_f": held_out_f.build_model,
 }

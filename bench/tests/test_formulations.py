@@ -40,7 +40,7 @@ def test_witness_is_feasible(tmp_path, shape):
     assert highs.getObjectiveValue() == pytest.approx(float(values["=obj="]))
 
 
-@pytest.mark.parametrize("shape", ["held_out_c", "held_out_d"])
+@pytest.mark.parametrize("shape", ["held_out_c", "held_out_d", "held_out_e", "held_out_f"])
 @pytest.mark.parametrize("seed", range(3))
 def test_held_out_dimensions_and_column_types(shape, seed):
     model = SHAPES[shape](Random(seed), 20_000)
