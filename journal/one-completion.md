@@ -50,4 +50,14 @@ These are single runs on a shared machine.
 
 The runs on the corpus and on 400,000 variables predate the last two changes above: the larger magnifications, and the valuation of rounding errors.
 
-**Limit.** In a component of over 5,000 nonzeros, an estimate decides whether noise matters. Nearly dependent rows there can magnify it beyond that estimate.
+## The gain from rounding error is measured
+
+In a component of over 5,000 nonzeros, an estimate from the largest cost and coefficient used to decide whether rounding error matters. Seed 300615 of the differential
+test refuted it: the four quality rows of a blend sum to its volume row within 1e-8, so their duals reach 1e9, and violations of 1e-12 lowered the optimum by 1.2e-3.
+Padding had only moved the blend past that size.
+
+| Option | Result |
+|---|---|
+| Count only the active rows toward the size | Not built. It would pass that seed, but not a blend that is one period of a large plan |
+| Optimize every component | Not built. Such an LP can take minutes |
+| **Find the nearest point with unrounded values, and compare the objectives** | The seed passes. It reuses both methods of the nearest point |

@@ -29,6 +29,5 @@ def test_stored_edge_model(path):
         assert list_failures(parse_mps(path.read_text()), seed) == []
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="The padded optimum is 3e-8 of its value too low")
-def test_padding_lowers_optimum_of_blend():
+def test_padding_keeps_optimum_of_blend():
     assert list_failures(generate_model(300_615), 300_615) == []

@@ -106,6 +106,10 @@ impl ErrorBudget {
         }
     }
 
+    pub fn covers_gain(&self, gain: f64) -> bool {
+        gain <= self.violation_gain
+    }
+
     /// Returns false if the mere rounding of `values` changes the objective, directly or through a row.
     pub fn covers_rounding(&self, component: &Problem, values: &[f64]) -> bool {
         let costs = component.objective.iter().copied().enumerate();

@@ -17,7 +17,7 @@ pub use self::start::{CompletedStart, complete_start};
 use self::{
     accuracy::{ErrorBudget, has_only_rounding_error, iterate_violations},
     components::{Component, iterate_components},
-    nearest_point::find_nearest_point,
+    nearest_point::{find_nearest_point, measure_violation_gain},
 };
 use crate::accurate_lp::{AccurateResult, Vertex, refine_solution, solve_rationally};
 
@@ -164,7 +164,8 @@ fn complete_component(
     let is_optimized_first = is_small || !budget.covers_rounding(component, &given);
     if !is_optimized_first
         && let Some(values) = find_nearby_point()
-        && budget.covers_rounding(component, &values)
+        && measure_violation_gain(component, &values, should_stop)
+            .is_some_and(|gain| budget.covers_gain(gain))
     {
         return Some(Vertex::from_values(values));
     }

@@ -3,6 +3,8 @@
 //! Gradient descent is quick on well-connected rows, whose LP can take minutes. The dual simplex method is quick on
 //! chains of equations, where the descent converges slowly (`journal/inexact_start_stays_pending.md`).
 
+use std::iter::zip;
+
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::{Limits, LpStatus, Simplex};
 
@@ -18,6 +20,12 @@ const PROGRESS_STEP_COUNT: usize = 400;
 const MAX_SCALED_LIMIT: f64 = 1e10;
 /// The cost of moving a column that is at 0 or at a bound, relative to another one.
 const BOUND_DEPARTURE_COST: f64 = 1e3;
+/// The fraction of a row's rounding error that a point with unrounded values may leave.
+const UNROUNDED_ERROR_FRACTION: f64 = 1e-7;
+
+/// Returns changes to the values that reduce the violations.
+type Method = fn(&Problem, &[f64], &[Residual], &dyn Fn() -> bool) -> Option<Vec<f64>>;
+const METHODS: [Method; 2] = [descend_on_violations, minimize_changes];
 
 /// Returns a point near `values` that has its integer columns, and violates rows only by rounding error.
 /// `values` is within the bounds, and each row of `problem` has a continuous column.
@@ -27,12 +35,9 @@ pub(super) fn find_nearest_point(
     should_stop: &dyn Fn() -> bool,
 ) -> Option<Vec<f64>> {
     let mut values = values.to_vec();
-    for is_descent in [true, false].repeat(MAX_ROUND_COUNT) {
-        let residuals = list_residuals(problem, &values);
-        let changes = match is_descent {
-            true => descend_on_violations(problem, &values, &residuals, should_stop),
-            false => minimize_changes(problem, &values, &residuals, should_stop)?,
-        };
+    for method in METHODS.repeat(MAX_ROUND_COUNT) {
+        let residuals = list_residuals(problem, &values, 1.0);
+        let changes = method(problem, &values, &residuals, should_stop)?;
         for (column, change) in changes.into_iter().enumerate().filter(|entry| entry.1 != 0.0) {
             values[column] =
                 add_change(problem, column, values[column], change, 1e-6 * change.abs());
@@ -44,19 +49,51 @@ pub(super) fn find_nearest_point(
     None
 }
 
+/// Returns the objective of a nearby point with unrounded values that satisfies the rows, minus that of `values`.
+/// Nearly dependent rows magnify a violation of 1e-12 by up to 1e9, which no coefficient or cost reveals.
+pub(super) fn measure_violation_gain(
+    problem: &Problem,
+    values: &[f64],
+    should_stop: &dyn Fn() -> bool,
+) -> Option<f64> {
+    let mut residuals = list_residuals(problem, values, UNROUNDED_ERROR_FRACTION);
+    let (mut methods, mut gain) = (METHODS.repeat(MAX_ROUND_COUNT).into_iter(), 0.0);
+    while residuals.iter().any(|residual| residual.get_violation() > residual.tolerance) {
+        let changes = methods.next()?(problem, values, &residuals, should_stop)?;
+        for residual in &mut residuals {
+            let (change, magnitude) =
+                problem.compute_activity_and_magnitude(residual.row, &changes);
+            let error = 1e3 * f64::EPSILON * magnitude;
+            residual.lower -= change + error;
+            residual.upper -= change - error;
+        }
+        gain += zip(&*problem.objective, changes).map(|(cost, change)| cost * change).sum::<f64>();
+    }
+    Some(gain)
+}
+
 /// The changes to the activity of `row` that satisfy it.
 struct Residual {
     row: usize,
     lower: f64,
     upper: f64,
+    /// The violation at which an iteration has converged.
+    tolerance: f64,
 }
 
-fn list_residuals(problem: &Problem, values: &[f64]) -> Vec<Residual> {
+impl Residual {
+    fn get_violation(&self) -> f64 {
+        self.lower.max(-self.upper)
+    }
+}
+
+fn list_residuals(problem: &Problem, values: &[f64], error_fraction: f64) -> Vec<Residual> {
     let compute_residual = |row| {
         let (lower, upper) = problem.compute_side_distances(row, values);
         // The other half is left for the rounding of the new values.
-        let error = 0.5 * ROUNDING_ERROR * compute_row_magnitude(problem, row, values);
-        Residual { row, lower: lower - error, upper: upper + error }
+        let error =
+            0.5 * error_fraction * ROUNDING_ERROR * compute_row_magnitude(problem, row, values);
+        Residual { row, lower: lower - error, upper: upper + error, tolerance: 0.25 * error }
     };
     (0..problem.row_count()).map(compute_residual).collect()
 }
@@ -68,7 +105,7 @@ fn descend_on_violations(
     values: &[f64],
     residuals: &[Residual],
     should_stop: &dyn Fn() -> bool,
-) -> Vec<f64> {
+) -> Option<Vec<f64>> {
     let is_movable = |&(column, value): &(usize, f64)| {
         value != 0.0
             && !problem.is_integer[column]
@@ -76,17 +113,14 @@ fn descend_on_violations(
     };
     // With these weights, the gradient has a Lipschitz constant of at most 1.
     let (mut rows, mut weights) = (Vec::new(), vec![0.0; values.len()]);
-    for &Residual { row, lower, upper } in residuals {
+    for &Residual { row, lower, upper, tolerance } in residuals {
         let mut entries = Vec::from_iter(problem.get_row(row).iter().filter(is_movable));
         let norm: f64 = entries.iter().map(|entry| entry.1.abs()).sum();
         for (column, value) in &mut entries {
             *value /= norm;
             weights[*column] += value.abs();
         }
-        let error = 0.25
-            * f64::EPSILON
-            * entries.iter().map(|entry| (entry.1 * values[entry.0]).abs()).sum::<f64>();
-        rows.extend((norm > 0.0).then(|| (lower / norm, upper / norm, error, entries)));
+        rows.extend((norm > 0.0).then(|| (lower / norm, upper / norm, tolerance / norm, entries)));
     }
     let columns = Vec::from_iter((0..values.len()).filter(|&column| weights[column] > 0.0));
     let [mut changes, mut extrapolated, mut direction] =
@@ -94,13 +128,13 @@ fn descend_on_violations(
     let (mut momentum_age, mut earlier_violation) = (0.0, f64::INFINITY);
     for step in 0..MAX_STEP_COUNT {
         let (mut violation, mut is_converged) = (0.0, true);
-        for (lower, upper, error, entries) in &rows {
+        for (lower, upper, tolerance, entries) in &rows {
             let activity: f64 =
                 entries.iter().map(|&(column, value)| value * extrapolated[column]).sum();
             let distance = activity.max(*lower).min(*upper) - activity;
             entries.iter().for_each(|&(column, value)| direction[column] += value * distance);
             violation += distance.abs();
-            is_converged &= distance.abs() <= *error;
+            is_converged &= distance.abs() <= *tolerance;
         }
         let is_slow = step % PROGRESS_STEP_COUNT == 0
             && violation > 0.5 * std::mem::replace(&mut earlier_violation, violation);
@@ -123,7 +157,7 @@ fn descend_on_violations(
             extrapolated.clone_from(&changes);
         }
     }
-    changes
+    Some(changes)
 }
 
 /// Returns the changes of least total magnitude. The slack basis of that LP is `values` itself, so the
@@ -134,7 +168,7 @@ fn minimize_changes(
     residuals: &[Residual],
     should_stop: &dyn Fn() -> bool,
 ) -> Option<Vec<f64>> {
-    let unit = residuals.iter().fold(0.0, |largest, row| row.lower.max(-row.upper).max(largest));
+    let unit = residuals.iter().map(Residual::get_violation).fold(0.0, f64::max);
     let scale_limit = |limit: f64| match limit / unit {
         scaled if scaled.abs() > MAX_SCALED_LIMIT => f64::INFINITY.copysign(scaled),
         scaled => scaled,
@@ -147,7 +181,7 @@ fn minimize_changes(
         let add_column = |limit| builder.add_column(cost, 0.0, scale_limit(limit), false);
         (!problem.is_integer[column]).then(|| [upper - value, value - lower].map(add_column))
     }));
-    for &Residual { row, lower, upper } in residuals {
+    for &Residual { row, lower, upper, .. } in residuals {
         let split_entry = |(column, value): (usize, f64)| {
             pairs[column].map(|[increase, decrease]| [(increase, value), (decrease, -value)])
         };
