@@ -17,6 +17,8 @@ pub enum TaskKind {
     Construct,
     /// Neighbourhoods and recombination.
     Improve,
+    /// Dives by message passing over patterns and stocks.
+    PassMessages,
 }
 
 /// One value for each [`TaskKind`]. [`crate::by_kind`] encodes it.

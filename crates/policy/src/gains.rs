@@ -51,6 +51,8 @@ pub(crate) fn get_initial_weights() -> ByKind<f32> {
         TaskKind::Construct => 5.0,
         TaskKind::Relax | TaskKind::Improve => 1.0,
         TaskKind::Tree => 0.7,
+        // The source claims a minimum share for each dive.
+        TaskKind::PassMessages => 0.04,
         TaskKind::Separate => 1.0,
         TaskKind::Decompose => 3.0 * DECOMPOSE_WEIGHT as f32,
     })
@@ -245,7 +247,7 @@ impl GainTracker {
             TaskKind::Separate if self.is_relaxation_bound_best() => LEADING_SEPARATE_WEIGHT,
             TaskKind::Relax | TaskKind::Separate => 0.05,
             TaskKind::Decompose => DECOMPOSE_WEIGHT,
-            TaskKind::Construct => 0.04,
+            TaskKind::Construct | TaskKind::PassMessages => 0.04,
         }
     }
 }

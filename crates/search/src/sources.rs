@@ -44,7 +44,7 @@ fn create_source(
             .clone()
     };
     match kind {
-        TaskKind::Tree => None,
+        TaskKind::Tree | TaskKind::PassMessages => None,
 
         TaskKind::Relax => {
             // The relaxation omits the lower bound of a total.

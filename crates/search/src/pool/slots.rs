@@ -123,7 +123,7 @@ impl ThreadContext<'_> {
 
 fn get_activity(kind: TaskKind) -> Activity {
     match kind {
-        TaskKind::Construct | TaskKind::Improve => Activity::Heuristics,
+        TaskKind::Construct | TaskKind::Improve | TaskKind::PassMessages => Activity::Heuristics,
         _ => Activity::Search,
     }
 }
