@@ -1,0 +1,151 @@
+"""`milp`, which has the signature of `scipy.optimize.milp`."""
+
+import tempfile
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+from scipy import sparse
+from scipy.optimize import Bounds, LinearConstraint, OptimizeResult
+
+from .solver import get_stop_reason, solve
+
+Vector = NDArray[np.float64]
+INTEGER_FLAG, SEMICONTINUOUS_FLAG = 1, 2
+OPTION_NAMES = {"disp": "verbose", "mip_rel_gap": "gap"}
+STATUS_CODES = {
+    "optimal": 0,
+    "gap_limit": 0,
+    "time_limit": 1,
+    "infeasible": 2,
+    "cutoff": 2,
+    "unbounded": 3,
+}
+OTHER_STATUS_CODE = 4
+
+
+def milp(
+    c: ArrayLike,
+    *,
+    integrality: ArrayLike | None = None,
+    bounds: Any = None,
+    constraints: Any = None,
+    options: Mapping[str, Any] | None = None,
+) -> OptimizeResult:
+    """Minimize `c @ x`, with the arguments and the result of `scipy.optimize.milp`.
+
+    `options` has `disp`, `time_limit`, `mip_rel_gap`, and the options of `shunter.solve`, for which
+    the variables are `x0`, `x1`, ... and the rows `r0`, `r1`, ... The result also has `job`.
+    """
+    costs = np.atleast_1d(np.asarray(c, dtype=float))
+    if costs.ndim != 1 or not costs.size or not np.isfinite(costs).all():
+        raise ValueError(f"c has the shape {costs.shape}; expected a vector of finite numbers")
+    types = broadcast_vector("integrality", 0 if integrality is None else integrality, costs.size)
+    if (invalid_types := np.setdiff1d(types, range(4))).size:
+        raise ValueError(f"integrality contains {invalid_types[0]}; expected 0, 1, 2 or 3")
+    if not isinstance(bounds, Bounds):
+        bounds = Bounds(0, np.inf) if bounds is None else Bounds(*bounds)
+    rows = stack_constraints(constraints, costs.size)
+    options = {OPTION_NAMES.get(name, name): value for name, value in (options or {}).items()}
+    with tempfile.TemporaryDirectory(prefix="shunter-") as directory:
+        path = Path(directory, "milp.mps")
+        path.write_text("\n".join(format_mps(costs, types.astype(int).tolist(), bounds, rows)))
+        result = solve(path, **options)
+    job, point = result.job, None
+    if result.values is not None:
+        point = np.zeros(costs.size)
+        point[[int(name[1:]) for name in result.values]] = list(result.values.values())
+    stop_reason = get_stop_reason(job, options.get("absolute_gap"))
+    status = STATUS_CODES.get(stop_reason, OTHER_STATUS_CODE)
+    return OptimizeResult(
+        status=status,
+        success=status == 0,
+        message=f"{stop_reason}: {job.detail}" if job.detail else stop_reason,
+        x=point,
+        fun=job.objective,
+        mip_node_count=job.node_count,
+        mip_dual_bound=job.bound,
+        mip_gap=job.gap,
+        job=job,
+    )
+
+
+def broadcast_vector(name: str, values: ArrayLike, size: int) -> Vector:
+    vector = np.asarray(values, dtype=float)
+    if vector.shape not in [(), (1,), (size,)]:
+        raise ValueError(f"{name} has the shape {vector.shape}; expected 1 or {size} values")
+    if np.isnan(vector).any():
+        raise ValueError(f"{name} contains NaN or None; use inf for a missing limit")
+    return np.broadcast_to(vector, size)
+
+
+def list_constraints(constraints: Any) -> list[LinearConstraint]:
+    """Accept a `LinearConstraint`, a tuple of its arguments, or a sequence of either."""
+    if constraints is None:
+        return []
+    if isinstance(constraints, LinearConstraint):
+        return [constraints]
+    # The second element of (A, lb, ub) has only numbers, whereas a constraint has a matrix.
+    if len(constraints) == 3 and contains_only_numbers(constraints[1]):
+        return [LinearConstraint(*constraints)]
+    return [
+        item if isinstance(item, LinearConstraint) else LinearConstraint(*item)
+        for item in constraints
+    ]
+
+
+def contains_only_numbers(value: Any) -> bool:
+    if isinstance(value, list | tuple):
+        return all(map(np.isscalar, value))
+    return not isinstance(value, LinearConstraint)
+
+
+def stack_constraints(constraints: Any, column_count: int) -> LinearConstraint:
+    parts = [*list_constraints(constraints), LinearConstraint(np.empty((0, column_count)))]
+    for part in parts:
+        if part.A.shape[1] != column_count:
+            raise ValueError(f"A has the shape {part.A.shape}; expected {column_count} columns")
+    matrices = [sparse.csc_array(part.A, dtype=float) for part in parts]
+    matrix = sparse.vstack(matrices, format="csc")
+    matrix.sum_duplicates()
+    lower, upper = zip(*[(part.lb, part.ub) for part in parts], strict=True)
+    return LinearConstraint(matrix, np.concatenate(lower), np.concatenate(upper))
+
+
+def list_limits(name: str, limits: Any, size: int) -> list[tuple[float, float]]:
+    lower = broadcast_vector(f"{name}.lb", limits.lb, size).tolist()
+    return list(zip(lower, broadcast_vector(f"{name}.ub", limits.ub, size).tolist(), strict=True))
+
+
+def format_mps(
+    costs: Vector, types: list[int], bounds: Bounds, rows: LinearConstraint
+) -> Iterator[str]:
+    # A range would round the difference of the sides, so a row with two of them is written twice.
+    sides: list[tuple[int, str, str, float]] = []
+    for row, (lower, upper) in enumerate(list_limits("constraints", rows, rows.A.shape[0])):
+        if lower != -np.inf:
+            sides.append((row, f"r{row}", "E" if lower == upper else "G", lower))
+        if upper != np.inf and (lower != upper or lower == -np.inf):
+            sides.append((row, f"r{row}" if lower == -np.inf else f"r{row}_upper", "L", upper))
+    matrix = rows.A[np.array([side[0] for side in sides], dtype=int), :].tocsc()
+    starts, indices, values = matrix.indptr.tolist(), matrix.indices.tolist(), matrix.data.tolist()
+    yield "NAME milp\nROWS\n N cost"
+    yield from (f" {relation} {name}" for _, name, relation, _ in sides)
+    yield "COLUMNS"
+    is_in_marker = False
+    for column, cost in enumerate(costs.tolist()):
+        if bool(types[column] & INTEGER_FLAG) != is_in_marker:
+            is_in_marker = not is_in_marker
+            yield " M 'MARKER' 'INTORG'" if is_in_marker else " M 'MARKER' 'INTEND'"
+        yield f" x{column} cost {cost!r}"
+        for entry in range(starts[column], starts[column + 1]):
+            yield f" x{column} {sides[indices[entry]][1]} {values[entry]!r}"
+    yield " M 'MARKER' 'INTEND'\nRHS" if is_in_marker else "RHS"
+    yield from (f" RHS {name} {side!r}" for _, name, _, side in sides)
+    yield "BOUNDS"
+    for column, (lower, upper) in enumerate(list_limits("bounds", bounds, costs.size)):
+        yield f" LO BND x{column} {lower!r}"
+        yield f" {'SC' if types[column] & SEMICONTINUOUS_FLAG else 'UP'} BND x{column} {upper!r}"
+    yield "ENDATA\n"
