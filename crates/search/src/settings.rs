@@ -24,7 +24,7 @@ pub struct Settings {
     pub conflict_score_weight: f64,
     /// A deep plunge ends this far from the best queued bound toward the cutoff.
     pub plunge_gap_fraction: f64,
-    /// The share of the search in deep plunges. A sub-MIP has no others.
+    /// The share of the search in deep plunges.
     pub deep_plunge_share: f64,
     /// Whether dense, knapsack and covering problems get their own engines.
     pub uses_special_engines: bool,
@@ -42,8 +42,21 @@ pub struct Settings {
     pub uses_conflict_search: bool,
     /// Whether the heuristics include those that solve sub-MIPs.
     pub searches_neighbourhoods: bool,
-    /// The number of sub-MIPs that enclose this search.
-    pub sub_mip_depth: u32,
+    /// Whether the heuristics include searches of the whole problem: local, covering, core and kernel search.
+    pub uses_auxiliary_searches: bool,
+    /// Scales the iterations that strong branching may spend before the nodes have earned any.
+    pub strong_branching_share: f64,
+    /// Whether the first nodes of the tree get a further budget for strong branching.
+    pub probes_top_nodes: bool,
+    /// Whether the knapsack and dense engines get their short limits at the root.
+    pub limits_engine_work: bool,
+    /// Whether the root looks for conflicting rows, improving rays and infeasibility without the objective.
+    pub diagnoses_root: bool,
+    pub logs_progress: bool,
+    /// Whether the pool runs on a thread of another one. It then starts no thread, may end without a
+    /// formulation, finishes the step that passes its work limit, and takes its objective limit as a threshold.
+    #[serde(skip)]
+    pub has_parent: bool,
     /// Whether this is a sub-MIP whose data have rounding errors. Its solutions are candidates, which its
     /// parent completes.
     #[serde(skip)]
@@ -78,10 +91,34 @@ impl Default for Settings {
             learns_conflicts: true,
             uses_conflict_search: true,
             searches_neighbourhoods: true,
-            sub_mip_depth: 0,
+            uses_auxiliary_searches: true,
+            strong_branching_share: 1.0,
+            probes_top_nodes: true,
+            limits_engine_work: false,
+            diagnoses_root: true,
+            logs_progress: true,
+            has_parent: false,
             is_approximate: false,
             keeps_every_point: false,
             witness: None,
+        }
+    }
+}
+
+impl Settings {
+    /// Turns off what no sub-MIP needs or can afford.
+    pub(crate) fn restrict_to_sub_mip(self) -> Self {
+        Self {
+            deep_plunge_share: 1.0,
+            uses_conflict_search: false,
+            uses_auxiliary_searches: false,
+            strong_branching_share: 1.0 / 21.0,
+            probes_top_nodes: false,
+            limits_engine_work: true,
+            diagnoses_root: false,
+            logs_progress: false,
+            has_parent: true,
+            ..self
         }
     }
 }

@@ -211,12 +211,10 @@ impl<'a> SubMipSearch<'a> {
 
     fn derive_settings(&self, parent_settings: &Settings) -> Settings {
         if self.sub_mip.effort == SubMipEffort::Proof {
-            let sub_mip_depth = parent_settings.sub_mip_depth + 1;
             let settings = Settings {
-                sub_mip_depth,
                 is_approximate: true,
                 window_round_limit: 20,
-                ..Settings::default()
+                ..Settings::default().restrict_to_sub_mip()
             };
             // A continued proof has had its heuristics, and is unlikely to end. So only its bound counts.
             return match self.sub_mip.tree {
@@ -246,8 +244,7 @@ impl<'a> SubMipSearch<'a> {
                 parent_settings.heuristic_share
             },
             plunge_gap_fraction: if is_quick { 1.0 } else { 0.5 },
-            sub_mip_depth: parent_settings.sub_mip_depth + 1,
-            ..parent_settings.clone()
+            ..parent_settings.clone().restrict_to_sub_mip()
         }
     }
 }

@@ -79,8 +79,7 @@ pub(super) struct Brancher {
 impl Brancher {
     pub fn new(history: History, context: &mut ThreadContext) -> Self {
         let shared = context.shared;
-        let credit =
-            INITIAL_STRONG_ITERATION_COUNT / f64::from(1 + 20 * shared.settings.sub_mip_depth);
+        let credit = INITIAL_STRONG_ITERATION_COUNT * shared.settings.strong_branching_share;
         Self {
             history,
             shared: shared.clone(),
@@ -201,7 +200,7 @@ impl Brancher {
     }
 
     fn can_afford_top_probing(&self) -> bool {
-        self.shared.settings.sub_mip_depth == 0
+        self.shared.settings.probes_top_nodes
             && self.shared.signals.top_probing_credit.load() > MIN_TOP_CREDIT
     }
 

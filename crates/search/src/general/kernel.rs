@@ -79,7 +79,7 @@ pub(super) fn schedule_kernel(
     columns: &Arc<Restriction>,
 ) {
     let settings = &shared.settings;
-    if settings.sub_mip_depth > 0
+    if !settings.uses_auxiliary_searches
         || is_unraced(&relaxation.problem)
         || !settings.searches_neighbourhoods
         || settings.heuristic_share == 0.0

@@ -24,7 +24,7 @@ impl PlungeLimit {
     pub fn new(settings: &Settings) -> Self {
         Self {
             deep_gap_fraction: settings.plunge_gap_fraction,
-            deep_share: if settings.sub_mip_depth == 0 { settings.deep_plunge_share } else { 1.0 },
+            deep_share: settings.deep_plunge_share,
             deep_credit: 0.0,
             iteration_count: 0,
         }

@@ -53,7 +53,7 @@ pub(crate) fn register_lp_free_heuristics(
     problem: &Problem,
     columns: &Arc<Restriction>,
 ) {
-    if shared.settings.sub_mip_depth == 0 && problem.is_integer.contains(&true) {
+    if shared.settings.uses_auxiliary_searches && problem.is_integer.contains(&true) {
         let search = Arc::new(JumpSearch { problem: problem.clone(), columns: columns.clone() });
         let propagation =
             Arc::new(FixAndPropagate { problem: problem.clone(), columns: columns.clone() });
@@ -82,7 +82,6 @@ pub(crate) fn register_conflict_search(
 
 fn is_conflict_search_enabled(Shared { settings, .. }: &Shared, problem: &Problem) -> bool {
     settings.uses_conflict_search
-        && settings.sub_mip_depth == 0
         && problem.column_count() <= MAX_CONFLICT_SEARCH_COLUMN_COUNT
         && problem.is_integer.contains(&true)
 }

@@ -107,10 +107,7 @@ impl Shared {
     /// Returns the objective of `presolved_values` if it is an inaccurate improvement on a large model.
     fn find_slow_objective(&self, presolved_values: &[f64]) -> Option<f64> {
         let problem = &self.original;
-        if self.settings.sub_mip_depth > 0
-            || !is_large(problem)
-            || !problem.is_integer.contains(&false)
-        {
+        if self.settings.has_parent || !is_large(problem) || !problem.is_integer.contains(&false) {
             return None;
         }
         let values = self.prepared.restore_solution(presolved_values.to_vec());

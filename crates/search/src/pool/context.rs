@@ -245,7 +245,7 @@ impl<'a> ThreadContext<'a> {
         self.work = self.work.max(start_work + 50.0);
         (self.columns, self.is_preemptible) = (columns, false);
         let (work, has_improved) = (self.work - start_work, self.has_improved.load(Relaxed));
-        if self.shared.settings.sub_mip_depth == 0 {
+        if self.shared.settings.logs_progress {
             let name = attempt.heuristic.get_name();
             tracing::trace!(name, work, has_improved, elapsed = ?start.elapsed(), "heuristic");
         }

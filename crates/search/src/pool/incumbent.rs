@@ -87,7 +87,7 @@ impl Shared {
 
     /// Returns the job's objective limit. That of a sub-MIP is only a threshold.
     fn get_objective_limit(&self) -> Option<f64> {
-        self.lock_state().cutoff_rule.objective_limit.filter(|_| self.settings.sub_mip_depth == 0)
+        self.lock_state().cutoff_rule.objective_limit.filter(|_| !self.settings.has_parent)
     }
 
     fn is_within_limit(&self, values: &[f64]) -> bool {

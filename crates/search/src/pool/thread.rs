@@ -136,7 +136,7 @@ impl<'a> PoolThread<'a> {
         }
         state.set_activity(self.context.thread_index, Activity::Waiting);
         shared.publish_state(&mut state);
-        if shared.settings.sub_mip_depth == 0 {
+        if shared.settings.logs_progress {
             tracing::trace!(work = self.total_work, "thread ended");
         }
         self.total_work
@@ -146,7 +146,7 @@ impl<'a> PoolThread<'a> {
         let shared = self.context.shared;
         if let Some(work_limit) = self.work_limit {
             // A sub-MIP finishes the step that passes its limit.
-            if shared.settings.sub_mip_depth == 0 {
+            if !shared.settings.has_parent {
                 self.context.work_limit = work_limit - self.total_work;
             }
             let is_over = self.total_work > work_limit || self.context.should_stop();
@@ -277,7 +277,7 @@ impl<'a> PoolThread<'a> {
 
     fn run_task(&mut self, task: Task, formulation: Arc<Formulation>) -> MutexGuard<'a, State> {
         let context = &mut self.context;
-        if context.shared.settings.sub_mip_depth == 0 {
+        if !context.shared.settings.has_parent {
             self.total_work += DECISION_WORK * task.path.len() as f64;
         }
         self.engine.take_if(|(current, _)| !Arc::ptr_eq(current, &formulation));

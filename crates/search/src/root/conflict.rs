@@ -45,7 +45,7 @@ pub(crate) fn report_conflict(context: &ThreadContext) {
 /// `bound` holds for all feasible points.
 pub(crate) fn report_conflict_with_bound(context: &ThreadContext, bound: CertifiedBound) {
     let shared = context.shared;
-    if shared.settings.sub_mip_depth > 0 || shared.lock_state().incumbent_objective.is_some() {
+    if !shared.settings.diagnoses_root || shared.lock_state().incumbent_objective.is_some() {
         return;
     }
     let problem = &shared.original;
@@ -84,7 +84,7 @@ pub(crate) fn report_conflict_of_unsolved_root(context: &ThreadContext) {
     // This relaxation may well be feasible, so a small one gets no rational solve.
     let is_finished = || shared.signals.is_finished.load(Relaxed);
     if is_due
-        && shared.settings.sub_mip_depth == 0
+        && shared.settings.diagnoses_root
         && (problem.nonzero_count() > SMALL_NONZERO_COUNT
             || solve_for_ray(problem, &is_finished).is_some())
     {

@@ -40,7 +40,7 @@ const RESTART_GROWTH: f64 = 3.0;
 const REGION_LIMIT: usize = 2000;
 
 pub(super) fn register_core_search(shared: &Shared, problem: &Problem, input: &RootInput) {
-    if shared.settings.sub_mip_depth > 0 {
+    if !shared.settings.uses_auxiliary_searches {
         return;
     }
     let heuristic = Arc::new(CoreHeuristic {

@@ -26,7 +26,7 @@ const SIMPLEX_STEP_COUNT: usize = 40;
 pub(super) fn select_engine(context: &mut ThreadContext, input: &RootInput) -> Option<Formulation> {
     let problem = &input.presolved.problem;
     let cover = CoverProblem::detect_structure(problem)?;
-    if cover.is_heuristic_suitable() && context.shared.settings.sub_mip_depth == 0 {
+    if cover.is_heuristic_suitable() && context.shared.settings.uses_auxiliary_searches {
         let search = Arc::new(CoverSearch {
             cover: cover.clone(),
             columns: input.columns.clone(),

@@ -69,8 +69,8 @@ pub(super) fn select_without_lp(
         context.shared.update_state(|state| state.jobs.push_back(Box::new(job)));
         return None;
     }
-    let is_sub_mip = context.shared.settings.sub_mip_depth > 0;
-    let work_limit = if is_sub_mip { SUB_MIP_PROOF_WORK } else { SEQUENTIAL_PROOF_WORK };
+    let is_limited = context.shared.settings.limits_engine_work;
+    let work_limit = if is_limited { SUB_MIP_PROOF_WORK } else { SEQUENTIAL_PROOF_WORK };
     (attempt_proof(context, problem, work_limit)? == CertifiedBound::INFEASIBLE)
         .then(|| create_dense_formulation(context.shared, problem, input, None))
 }

@@ -30,7 +30,7 @@ pub(super) fn register_attempts(shared: &Shared, input: &RootInput) {
             && problem.column_upper[column] - problem.column_lower[column] <= 1.0
             || input.presolved.cardinality_column == Some(column)
     };
-    if shared.settings.sub_mip_depth == 0 && !(0..problem.column_count()).all(is_binary) {
+    if shared.settings.uses_auxiliary_searches && !(0..problem.column_count()).all(is_binary) {
         let attempts =
             Arc::new(GeneralAttempts { input: input.clone(), is_done: AtomicBool::new(false) });
         shared.update_state(|state| state.heuristics.register_heuristic(attempts));

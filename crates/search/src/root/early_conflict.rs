@@ -10,7 +10,7 @@ use crate::{conflict_message::solve_for_ray, pool::ThreadContext};
 pub(super) fn check_relaxation(context: &ThreadContext, problem: &Problem) {
     let shared = context.shared;
     if !shunter_dense::is_applicable(problem)
-        || shared.settings.sub_mip_depth > 0
+        || !shared.settings.diagnoses_root
         || shared.lock_state().incumbent_objective.is_some()
     {
         return;

@@ -30,7 +30,7 @@ const MAX_POLL_COUNT: usize = 2_000;
 pub(super) fn prove_infeasibility(context: &mut ThreadContext, problem: &Problem) -> bool {
     let shared = context.shared;
     let has_incumbent = || shared.lock_state().incumbent_objective.is_some();
-    if shared.settings.sub_mip_depth > 0
+    if !shared.settings.diagnoses_root
         || problem.objective.iter().all(|&cost| cost == 0.0)
         || has_incumbent()
         || context.should_stop()

@@ -28,10 +28,10 @@ pub(super) fn select_engine(context: &mut ThreadContext, input: &RootInput) -> O
     if !is_suitable(&knapsack) {
         return None;
     }
-    let is_sub_mip = context.shared.settings.sub_mip_depth > 0;
+    let is_limited = context.shared.settings.limits_engine_work;
     let spare_bytes = get_spare_memory_bytes(context.shared);
     let state_limit =
-        if is_sub_mip { SUB_MIP_STATE_LIMIT } else { compute_state_limit(spare_bytes) };
+        if is_limited { SUB_MIP_STATE_LIMIT } else { compute_state_limit(spare_bytes) };
     let columns = input.columns.clone();
     let job = move |context: &mut ThreadContext| {
         context.columns = Some(columns);

@@ -112,7 +112,7 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
             }
             // A sub-MIP ends by itself, and its root may be kept for a later attempt.
             Err(RootEnd::Abandoned)
-                if shared.settings.sub_mip_depth == 0
+                if !shared.settings.has_parent
                     && !context.should_stop()
                     && shared.lock_state().formulation.is_none() =>
             {
@@ -204,7 +204,7 @@ fn strengthen_root(context: &mut ThreadContext, input: &RootInput) -> Result<Roo
     let mut race = CutRace::start(shared, &root);
     let with_cuts = add_cuts(context, input, relaxation, &mut race);
     let have_cuts_won = matches!(with_cuts, Ok(Some(_)));
-    if shared.settings.sub_mip_depth == 0 {
+    if shared.settings.logs_progress {
         tracing::debug!(have_cuts_won, "cuts");
     }
     if !have_cuts_won {
@@ -308,7 +308,7 @@ fn solve_root_lp(
         let (columns, rows) =
             (relaxation.problem.column_count(), relaxation.lp.get_problem().row_count());
         let iterations = relaxation.lp.get_iteration_count();
-        if context.shared.settings.sub_mip_depth == 0 {
+        if context.shared.settings.logs_progress {
             tracing::debug!(
                 ?status,
                 bound = bound.get_value(),

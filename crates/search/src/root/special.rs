@@ -20,7 +20,7 @@ pub(super) fn create_special_formulation<Engine: NodeEngine + 'static>(
 ) -> Formulation {
     let (columns, fallback) = (fallback.input.columns.clone(), Arc::new(fallback));
     let factory = move |context: &mut ThreadContext| -> Box<dyn TaskEngine> {
-        if context.shared.settings.sub_mip_depth == 0 {
+        if context.shared.settings.logs_progress {
             tracing::debug!(engine = std::any::type_name::<Engine>(), "starting a special engine");
         }
         let special = UniformEngine { engine: create_engine(), node_work };

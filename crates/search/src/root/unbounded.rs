@@ -45,7 +45,7 @@ pub(super) fn report_early_ray(context: &ThreadContext, presolved: &Problem) {
         (cost < 0.0 && presolved.column_upper[column] == f64::INFINITY)
             || (cost > 0.0 && presolved.column_lower[column] == f64::NEG_INFINITY)
     };
-    if context.shared.settings.sub_mip_depth > 0
+    if !context.shared.settings.diagnoses_root
         || !crate::sources::is_large(presolved)
         || !(0..presolved.column_count()).any(can_improve)
     {
