@@ -1,7 +1,8 @@
 //! What every method needs.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use shunter_clock::Instant;
 use shunter_model::Problem;
 use shunter_task::{Job, TaskContext};
 

@@ -1,7 +1,8 @@
 //! The exact solve for the continuous columns of a point.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use shunter_clock::Instant;
 use shunter_task::SubMip;
 
 use crate::attempt::Attempt;

@@ -1,8 +1,7 @@
 //! Rounds a first-order solution by penalties, and hands its points to the repair.
 
-use std::time::Instant;
-
 use rand::Rng;
+use shunter_clock::Instant;
 use shunter_first_order::{Rounding, RoundingRequest, RoundingSchedule};
 use shunter_model::Problem;
 use shunter_task::{Job, Solution, TaskContext};

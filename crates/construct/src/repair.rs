@@ -1,11 +1,9 @@
 //! Makes an integral point feasible: by ejection chains, and by elastic sub-MIPs where those stall.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use rand::{Rng, seq::IndexedRandom};
+use shunter_clock::Instant;
 use shunter_lns::{
     ClassSet, Guide, Region, RowStructure, Shape, Subproblem, WorkingPoint, get_work_limit,
     select_columns,

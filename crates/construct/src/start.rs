@@ -1,12 +1,25 @@
 //! Turns a stale plan, such as last week's, into a solution of a large problem.
 
-use shunter_task::StartPlan;
+use shunter_model::Problem;
+use shunter_task::{Job, StartPlan, TaskContext};
 
 use crate::{
     attempt::Attempt,
+    chain::ChainStructure,
     dive::{DiveStart, RepairedDive},
     dive_variants::START_DIVE,
 };
+
+/// Makes `values` feasible at little cost, submits the result and offers it to the population of `job`.
+/// Returns its objective.
+pub fn repair_plan(
+    context: &mut dyn TaskContext,
+    job: &Job,
+    problem: &Problem,
+    values: &[f64],
+) -> Option<f64> {
+    Attempt::new(context, job, problem, &ChainStructure::new(problem)).repair_point(values)
+}
 
 impl Attempt<'_> {
     /// Returns the objective of the repaired `values`. `dive` keeps the state across a stop request.

@@ -3,9 +3,11 @@
 //! A process index can pass to another process at any time. Reports correct the leases, so that costs
 //! only time.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+
+use shunter_clock::Instant;
 
 use crate::protocol::{ContentHash, Report};
 

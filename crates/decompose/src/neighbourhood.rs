@@ -1,12 +1,13 @@
 //! The task that searches some blocks heuristically, around known points and the LP solution.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shunter_acceptance::accept_solution;
+use shunter_clock::Instant;
 use shunter_improve::restart_problem;
 use shunter_lns::Guide;
 use shunter_model::{Problem, ProblemBuilder, decode_solution, encode_solution};

@@ -4,9 +4,10 @@
 //! corrected as soon as any task finds a better point. Heuristics overrate distant multipliers, so only
 //! a pass of proofs moves the anchor of the steps.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shunter_clock::Instant;
 use shunter_relax::Basis;
 
 use crate::{

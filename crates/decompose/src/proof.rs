@@ -1,10 +1,9 @@
 //! The task that bounds one block, or some leaves of its tree, for one cost vector.
 
-use std::time::Instant;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shunter_acceptance::accept_solution;
+use shunter_clock::Instant;
 use shunter_first_order::{FirstOrderSolver, RunOptions};
 use shunter_model::{Problem, SparseVector, decode_solution, encode_solution};
 use shunter_relax::CertifiedBound;

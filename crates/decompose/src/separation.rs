@@ -1,9 +1,8 @@
 //! The task that runs a cut loop on the LP of one block. Its cuts hold for any costs.
 
-use std::time::Instant;
-
 use rand::Rng;
 use serde::{Deserialize, Serialize};
+use shunter_clock::Instant;
 use shunter_cuts::{Separator, WindowRounds};
 use shunter_relax::{LpStatus, Simplex};
 use shunter_task::TaskContext;

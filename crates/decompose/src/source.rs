@@ -6,11 +6,12 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::Rng;
+use shunter_clock::Instant;
 use shunter_cuts::Separator;
 use shunter_model::Problem;
 use shunter_presolve::{CliqueTable, Presolved};

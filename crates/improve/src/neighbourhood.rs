@@ -1,8 +1,9 @@
 //! Selects and searches one neighbourhood of a lineage.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rand::Rng;
+use shunter_clock::Instant;
 use shunter_lns::{GuidedRelaxation, Move, Subproblem, TrialPoint, WorkingPoint, rebase_move};
 use shunter_task::TaskContext;
 

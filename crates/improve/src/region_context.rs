@@ -1,8 +1,7 @@
 //! Lets code that is written for a whole job run on a subproblem, within a deadline.
 
-use std::time::Instant;
-
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_clock::Instant;
 use shunter_model::Problem;
 use shunter_task::{BoundOffer, CancelCondition, SubMip, SubMipResult, Submission, TaskContext};
 

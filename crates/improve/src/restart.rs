@@ -2,9 +2,10 @@
 //! is compared with the current one. A raw dive rarely beats a polished solution, but it often has the
 //! better global structure, such as fewer vehicles, which no local move can reach.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rand::seq::IndexedRandom;
+use shunter_clock::Instant;
 use shunter_lns::{Fusion, Guide, GuidedRelaxation, RowStructure, Subproblem, WorkingPoint};
 use shunter_task::{SubMip, TaskContext};
 

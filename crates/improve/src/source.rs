@@ -1,15 +1,13 @@
 //! The task source. A task searches one neighbourhood, and does whatever shared work is due.
 
-use std::{
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Instant,
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
+use shunter_clock::Instant;
 use shunter_lns::{Guide, RowStructure, WorkingPoint, clear_cutoff_rows};
 use shunter_model::Problem;
 use shunter_task::{Job, RootRelaxation, Solution, TaskContext, TaskSource};

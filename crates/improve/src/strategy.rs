@@ -4,10 +4,11 @@
 //! Each combination of method and selection rule has a series of levels. Each level multiplies the size,
 //! and with it the work limit. The longest attempt grows with the age of the search, up to minutes.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rand::{Rng, seq::IndexedRandom};
 use serde::{Deserialize, Serialize};
+use shunter_clock::Instant;
 use shunter_heuristics::ChoiceMethod;
 use shunter_lns::{ClassSet, RowStructure};
 

@@ -3,11 +3,12 @@
 use std::{
     cell::RefCell,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_clock::Instant;
 use shunter_task::{TaskContext, TaskKind};
 
 use crate::{

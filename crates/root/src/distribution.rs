@@ -1,8 +1,9 @@
 //! Divides the regions of a round among the processes, by the threads that each has recently spent on
 //! them, and sends them within the bandwidth of the leader's relay.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use shunter_clock::Instant;
 use shunter_task::{Job, Recipient, TaskKind};
 
 use crate::{packing::encode_payload, separate_source::RegionBatch};

@@ -4,11 +4,12 @@
 //! takes milliseconds and moves in a similar way, so its steps replace many rounds
 //! (`journal/region-loops.md`).
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use shunter_clock::Instant;
 use shunter_cuts::{ApproximateSolution, Cut, SeparationMethod};
 use shunter_first_order::RunOptions;
 use shunter_model::Problem;

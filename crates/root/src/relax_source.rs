@@ -1,13 +1,10 @@
 //! The tasks of [`TaskKind::Relax`]: rounds of the cut loop on the combiner, and the decoding of its
 //! states on the other processes.
 
-use std::{
-    cell::Cell,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use shunter_clock::Instant;
 use shunter_first_order::RunStatus;
 use shunter_presolve::Presolved;
 use shunter_relax::CertifiedBound;

@@ -1,14 +1,12 @@
 //! The tasks of [`TaskKind::Separate`]. Each runs the cut loop of one region, and sends the cuts to the
 //! combiner of [`TaskKind::Relax`].
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
+use shunter_clock::Instant;
 use shunter_cuts::Separator;
 use shunter_presolve::Presolved;
 use shunter_task::{Job, Recipient, TaskContext, TaskKind, TaskSource};

@@ -4,15 +4,13 @@
 //! discard optimal points, so no branch or fixing of it reaches the job's tree: only its solutions,
 //! and the fact that a whole problem is exhausted.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Instant,
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use rand::Rng;
+use shunter_clock::Instant;
 use shunter_engine::SearchContext;
 use shunter_model::Problem;
 use shunter_presolve::{Mode, Options, presolve_with_bounds};

@@ -1,10 +1,9 @@
 //! A source of tasks, and the services of the thread that runs one.
 
-use std::time::Instant;
-
 use bytes::Bytes;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::{Deserialize, Serialize};
+use shunter_clock::Instant;
 use shunter_engine::Submission;
 use shunter_model::{Problem, SparseVector};
 use shunter_relax::CertifiedBound;

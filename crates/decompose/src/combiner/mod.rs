@@ -5,14 +5,12 @@ mod planning;
 mod publication;
 mod tasks;
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_clock::Instant;
 use shunter_relax::CertifiedBound;
 use shunter_task::{Job, TaskContext};
 use shunter_tree::get_optimality_tolerance;

@@ -1,10 +1,8 @@
 //! The combiner's decisions: its rating, and when the multipliers, the cuts or the blocks are replaced.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
+use shunter_clock::Instant;
 use shunter_task::RootRelaxation;
 
 use super::{

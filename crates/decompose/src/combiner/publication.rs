@@ -1,8 +1,9 @@
 //! What the combiner gives to the job: its bound and its state.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
+use shunter_clock::Instant;
 use shunter_relax::CertifiedBound;
 use shunter_task::{BoundOffer, TaskContext, TaskKind};
 

@@ -1,11 +1,9 @@
 //! The combiner's tasks: which one a process gets next, and where its result goes.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use enum_map::{Enum, EnumMap};
+use shunter_clock::Instant;
 use shunter_task::{Job, Recipient, TaskContext};
 
 use super::{Combiner, MIN_PROMISING_BLOCK_COUNT, cutting::CutState, is_large};

@@ -3,12 +3,13 @@
 use std::{
     cell::{Cell, RefCell},
     sync::{Arc, mpsc},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_acceptance::accept_solution;
+use shunter_clock::Instant;
 use shunter_decompose::{DecomposeSource, Partition, evaluate_certificate};
 use shunter_model::Problem;
 use shunter_relax::{Limits, Simplex};

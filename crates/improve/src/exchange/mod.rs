@@ -5,9 +5,10 @@
 //! that still applies to a later incumbent is sent again, and one that does not was either merged or
 //! in conflict. A process whose moves get no answer submits its whole point.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rand::Rng;
+use shunter_clock::Instant;
 use shunter_lns::{Move, MoveMerger, WorkingPoint, find_fusion_move};
 
 use shunter_task::{Job, Recipient, Submission, TaskContext, TaskKind};

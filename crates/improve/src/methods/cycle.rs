@@ -6,13 +6,14 @@
 
 use std::{
     sync::atomic::{AtomicU8, Ordering::Relaxed},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use rand::{
     Rng,
     seq::{IndexedRandom, SliceRandom},
 };
+use shunter_clock::Instant;
 use shunter_lns::{Move, ResidualArc, ResidualNetwork};
 
 use super::TrialSearch;

@@ -1,8 +1,9 @@
 //! Searches a neighbourhood by rounding its relaxation.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rand::seq::IndexedRandom;
+use shunter_clock::Instant;
 use shunter_construct::{DiveStart, dive_and_repair};
 use shunter_first_order::RoundingSchedule;
 use shunter_lns::{Fusion, GuidedRelaxation, Subproblem};

@@ -1,7 +1,8 @@
 //! Searches a neighbourhood by branch and bound.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use shunter_clock::Instant;
 use shunter_lns::{Subproblem, get_work_limit};
 use shunter_model::Problem;
 use shunter_task::{SubMip, SubMipEffort, TaskContext};

@@ -1,8 +1,9 @@
 //! Keeps the population of the combiner in the root state, so that a restart or `resume` continues with it.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shunter_clock::Instant;
 use shunter_lns::WorkingPoint;
 use shunter_task::TaskKind;
 

@@ -4,9 +4,10 @@
 //! minutes. So its effort doubles for as long as it is projected to pass the incumbent, or is better
 //! than all earlier challengers were at the same effort.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rand::Rng;
+use shunter_clock::Instant;
 use shunter_lns::WorkingPoint;
 use shunter_task::{Recipient, TaskKind};
 

@@ -1,7 +1,8 @@
 //! Follows the challenger of the group's head. A lost move is not sent again.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use shunter_clock::Instant;
 use shunter_lns::Move;
 use shunter_task::Recipient;
 

@@ -11,13 +11,14 @@ mod member;
 #[cfg(test)]
 mod tests;
 
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use crossbeam_queue::ArrayQueue;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_clock::Instant;
 use shunter_lns::find_fusion_move;
 use shunter_model::Problem;
 use shunter_task::{Job, Recipient};

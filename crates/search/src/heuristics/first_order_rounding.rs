@@ -3,12 +3,10 @@
 //! On a large model that solution arrives long before a simplex basis, and this takes far less time
 //! than a dive.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use shunter_clock::Instant;
 use shunter_model::Problem;
 use shunter_task::{Job, RootRelaxation, TaskKind};
 use shunter_tree::Side;

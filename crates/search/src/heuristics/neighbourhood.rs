@@ -3,14 +3,11 @@
 //! Each neighbourhood is an order in which to fix the columns. The number left free adapts: it
 //! grows when a sub-MIP is exhausted and shrinks when one reaches its work limit.
 
-use std::{
-    collections::VecDeque,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rand::{Rng, seq::IndexedRandom};
+use shunter_clock::Instant;
 use shunter_engine::SearchContext;
 
 use crate::{

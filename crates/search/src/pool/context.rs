@@ -6,11 +6,12 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_clock::Instant;
 use shunter_defects::Defect;
 use shunter_engine::{Request, SearchContext, Submission};
 use shunter_task::TaskKind;

@@ -1,11 +1,9 @@
 //! A pool thread in the service of a task source: it runs a task, or frees its core for one.
 
-use std::{
-    sync::atomic::Ordering::Relaxed,
-    time::{Duration, Instant},
-};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use rand::SeedableRng;
+use shunter_clock::Instant;
 use shunter_policy::{Slot, TaskKind};
 
 use super::{Activity, ThreadContext};
@@ -70,7 +68,7 @@ impl ThreadContext<'_> {
             && Instant::now() < deadline
         {
             self.shared.wakeup.notify_all();
-            self.shared.reservation_changed.wait_until(&mut state, deadline);
+            self.shared.reservation_changed.wait_for(&mut state, deadline - Instant::now());
         }
         1 + reserve(&mut state).map_or(0, |(granted_count, _)| granted_count)
     }

@@ -1,10 +1,8 @@
 //! The task sources of a pool, their share of its threads, and what they have gained.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
+use shunter_clock::Instant;
 use shunter_policy::{ByKind, Slot, TaskKind, ThreadAllocator, Usage};
 use shunter_task::Job;
 

@@ -4,11 +4,12 @@ use std::{
     any::Any,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use parking_lot::MutexGuard;
 use rand::seq::IndexedRandom;
+use shunter_clock::Instant;
 use shunter_policy::{Slot, TaskKind};
 use shunter_tree::{Cutoff, Exploration, Selection, Subtree, Task, TaskId};
 

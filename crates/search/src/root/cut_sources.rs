@@ -10,12 +10,13 @@ use std::{
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
         mpsc,
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rustc_hash::FxHashMap;
+use shunter_clock::Instant;
 use shunter_cuts::{ApproximateSolution, Cut, CutKind, SeparationMethod, Separator, hash_cut};
 use shunter_model::Problem;
 use shunter_relax::Simplex;

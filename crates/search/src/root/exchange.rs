@@ -7,10 +7,11 @@
 
 use std::{
     sync::{Arc, Weak},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
+use shunter_clock::Instant;
 use shunter_engine::SearchContext;
 use shunter_task::{Job, Recipient, TaskKind};
 

@@ -1,9 +1,10 @@
 //! The fixings, cuts and pseudocosts of a root in the columns of the job's tree, where all processes can use them.
 
-use std::{sync::Arc, time::Instant};
+use std::sync::Arc;
 
 use rand::Rng;
 use serde::{Deserialize, Serialize};
+use shunter_clock::Instant;
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::{Basis, LpStatus};
 

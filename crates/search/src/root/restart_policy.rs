@@ -1,6 +1,8 @@
 //! Decides when the tree of the whole job starts again on the published root.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
+
+use shunter_clock::Instant;
 
 use super::{exchange::estimate_gap, tree_size::TreeSizeEstimator};
 

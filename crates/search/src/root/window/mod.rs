@@ -15,10 +15,11 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
+use shunter_clock::Instant;
 use shunter_engine::{NodeEngine, NodeResult, Request, SearchContext};
 use shunter_first_order::Certification;
 use shunter_presolve::Presolved;
