@@ -215,7 +215,18 @@ impl RelaxSource {
         let (round, bound, cut_count) =
             (root.get_round_count(), root.get_bound().get_value(), root.lp.cuts.len());
         let thread_count = root.get_solver().get_executor().get_thread_count();
-        tracing::debug!(round, thread_count, bound, cut_count, "first-order round");
+        let progress = root.get_solver().get_progress();
+        tracing::debug!(
+            round,
+            thread_count,
+            bound,
+            cut_count,
+            nonzero_count = root.get_problem().nonzero_count(),
+            progress.iteration_count,
+            progress.primal_objective,
+            progress.dual_objective,
+            "first-order round"
+        );
     }
 
     fn handle_divergence(
