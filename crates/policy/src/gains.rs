@@ -44,6 +44,15 @@ const NEGLIGIBLE_GAP_FRACTION: f64 = 1e-4;
 /// (`journal/region-loops.md`).
 const LEADING_SEPARATE_WEIGHT: f64 = 0.3;
 const MAX_RELAXATION_LAG: f64 = 0.03;
+/// Only a tree can finish a job, so one with nodes gets this part of the weight that no kind has earned.
+const UNEARNED_TREE_SHARE: f64 = 0.6;
+/// Beyond this cluster size, the threads of a heuristic without gains grow with its square root.
+const EXPLORATION_THREAD_COUNT: f64 = 32.0;
+/// A further thread is useful to a kind that closes this fraction of the gap for each thread in one window.
+/// Gains grow with about the logarithm of the threads, so that is also the gain of the last thread.
+const MIN_THREAD_GAIN: f64 = 2e-5;
+/// A kind that gains enough is expected to use this multiple of its threads.
+const THREAD_GROWTH: f64 = 2.0;
 
 /// Returns the weights before the first solution, when there is no gap to measure gains by.
 pub(crate) fn get_initial_weights() -> ByKind<f32> {
@@ -58,9 +67,24 @@ pub(crate) fn get_initial_weights() -> ByKind<f32> {
     })
 }
 
+/// Returns the total of `kind`. A cut gains only through the relaxation that takes it, so those two count as one.
+fn sum_related_kinds(totals: &ByKind<f64>, kind: TaskKind) -> f64 {
+    match kind {
+        TaskKind::Relax | TaskKind::Separate => {
+            totals[TaskKind::Relax] + totals[TaskKind::Separate]
+        }
+        _ => totals[kind],
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct GainTracker {
     pub is_later_level: bool,
+    /// The user's cutoff. It defines a gap before the first solution.
+    pub objective_limit: Option<f64>,
+    pub cluster_thread_count: usize,
+    /// The wall time in which `thread_seconds` were spent, with the same decay.
+    window_seconds: f64,
     /// In fractions of the gap at the time of each gain.
     gains: ByKind<f64>,
     thread_seconds: ByKind<f64>,
@@ -91,7 +115,7 @@ impl GainTracker {
 
     /// Credits the tree with the part of `bound` that no report has claimed.
     pub fn record_progress(&mut self, bound: f64, objective: Option<f64>) {
-        self.objective = objective;
+        self.objective = objective.or(self.objective_limit);
         self.record_bound(TaskKind::Tree, bound);
     }
 
@@ -133,10 +157,12 @@ impl GainTracker {
     pub fn decay_history(&mut self, now: Duration) {
         let (started_at, decayed_at) = self.times.get_or_insert((now, now));
         let window = MIN_WINDOW_SECONDS.max(WINDOW_FRACTION * (now - *started_at).as_secs_f64());
-        let factor = (-(now - std::mem::replace(decayed_at, now)).as_secs_f64() / window).exp();
+        let seconds = (now - std::mem::replace(decayed_at, now)).as_secs_f64();
+        let factor = (-seconds / window).exp();
+        self.window_seconds += seconds;
         let totals = self.gains.values_mut().chain(self.thread_seconds.values_mut());
         totals
-            .chain([&mut self.node_count, &mut self.window_node_count])
+            .chain([&mut self.node_count, &mut self.window_node_count, &mut self.window_seconds])
             .for_each(|total| *total *= factor);
     }
 
@@ -154,6 +180,19 @@ impl GainTracker {
             }
         }
         weights
+    }
+
+    /// See [`crate::Policy::estimate_useful_thread_count`].
+    pub fn estimate_useful_thread_count(&self) -> f64 {
+        let estimate_count = |(kind, seconds): (TaskKind, &f64)| {
+            let count = THREAD_GROWTH * seconds / self.window_seconds.max(0.5);
+            let gaining_count = sum_related_kinds(&self.gains, kind) / MIN_THREAD_GAIN;
+            match kind == TaskKind::Tree || self.objective.is_none() {
+                true => count,
+                false => count.min(gaining_count.max(EXPLORATION_THREAD_COUNT)),
+            }
+        };
+        self.thread_seconds.iter().map(estimate_count).sum()
     }
 
     /// Returns the recent nodes per thread-second of the tree.
@@ -176,20 +215,21 @@ impl GainTracker {
         };
         let total_seconds = self.thread_seconds.values().sum::<f64>() + 1e-3;
         let mut rates = ByKind::from_fn(|kind| {
-            // A cut gains only through the relaxation that takes it.
-            let kinds: &[_] = match kind {
-                TaskKind::Relax | TaskKind::Separate => &[TaskKind::Relax, TaskKind::Separate],
-                _ => &[kind],
-            };
-            let sum = |totals: &ByKind<f64>| kinds.iter().map(|&kind| totals[kind]).sum::<f64>();
+            let sum = |totals| sum_related_kinds(totals, kind);
             // The second term keeps one gain of a rarely run kind from taking all threads.
             sum(&self.gains) / (sum(&self.thread_seconds) + 0.1 * total_seconds)
         });
         let total_rate = rates.values().sum::<f64>() + REFERENCE_GAP_FRACTION / total_seconds;
         rates[TaskKind::Relax] +=
             GUIDE_SHARE * (rates[TaskKind::Construct] + rates[TaskKind::Improve]);
-        let mut weights =
-            rates.map(|kind, rate| (self.get_base_weight(kind) + rate / total_rate) as f32);
+        rates[TaskKind::Tree] += UNEARNED_TREE_SHARE
+            * self.node_count.min(1.0)
+            * (1.0 - self.get_gap_position(objective))
+            * (REFERENCE_GAP_FRACTION / total_seconds);
+        let mut weights = rates.map(|kind, rate| {
+            (self.get_exploration_factor(kind) * self.get_base_weight(kind) + rate / total_rate)
+                as f32
+        });
         for kind in [TaskKind::Construct, TaskKind::Relax] {
             weights[kind] += self.get_regained_share(objective) * get_initial_weights()[kind];
         }
@@ -224,6 +264,16 @@ impl GainTracker {
         let (low_rate, high_rate) = FAST_TREE_RATES;
         let rate = self.get_node_rate();
         FAST_TREE_WEIGHT * ((rate / low_rate).ln() / (high_rate / low_rate).ln()).clamp(0.0, 1.0)
+    }
+
+    /// See [`EXPLORATION_THREAD_COUNT`].
+    pub fn get_exploration_factor(&self, kind: TaskKind) -> f64 {
+        match kind {
+            TaskKind::Construct | TaskKind::Improve | TaskKind::PassMessages => {
+                (EXPLORATION_THREAD_COUNT / self.cluster_thread_count as f64).sqrt().min(1.0)
+            }
+            _ => 1.0,
+        }
     }
 
     fn get_base_weight(&self, kind: TaskKind) -> f64 {

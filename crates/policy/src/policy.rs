@@ -45,6 +45,17 @@ impl<Id: Copy + Ord> Policy<Id> {
         self.gains.is_later_level = true;
     }
 
+    /// Records the user's cutoff, which counts as the objective until there is a solution.
+    pub fn record_objective_limit(&mut self, objective_limit: Option<f64>) {
+        self.gains.objective_limit = objective_limit;
+    }
+
+    /// Returns how many threads would recently have gained something. That is up to twice the busy threads,
+    /// and fewer than those once the gains per thread are small. It is 0 before the first reports.
+    pub fn estimate_useful_thread_count(&self) -> usize {
+        self.gains.estimate_useful_thread_count().ceil() as usize
+    }
+
     /// The first report of a process makes it a member.
     pub fn handle_report(&mut self, id: Id, report: &Report, now: Duration) {
         let index = *self.indices.entry(id).or_insert(self.members.len());
@@ -102,8 +113,9 @@ impl<Id: Copy + Ord> Policy<Id> {
         self.gains.record_progress(bound, objective);
         self.gains.decay_history(now);
         self.roles.elect_combiners(&self.members, now);
-        let weights = self.gains.compute_weights();
         let cluster_thread_count = self.members.iter().map(|member| member.thread_count).sum();
+        self.gains.cluster_thread_count = cluster_thread_count;
+        let weights = self.gains.compute_weights();
         let mut first_thread_index = 0;
         let assign = |(process_index, member): (usize, &Member<Id>)| {
             let mut assignment = Assignment {
@@ -128,8 +140,10 @@ impl<Id: Copy + Ord> Policy<Id> {
                 let weight = weights[TaskKind::Improve];
                 let other_weight = assignment.weights.values().sum::<f32>() - weight;
                 let thread_weight = other_weight / member.thread_count.saturating_sub(1) as f32;
+                let cluster_weight = cluster_ratio * weight
+                    / self.gains.get_exploration_factor(TaskKind::Improve) as f32;
                 assignment.weights[TaskKind::Improve] =
-                    thread_weight.min(cluster_ratio * weight).max(weight);
+                    thread_weight.min(cluster_weight).max(weight);
             }
             first_thread_index += member.thread_count;
             (member.id, assignment)

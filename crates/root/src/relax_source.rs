@@ -21,6 +21,9 @@ use crate::{
 
 /// The first-order solver gains nothing from a thread with fewer matrix entries.
 const NONZEROS_PER_THREAD: usize = 60_000;
+/// The first rounds guide every dive, and gain the most. They get this share of the combiner's threads.
+const EARLY_SHARE: f32 = 0.6;
+const EARLY_ROUND_COUNT: usize = 4;
 /// The combiner separates unless all separating threads are this multiple of its own.
 const MAX_SEPARATION_RATIO: f64 = 3.5;
 /// The interval between two published states doubles within this range. A fault repeats at most
@@ -173,6 +176,8 @@ impl RelaxSource {
         root: &mut FirstOrderRoot,
         state: &mut SourceState,
     ) {
+        let share = if root.get_round_count() < EARLY_ROUND_COUNT { EARLY_SHARE } else { 0.0 };
+        self.job.set_minimum_share(TaskKind::Relax, share);
         if let Some(objective_limit) = self.find_higher_limit(root) {
             root.raise_objective_limit(objective_limit);
         } else if root.is_separation_due() {

@@ -107,6 +107,7 @@ pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
     let mut result = SolveResult::create_unfinished();
     let time_limit = options.time_limit.unwrap_or(Duration::MAX);
     let (mut policy, mut report_at) = (Policy::new(Duration::ZERO), get_report_interval(1));
+    policy.record_objective_limit(rule.objective_limit);
     while start.elapsed() < time_limit {
         let now = start.elapsed();
         if now >= report_at {

@@ -9,7 +9,7 @@ const STEP: Duration = Duration::from_millis(600);
 struct Fixture {
     policy: Policy<u32>,
     now: Duration,
-    objective: f64,
+    objective: Option<f64>,
     assignments: Vec<(u32, Assignment)>,
 }
 
@@ -27,7 +27,7 @@ impl Fixture {
         Self {
             policy: Policy::new(Duration::ZERO),
             now: Duration::ZERO,
-            objective: 1000.0,
+            objective: Some(1000.0),
             assignments: Vec::new(),
         }
     }
@@ -39,7 +39,7 @@ impl Fixture {
             for (id, report) in reports {
                 self.policy.handle_report(*id, report, self.now);
             }
-            self.assignments = self.policy.poll_assignments(900.0, Some(self.objective), self.now);
+            self.assignments = self.policy.poll_assignments(900.0, self.objective, self.now);
         }
         self.policy.get_combiner(Relax).unwrap()
     }
@@ -144,7 +144,7 @@ fn a_trivial_incumbent_does_not_take_the_threads_from_the_dives() {
         [(9000.0, 0, true), (1000.0, 0, false), (9000.0, 100, false)]
     {
         let (mut fixture, mut report) =
-            (Fixture { objective, ..Fixture::new() }, create_report(8, 1.0));
+            (Fixture { objective: Some(objective), ..Fixture::new() }, create_report(8, 1.0));
         (report.usage[Improve].gain, report.node_count) = (50.0, node_count);
         fixture.run_steps(10, &[(0, report)]);
         assert_eq!(fixture.get_weight(Construct) > fixture.get_weight(Improve), is_dive_preferred);
@@ -171,4 +171,38 @@ fn a_slow_tree_outweighs_the_other_kinds_unless_the_relaxation_gains() {
         fixture.run_steps(1, &[(0, report)]);
     }
     assert!(fixture.get_weight(Tree) < 0.5);
+}
+
+#[test]
+fn a_cutoff_counts_as_an_incumbent() {
+    for (objective_limit, is_dive_preferred) in [(None, true), (Some(1000.0), false)] {
+        let mut fixture = Fixture { objective: None, ..Fixture::new() };
+        fixture.policy.record_objective_limit(objective_limit);
+        fixture.run_steps(10, &[(0, create_report(8, 1.0))]);
+        assert_eq!(fixture.get_weight(Construct) > fixture.get_weight(Tree), is_dive_preferred);
+    }
+}
+
+#[test]
+fn a_heuristic_without_gains_gives_back_the_threads_of_a_large_cluster() {
+    let (mut fixture, mut report) = (Fixture::new(), create_report(8, 1.0));
+    let run_cluster = |fixture: &mut Fixture, report| {
+        fixture.run_steps(100, &Vec::from_iter((0..100).map(|id| (id, report))));
+        (fixture.policy.estimate_useful_thread_count(), fixture.assignments[99].1.weights[Improve])
+    };
+    report.usage[Improve].gain = 0.02;
+    let (thread_count, weight) = run_cluster(&mut fixture, report);
+    assert!((1500..1700).contains(&thread_count) && weight > 0.9, "{thread_count}, {weight}");
+    report.usage[Improve].gain = 0.0;
+    run_cluster(&mut fixture, report);
+    let (thread_count, weight) = run_cluster(&mut fixture, report);
+    assert!(thread_count < 100 && weight < 0.05, "{thread_count}, {weight}");
+}
+
+#[test]
+fn a_tree_with_few_nodes_gets_the_weight_that_no_kind_earns() {
+    let (mut fixture, mut report) = (Fixture::new(), create_report(32, 1.0));
+    (report.has_tree, report.node_count, report.usage[Tree]) = (true, 1, report.usage[Improve]);
+    fixture.run_steps(100, &[(0, report)]);
+    assert!(fixture.get_weight(Tree) > 5.0 * fixture.get_weight(Improve));
 }
