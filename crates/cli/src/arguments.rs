@@ -53,6 +53,14 @@ pub enum Command {
         #[arg(long, value_name = "DIR")]
         output: PathBuf,
     },
+    /// Replace all credentials of a running cluster, in three stages
+    Rotate {
+        /// 1: also accept new credentials. 2: use them. 3: refuse the old ones
+        #[arg(value_parser = clap::value_parser!(u8).range(1..=3))]
+        stage: u8,
+        #[command(flatten)]
+        cluster: ClusterFile,
+    },
     /// Run one coordinator replica
     Coordinator(CoordinatorArguments),
     /// Run one worker
@@ -169,6 +177,13 @@ pub enum ReplicaCommand {
         /// [default: its address in cluster.toml]
         #[arg(long, value_name = "HOST:PORT")]
         address: Option<String>,
+        #[command(flatten)]
+        cluster: ClusterFile,
+    },
+    /// Fail unless the other replicas keep a quorum while this one stops
+    CheckStop {
+        #[arg(long)]
+        id: u64,
         #[command(flatten)]
         cluster: ClusterFile,
     },

@@ -109,6 +109,9 @@ async fn run_command(command: Command, output: Output) -> CommandResult {
         Command::Init { coordinators, output: directory } => {
             membership::initialize_cluster(coordinators, &directory, output)
         }
+        Command::Rotate { stage, cluster } => {
+            membership::rotate_credentials(stage, &cluster.path, output)
+        }
         Command::Coordinator(arguments) => node::run_coordinator(arguments, output).await,
         Command::Worker(arguments) => node::run_worker(arguments, output).await,
         Command::Bootstrap(cluster) => membership::bootstrap_cluster(&cluster.path, output).await,

@@ -1,10 +1,10 @@
-//! The commands that create a cluster and change its replicas.
+//! The commands that create a cluster and change its replicas or credentials.
 
 use std::path::Path;
 
 use serde_json::json;
-use shunter_client::{ApiError, Client, ErrorCode, NewReplica};
-use shunter_transport::{ClusterConfig, Member};
+use shunter_client::{ApiError, Client, ErrorCode, NewReplica, ReplicaStatus};
+use shunter_transport::{ClusterConfig, Member, RotationStage};
 
 use crate::{
     CommandResult,
@@ -39,6 +39,20 @@ pub fn initialize_cluster(
     output.print_result(&json!({ "cluster": cluster, "replicas": config.replicas }), &text)
 }
 
+pub fn rotate_credentials(stage_number: u8, cluster_file: &Path, output: Output) -> CommandResult {
+    let (stage, next_step) = match stage_number {
+        1 => (RotationStage::Accept, "run `shunter rotate 2`"),
+        2 => (RotationStage::Switch, "run `shunter rotate 3`"),
+        _ => (RotationStage::Revoke, "the old credentials no longer work"),
+    };
+    ClusterConfig::load(cluster_file)?.get_credentials().enter_rotation_stage(stage)?;
+    let text = format!(
+        "credentials/ is at stage {stage_number}. Copy the files of each role to every coordinator, \
+         worker and client.\nFrom 5 s after the last copy, {next_step}."
+    );
+    output.print_result(&json!({ "stage": stage_number }), &text)
+}
+
 pub async fn bootstrap_cluster(cluster_file: &Path, output: Output) -> CommandResult {
     let config = ClusterConfig::load(cluster_file)?;
     let client = Client::new(&config)?;
@@ -48,11 +62,34 @@ pub async fn bootstrap_cluster(cluster_file: &Path, output: Output) -> CommandRe
     output.print_result(&cluster, &text)
 }
 
+fn check_planned_stop(id: u64, mut replicas: Vec<ReplicaStatus>) -> Result<(), ApiError> {
+    if replicas.iter().all(|replica| replica.id != id) {
+        return Err(ApiError::bad_input(format!("replica {id} is not a member")));
+    }
+    replicas.retain(|replica| replica.role != "learner");
+    let (healthy, unhealthy): (Vec<_>, Vec<_>) =
+        replicas.iter().filter(|replica| replica.id != id).partition(|replica| replica.is_healthy);
+    if 2 * healthy.len() > replicas.len() {
+        return Ok(());
+    }
+    let remedy = match Vec::from_iter(unhealthy.iter().map(|replica| replica.id)) {
+        ids if ids.is_empty() => "only a cluster of three or more tolerates that".to_owned(),
+        ids => format!("first repair or replace replicas {ids:?}"),
+    };
+    let message = format!("stopping replica {id} would pause the cluster; {remedy}");
+    Err(ApiError::new(ErrorCode::Conflict, message))
+}
+
 pub async fn change_membership(command: ReplicaCommand, output: Output) -> CommandResult {
-    let (ReplicaCommand::Add { id, cluster, .. } | ReplicaCommand::Remove { id, cluster }) =
-        &command;
+    let (ReplicaCommand::Add { id, cluster, .. }
+    | ReplicaCommand::CheckStop { id, cluster }
+    | ReplicaCommand::Remove { id, cluster }) = &command;
     let (id, mut config) = (*id, ClusterConfig::load(&cluster.path)?);
     let client = Client::new(&config)?;
+    if matches!(command, ReplicaCommand::CheckStop { .. }) {
+        check_planned_stop(id, client.get_cluster().await?.replicas)?;
+        return output.print_result(&json!({ "id": id }), &format!("Replica {id} may stop."));
+    }
     let listed_address = config.find_member(id).map(|member| member.address.clone());
     let is_listed_ahead = matches!(command, ReplicaCommand::Add { address: None, .. });
     let text = if let ReplicaCommand::Add { address, .. } = command {

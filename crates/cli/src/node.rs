@@ -20,7 +20,7 @@ use shunter_client::{ApiError, ErrorCode};
 use shunter_coordinator::{Coordinator, CoordinatorConfig, derive_mark_key};
 use shunter_ledger::BlobHash;
 use shunter_replication::{FileDisk, ReplicaOptions};
-use shunter_transport::{ClusterConfig, Endpoint, Role, split_address};
+use shunter_transport::{ClusterConfig, Endpoint, Reloading, Role, split_address};
 use shunter_worker::{SolverBackend, WorkerConfig, WorkerError};
 
 use crate::{
@@ -56,11 +56,13 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
     let open_file_limit = raise_open_file_limit();
 
     let mut endpoint = Endpoint::new(&config, Role::Coordinator)?;
-    let server = ApiServer::attach(&mut endpoint, host_name, &config.get_credentials())?;
-    let disk = open_data_directory(&data_dir)?;
+    let (disk, credentials) = (open_data_directory(&data_dir)?, config.get_credentials());
+    let server = ApiServer::attach(&mut endpoint, host_name, &credentials, &data_dir)?;
     let mut replica = ReplicaOptions::new(id, &listen_address, endpoint, disk);
     replica.configured_members = config.replicas.clone();
-    replica.api_token_hash = Some(BlobHash::hash_bytes(server.get_token().as_bytes()).0);
+    replica.api_token_hash = Some(Reloading::new(&credentials, |credentials| {
+        credentials.read_api_token().map(|token| BlobHash::hash_bytes(token.as_bytes()).0)
+    })?);
     let coordinator = Coordinator::start(CoordinatorConfig {
         mark_key: Some(derive_mark_key(&config)?),
         ..CoordinatorConfig::new(replica)

@@ -12,7 +12,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use reqwest::{Body, Method, RequestBuilder, header::HeaderMap};
-use shunter_transport::{ClusterConfig, Credentials, Member, run_blocking};
+use shunter_transport::{ClusterConfig, Credentials, Member, Reloading, run_blocking};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
@@ -39,15 +39,17 @@ const MAX_EXTENDING_ATTEMPT_COUNT: usize = 5;
 
 /// Sends requests to single replicas, over TLS and with the token.
 #[derive(Clone)]
-pub struct HttpTransport {
+pub struct HttpTransport(Reloading<HttpClients>);
+
+struct HttpClients {
     http: reqwest::Client,
     /// Leaves the open connections of `http` to the probes, since an upload delays each round trip.
     upload_http: reqwest::Client,
     token: String,
 }
 
-impl HttpTransport {
-    pub fn new(credentials: &Credentials) -> Result<Self, ApiError> {
+impl HttpClients {
+    fn new(credentials: &Credentials) -> Result<Self, ApiError> {
         let token = credentials.read_api_token()?;
         let create_client = || {
             reqwest::Client::builder()
@@ -59,6 +61,12 @@ impl HttpTransport {
                 .map_err(|error| ApiError::failed(format_error_chain(&error)))
         };
         Ok(Self { http: create_client()?, upload_http: create_client()?, token })
+    }
+}
+
+impl HttpTransport {
+    pub fn new(credentials: &Credentials) -> Result<Self, ApiError> {
+        Reloading::new(credentials, HttpClients::new).map(Self)
     }
 
     /// Moves a request with a large body to its own connection, and reports its progress.
@@ -74,16 +82,17 @@ impl HttpTransport {
         };
         if let Some(body) = request.body_mut().take_if(is_large) {
             *request.body_mut() = Some(report_progress(body, on_progress));
-            client = self.upload_http.clone();
+            client = self.0.get_current().upload_http.clone();
         }
         Ok(RequestBuilder::from_parts(client, request))
     }
 
     /// Starts a request that the replica at `base_url` must answer itself.
     pub fn build_request(&self, method: Method, base_url: &str, path: &str) -> RequestBuilder {
-        self.http
+        let clients = self.0.get_current();
+        (clients.http)
             .request(method, format!("{base_url}{path}"))
-            .bearer_auth(&self.token)
+            .bearer_auth(&clients.token)
             .header(NO_FORWARD_HEADER, "1")
     }
 

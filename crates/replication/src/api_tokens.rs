@@ -19,16 +19,18 @@ use crate::peer_client::{CONTROL_TIMEOUT, PeerClient};
 use crate::types::Raft;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A replica that had the same token is asked again after this many checks.
+const REFRESH_CHECK_COUNT: u64 = 20;
 
 pub(crate) type TokenHash = [u8; 32];
 
-/// Never returns. A token is constant during a boot, so each boot is asked once. A follower asks its
-/// leader, whose token then still counts after that leader has failed.
+/// Never returns. A follower asks its leader, whose token then still counts after that leader has failed.
 pub(crate) async fn watch_api_tokens(node: &Arc<Node>, raft: &Raft) {
-    let Some(own_hash) = node.api_token_hash else { return std::future::pending().await };
+    let Some(own_hash) = &node.api_token_hash else { return std::future::pending().await };
     let mut boots = BTreeMap::<ReplicaId, (u64, TokenHash)>::new();
-    loop {
+    for check_count in 0_u64.. {
         sleep(CHECK_INTERVAL).await;
+        let own_hash = *own_hash.get_current();
         let Some(metrics) = node.get_metrics() else { continue };
         let (admissions, history_id) = (node.storage.log.get_admissions(), node.get_history_id());
         boots.retain(|id, (boot_id, _)| !admissions.is_replaced(history_id, *id, *boot_id));
@@ -36,7 +38,10 @@ pub(crate) async fn watch_api_tokens(node: &Arc<Node>, raft: &Raft) {
         let leader_id = node.leadership.borrow().leader.as_ref().map(|leader| leader.id);
         let mut peers = list_peers(node, &metrics);
         peers.retain(|peer| peer.is_reachable || Some(peer.member.id) == leader_id);
-        let unknown_peers = peers.iter().filter(|peer| !boots.contains_key(&peer.member.id));
+        let unknown_peers = peers.iter().filter(|peer| {
+            check_count % REFRESH_CHECK_COUNT == 0
+                || boots.get(&peer.member.id).is_none_or(|(_, hash)| *hash != own_hash)
+        });
         let replies =
             join_all(unknown_peers.map(|peer| fetch_token_hash(node, &peer.member))).await;
         boots.extend(replies.into_iter().flatten());

@@ -59,7 +59,7 @@ pub(crate) struct Node {
     pub endpoint: Endpoint,
     pub disk: Arc<MonitoredDisk>,
     pub is_standalone: bool,
-    pub api_token_hash: Option<TokenHash>,
+    pub api_token_hash: Option<shunter_transport::Reloading<TokenHash>>,
     /// The replicas, this one included, that started on a full disk and have reported no space since.
     /// Each has the time at which this replica learned that.
     pub full_disk_ids: Mutex<BTreeMap<ReplicaId, Instant>>,
@@ -238,7 +238,7 @@ impl Node {
             endpoint: options.endpoint.clone(),
             disk,
             is_standalone: options.is_standalone,
-            api_token_hash: options.api_token_hash,
+            api_token_hash: options.api_token_hash.clone(),
             full_disk_ids: full_disk_ids.into(),
             storage,
             blob_retention: options.blob_retention,

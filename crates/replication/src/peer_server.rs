@@ -125,7 +125,8 @@ impl PeerSession {
                     self.send_reply(&Reply::FindBlobs(ids)).await?;
                 }
                 Request::GetTokenHash => {
-                    let (boot_id, hash) = (self.node.seed, self.node.api_token_hash);
+                    let boot_id = self.node.seed;
+                    let hash = self.node.api_token_hash.as_ref().map(|hash| *hash.get_current());
                     self.send_reply(&Reply::TokenHash { boot_id, hash }).await?;
                 }
                 Request::CheckSpace(blobs) => {

@@ -56,7 +56,7 @@ pub struct ReplicaOptions {
     /// There is no peer to repair a damaged directory from, so it is an error at once.
     pub is_standalone: bool,
     /// A leader hands over if a majority shares another value. Default: none.
-    pub api_token_hash: Option<[u8; 32]>,
+    pub api_token_hash: Option<shunter_transport::Reloading<[u8; 32]>>,
     /// For checkers. Default: none.
     pub observer: Option<ApplyObserver>,
 }

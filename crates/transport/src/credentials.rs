@@ -15,29 +15,34 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
-use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::config::{PRIVATE_MODE, PUBLIC_MODE, write_file};
+use crate::revocation::TrustPeriod;
 use crate::tls::{NodeTls, get_crypto_provider, get_role_host_name};
 use crate::{ConfigError, Role};
 
-const AUTHORITY_CERTIFICATE_FILE: &str = "ca.pem";
-const AUTHORITY_KEY_FILE: &str = "ca.key";
-const TOKEN_FILE: &str = "api.token";
+pub(crate) const AUTHORITY_CERTIFICATE_FILE: &str = "ca.pem";
+pub(crate) const AUTHORITY_KEY_FILE: &str = "ca.key";
+pub(crate) const TOKEN_FILE: &str = "api.token";
+/// Further tokens that a coordinator accepts during a rotation, one in each line.
+pub(crate) const OTHER_TOKEN_FILE: &str = "rotation.tokens";
+/// The first key of the authority, which keeps commit marks valid through a rotation.
+pub(crate) const MARK_KEY_FILE: &str = "mark.key";
 
 /// Explicit, because another crate in the build may enable TLS 1.2.
-const PROTOCOL_VERSIONS: &[&rustls::SupportedProtocolVersion] = &[&rustls::version::TLS13];
+pub(crate) const PROTOCOL_VERSIONS: &[&rustls::SupportedProtocolVersion] =
+    &[&rustls::version::TLS13];
 
-type AnyError = Box<dyn std::error::Error>;
+pub(crate) type AnyError = Box<dyn std::error::Error>;
 
 /// A credential directory. Each method reads only the files that it needs.
 #[derive(Clone, Debug)]
 pub struct Credentials {
-    directory: PathBuf,
+    pub(crate) directory: PathBuf,
 }
 
 impl Credentials {
@@ -59,9 +64,21 @@ impl Credentials {
         }
     }
 
-    /// Returns a secret that only coordinators hold: the private key of the authority.
+    /// Returns the tokens of an administrator that a coordinator accepts, its own first.
+    pub fn read_accepted_tokens(&self) -> Result<Vec<String>, ConfigError> {
+        let text = self.read_optional_file(OTHER_TOKEN_FILE)?.unwrap_or_default();
+        let other_tokens = text.split_whitespace().map(String::from);
+        Ok([self.read_api_token()?].into_iter().chain(other_tokens).collect())
+    }
+
+    pub(crate) fn read_mark_key(&self) -> Result<String, ConfigError> {
+        let pem = self.read_optional_file(MARK_KEY_FILE)?;
+        pem.map_or_else(|| self.read_file(AUTHORITY_KEY_FILE), Ok)
+    }
+
+    /// Returns a constant secret that only coordinators hold.
     pub fn read_coordinator_secret(&self) -> Result<Vec<u8>, ConfigError> {
-        let pem = self.read_file(AUTHORITY_KEY_FILE)?;
+        let pem = self.read_mark_key()?;
         self.attribute_error(AUTHORITY_KEY_FILE, || Ok(KeyPair::from_pem(&pem)?.serialize_der()))
     }
 
@@ -76,36 +93,11 @@ impl Credentials {
         })
     }
 
-    /// Issues a certificate for `hosts` and the loopback names, and returns a server configuration
-    /// with it. Issuing at startup lets a replica join under a host name that `init` did not know.
-    pub fn create_api_server_config(&self, hosts: &[&str]) -> Result<ServerConfig, ConfigError> {
-        let (key_pem, roots) = (self.read_file(AUTHORITY_KEY_FILE)?, self.load_roots()?);
-        self.attribute_error(AUTHORITY_KEY_FILE, || {
-            let issuer = Issuer::new(describe_authority(), KeyPair::from_pem(&key_pem)?);
-            let names = [hosts, &["localhost", "127.0.0.1", "::1"]].concat();
-            let pem = issue_identity(&issuer, &names, &[ExtendedKeyUsagePurpose::ServerAuth])?;
-            let (chain, key) = parse_identity(&pem)?;
-            let (certificate, provider) =
-                (ParsedCertificate::try_from(&chain[0])?, get_crypto_provider());
-            let algorithms = provider.signature_verification_algorithms.all;
-            verify_server_cert_signed_by_trust_anchor(
-                &certificate,
-                &roots,
-                &[],
-                UnixTime::now(),
-                algorithms,
-            )
-            .map_err(|error| {
-                format!("this key does not belong to {AUTHORITY_CERTIFICATE_FILE}: {error}")
-            })?;
-            Ok(ServerConfig::builder_with_provider(get_crypto_provider())
-                .with_protocol_versions(PROTOCOL_VERSIONS)?
-                .with_no_client_auth()
-                .with_single_cert(chain, key)?)
-        })
-    }
-
-    pub(crate) fn load_node_tls(&self, role: Role) -> Result<NodeTls, ConfigError> {
+    pub(crate) fn load_node_tls(
+        &self,
+        role: Role,
+        previous_period: Option<&TrustPeriod>,
+    ) -> Result<NodeTls, ConfigError> {
         let roots = Arc::new(self.load_roots()?);
         let file_name = get_identity_file_name(role);
         let pem = self.read_file(&file_name)?;
@@ -120,9 +112,13 @@ impl Credentials {
                 .with_single_cert(chain.clone(), key.clone_key())?;
             let client = ClientConfig::builder_with_provider(provider)
                 .with_protocol_versions(PROTOCOL_VERSIONS)?
-                .with_root_certificates(roots)
+                .with_root_certificates(roots.clone())
                 .with_client_auth_cert(chain, key)?;
-            Ok(NodeTls { server_config: Arc::new(server), connector: Arc::new(client).into() })
+            Ok(NodeTls {
+                server_config: Arc::new(server),
+                connector: Arc::new(client).into(),
+                trust_period: TrustPeriod::new(roots, previous_period),
+            })
         })
     }
 
@@ -132,15 +128,15 @@ impl Credentials {
             let certificate = describe_authority().self_signed(&key)?;
             let token = format!("{:032x}{:032x}\n", rand::random::<u128>(), rand::random::<u128>());
             let mut files = vec![
-                (AUTHORITY_CERTIFICATE_FILE.to_owned(), certificate.pem(), PUBLIC_MODE),
-                (AUTHORITY_KEY_FILE.to_owned(), key.serialize_pem(), PRIVATE_MODE),
-                (TOKEN_FILE.to_owned(), token, PRIVATE_MODE),
+                (AUTHORITY_CERTIFICATE_FILE.to_owned(), certificate.pem()),
+                (AUTHORITY_KEY_FILE.to_owned(), key.serialize_pem()),
+                (TOKEN_FILE.to_owned(), token),
             ];
             let issuer = Issuer::new(describe_authority(), key);
             let usages = [ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
             for role in [Role::Coordinator, Role::Worker] {
                 let pem = issue_identity(&issuer, &[get_role_host_name(role)], &usages)?;
-                files.push((get_identity_file_name(role), pem, PRIVATE_MODE));
+                files.push((get_identity_file_name(role), pem));
             }
             Ok(files)
         })?;
@@ -154,28 +150,38 @@ impl Credentials {
             std::fs::create_dir_all(self.directory.parent().unwrap_or(&self.directory))?;
             Ok(DirBuilder::new().recursive(true).mode(0o700).create(&self.directory)?)
         })?;
-        files
-            .iter()
-            .try_for_each(|(name, text, mode)| write_file(&self.directory.join(name), text, *mode))
+        files.iter().try_for_each(|(name, text)| self.write_file(name, text))
     }
 
-    fn load_roots(&self) -> Result<RootCertStore, ConfigError> {
+    pub(crate) fn load_roots(&self) -> Result<RootCertStore, ConfigError> {
         let pem = self.read_authority_certificate()?;
         self.attribute_error(AUTHORITY_CERTIFICATE_FILE, || {
             let mut roots = RootCertStore::empty();
-            roots.add(CertificateDer::from_pem_slice(pem.as_bytes())?)?;
+            parse_certificates(&pem)?.into_iter().try_for_each(|root| roots.add(root))?;
             Ok(roots)
         })
     }
 
-    fn read_file(&self, file_name: &str) -> Result<String, ConfigError> {
+    pub(crate) fn read_file(&self, file_name: &str) -> Result<String, ConfigError> {
         self.attribute_error(file_name, || {
             Ok(std::fs::read_to_string(self.directory.join(file_name))?)
         })
     }
 
+    pub(crate) fn read_optional_file(
+        &self,
+        file_name: &str,
+    ) -> Result<Option<String>, ConfigError> {
+        self.directory.join(file_name).exists().then(|| self.read_file(file_name)).transpose()
+    }
+
+    pub(crate) fn write_file(&self, file_name: &str, text: &str) -> Result<(), ConfigError> {
+        let mode = if file_name == AUTHORITY_CERTIFICATE_FILE { PUBLIC_MODE } else { PRIVATE_MODE };
+        write_file(&self.directory.join(file_name), text, mode)
+    }
+
     /// Runs `action` and names `file_name` in its error.
-    fn attribute_error<T>(
+    pub(crate) fn attribute_error<T>(
         &self,
         file_name: &str,
         action: impl FnOnce() -> Result<T, AnyError>,
@@ -185,7 +191,7 @@ impl Credentials {
 }
 
 /// Does not depend on the cluster id, so that a cluster can adopt newly generated credentials.
-fn describe_authority() -> CertificateParams {
+pub(crate) fn describe_authority() -> CertificateParams {
     let mut parameters = CertificateParams::default();
     parameters.distinguished_name.push(DnType::CommonName, "Shunter cluster authority");
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
@@ -198,12 +204,12 @@ fn generate_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
-fn get_identity_file_name(role: Role) -> String {
+pub(crate) fn get_identity_file_name(role: Role) -> String {
     format!("{}.pem", role.get_name())
 }
 
 /// Returns a new certificate followed by its private key, as PEM.
-fn issue_identity(
+pub(crate) fn issue_identity(
     issuer: &Issuer<KeyPair>,
     names: &[&str],
     usages: &[ExtendedKeyUsagePurpose],
@@ -220,9 +226,18 @@ fn issue_identity(
     Ok(parameters.signed_by(&key, issuer)?.pem() + &key.serialize_pem())
 }
 
-fn parse_identity(
+pub(crate) fn parse_identity(
     pem: &str,
 ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), AnyError> {
-    let certificate = CertificateDer::from_pem_slice(pem.as_bytes())?;
-    Ok((vec![certificate], PrivateKeyDer::from_pem_slice(pem.as_bytes())?))
+    Ok((parse_certificates(pem)?, PrivateKeyDer::from_pem_slice(pem.as_bytes())?))
+}
+
+fn parse_certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>, AnyError> {
+    let certificates: Vec<_> =
+        CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
+    if certificates.is_empty() {
+        Err("the file has no certificate".into())
+    } else {
+        Ok(certificates)
+    }
 }

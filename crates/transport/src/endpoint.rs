@@ -15,7 +15,7 @@ use crate::handshake::{Greeting, PROTOCOL_VERSIONS, exchange_greetings};
 use crate::tls::{NodeTls, get_role_host_name};
 use crate::{
     BoxStream, ClusterConfig, ClusterId, ConfigError, FrameReader, FrameWriter, Listener, Network,
-    Role, TcpNetwork,
+    Reloading, Role, TcpNetwork,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -50,14 +50,21 @@ pub struct Endpoint {
     /// Clones share it.
     min_version: Arc<AtomicU32>,
     max_version: u32,
-    tls: Option<NodeTls>,
-    api: Option<(Arc<ServerConfig>, mpsc::Sender<ApiClient>)>,
+    tls: Option<Reloading<NodeTls>>,
+    api: Option<(Reloading<ServerConfig>, mpsc::Sender<ApiClient>)>,
 }
 
 impl Endpoint {
     /// Creates an endpoint on TCP with mutual TLS. It reads only the credentials of `role`.
     pub fn new(config: &ClusterConfig, role: Role) -> Result<Self, ConfigError> {
-        let tls = Some(config.get_credentials().load_node_tls(role)?);
+        let mut trust_period = None;
+        let tls = Some(Reloading::new(&config.get_credentials(), move |credentials| {
+            let tls = credentials.load_node_tls(role, trust_period.as_ref())?;
+            if trust_period.replace(tls.trust_period.clone()).is_some() {
+                tracing::info!("loaded the changed credentials");
+            }
+            Ok(tls)
+        })?);
         Ok(Self {
             network: Arc::new(TcpNetwork),
             cluster_id: config.cluster_id,
@@ -84,9 +91,12 @@ impl Endpoint {
 
     /// Makes later listeners also serve TLS clients that do not ask for a node's server name, with
     /// `config`, and returns the queue of those clients. They are not authenticated.
-    pub fn divert_api_clients(&mut self, config: ServerConfig) -> mpsc::Receiver<ApiClient> {
+    pub fn divert_api_clients(
+        &mut self,
+        config: Reloading<ServerConfig>,
+    ) -> mpsc::Receiver<ApiClient> {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_API_CLIENTS);
-        self.api = Some((Arc::new(config), sender));
+        self.api = Some((config, sender));
         receiver
     }
 
@@ -117,7 +127,7 @@ impl Endpoint {
         let handshake = async {
             let mut stream = self.network.connect(address).await?;
             if let Some(tls) = &self.tls {
-                stream = tls.connect(stream, peer_role).await?;
+                stream = tls.get_current().connect(stream, peer_role).await?;
             }
             self.greet_peer(stream, address.to_owned(), Some(peer_role)).await
         };
@@ -181,12 +191,12 @@ impl Endpoint {
             if let Some((config, api_clients)) = &self.api
                 && hello.client_hello().server_name() != Some(get_role_host_name(self.role))
             {
-                let stream = Box::new(hello.into_stream(config.clone()).await?);
+                let stream = Box::new(hello.into_stream(config.get_current()).await?);
                 // A full queue closes the connection.
                 api_clients.try_send(ApiClient { stream, peer_address: address }).ok();
                 return Ok(None);
             }
-            let (stream, certified_role) = tls.accept(hello).await?;
+            let (stream, certified_role) = tls.get_current().accept(hello).await?;
             self.greet_peer(stream, address, Some(certified_role)).await.map(Some)
         };
         tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?

@@ -7,6 +7,7 @@
 //! - Cluster code opens sockets through a [`Network`] and blocks only in [`run_blocking`], so the
 //!   simulator can run it on one thread.
 
+mod api_certificate;
 mod blocking;
 mod config;
 mod credentials;
@@ -15,6 +16,9 @@ mod frame;
 mod handshake;
 mod memory;
 mod network;
+mod reloading;
+mod revocation;
+mod rotation;
 mod tls;
 
 pub use blocking::{run_blocking, set_inline_blocking};
@@ -25,4 +29,6 @@ pub use frame::{FrameReader, FrameWriter, Input, MAX_FRAME_BYTES};
 pub use handshake::{PROTOCOL_VERSIONS, Role};
 pub use memory::MemoryNetwork;
 pub use network::{BoxStream, Listener, Network, Stream, TcpNetwork};
+pub use reloading::Reloading;
+pub use rotation::RotationStage;
 pub use shunter_encoding::{decode_message, encode_message};

@@ -1,9 +1,11 @@
 //! The socket interface, and its TCP implementation.
 
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -15,6 +17,8 @@ const LISTEN_BACKLOG: u32 = 16_384;
 const FILE_RESERVE: u64 = 48;
 /// Incoming connections, which need no credentials, leave this many more for outgoing ones.
 const CONNECT_RESERVE: u64 = 16;
+/// Between the attempts on the addresses of one host name, as in RFC 8305.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// An ordered, reliable byte stream.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -45,7 +49,10 @@ pub struct TcpNetwork;
 
 impl Network for TcpNetwork {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxStream>> {
-        Box::pin(async move { configure_stream(TcpStream::connect(address).await?, FILE_RESERVE) })
+        Box::pin(async move {
+            let stream = connect_to_any(tokio::net::lookup_host(address).await?.collect()).await?;
+            configure_stream(stream, FILE_RESERVE)
+        })
     }
 
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
@@ -77,6 +84,22 @@ impl Listener for TcpListener {
     }
 }
 
+/// The attempts overlap, so that an address which drops packets does not use up the caller's timeout.
+async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let (mut attempts, mut last_error) =
+        (FuturesUnordered::new(), io::ErrorKind::AddrNotAvailable.into());
+    let mut addresses = addresses.into_iter();
+    loop {
+        attempts.extend(addresses.next().map(TcpStream::connect));
+        match tokio::time::timeout(ATTEMPT_DELAY, attempts.next()).await {
+            Ok(Some(Ok(stream))) => return Ok(stream),
+            Ok(Some(Err(error))) => last_error = error,
+            Ok(None) => return Err(last_error),
+            Err(_) => {}
+        }
+    }
+}
+
 /// Closes `stream` if it has one of the last `reserved_count` descriptors, or of the last half under
 /// a very low limit. The kernel assigns the lowest free descriptor, so all below it are in use.
 fn configure_stream(stream: TcpStream, reserved_count: u64) -> io::Result<BoxStream> {
@@ -89,4 +112,23 @@ fn configure_stream(stream: TcpStream, reserved_count: u64) -> io::Result<BoxStr
     }
     stream.set_nodelay(true)?;
     Ok(Box::new(stream))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn address_that_drops_packets_does_not_hide_the_next_one() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let silent = socket.listen(0).unwrap();
+        // The kernel drops further requests while this connection fills the backlog.
+        let _pending = TcpStream::connect(silent.local_addr().unwrap()).await.unwrap();
+        let live = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let addresses = [&silent, &live].map(|listener| listener.local_addr().unwrap());
+        let attempt =
+            tokio::time::timeout(Duration::from_secs(60), connect_to_any(addresses.into()));
+        assert_eq!(attempt.await.unwrap().unwrap().peer_addr().unwrap(), addresses[1]);
+    }
 }

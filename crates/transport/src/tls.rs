@@ -8,12 +8,14 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
 use tokio_rustls::{StartHandshake, TlsConnector};
 
+use crate::revocation::TrustPeriod;
 use crate::{BoxStream, Role};
 
 #[derive(Clone)]
 pub(crate) struct NodeTls {
     pub server_config: Arc<ServerConfig>,
     pub connector: TlsConnector,
+    pub trust_period: TrustPeriod,
 }
 
 /// Returns the subject alternative name in the certificates of `role`.
@@ -40,7 +42,8 @@ pub(crate) fn get_crypto_provider() -> Arc<rustls::crypto::CryptoProvider> {
 impl NodeTls {
     /// Fails unless the server holds a certificate for `server_role`.
     pub async fn connect(&self, stream: BoxStream, server_role: Role) -> io::Result<BoxStream> {
-        Ok(Box::new(self.connector.connect(get_server_name(server_role), stream).await?))
+        let stream = self.connector.connect(get_server_name(server_role), stream).await?;
+        Ok(self.trust_period.limit_stream(Box::new(stream)))
     }
 
     /// Returns the encrypted stream and the role in the client's certificate.
@@ -50,7 +53,7 @@ impl NodeTls {
         let role = certificate.and_then(find_certified_role).ok_or_else(|| {
             io::Error::new(io::ErrorKind::PermissionDenied, "the client certificate has no role")
         })?;
-        Ok((Box::new(stream), role))
+        Ok((self.trust_period.limit_stream(Box::new(stream)), role))
     }
 }
 

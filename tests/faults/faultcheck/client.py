@@ -48,7 +48,7 @@ ROUTES = {
 BOUNDARY = "faultcheck-boundary"
 
 
-@dataclass(frozen=True)
+@dataclass
 class Credentials:
     context: ssl.SSLContext
     token: str

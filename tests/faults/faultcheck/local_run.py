@@ -40,6 +40,7 @@ class RunOptions:
     large_model_scale: int = 1
     has_medium_models: bool = False
     is_soak: bool = False
+    upgrade_binary: Path | None = None
 
 
 def bootstrap_cluster(cluster: LocalCluster) -> None:

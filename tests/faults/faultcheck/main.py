@@ -37,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--scenario", choices=list(SCENARIOS), default="mixed")
     run.add_argument("--run-count", type=int, default=1, help="runs, with consecutive seeds")
     run.add_argument("--parallel", type=int, default=1, help="runs at a time; each uses 4 cores")
+    run.add_argument("--upgrade-binary", type=Path, help="the next release in `maintenance`")
     run.add_argument("--replicas", type=int, choices=[3, 5], help="default: 5 for odd seeds")
     run.add_argument("--faults", nargs="+", default=[], choices=list(REPLICA_FAULT_WEIGHTS))
     run.add_argument("--pause-seconds", type=float, help="length of pauses and quorum losses")
@@ -114,6 +115,7 @@ def run_seed(seed: int, arguments: argparse.Namespace) -> tuple[int, Report]:
         large_model_count=int(arguments.large_models),
         large_model_scale=arguments.large_scale,
         has_medium_models=arguments.medium_models,
+        upgrade_binary=arguments.upgrade_binary and arguments.upgrade_binary.resolve(),
     )
     try:
         SCENARIOS[arguments.scenario](options)

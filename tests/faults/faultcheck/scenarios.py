@@ -5,12 +5,14 @@ from functools import partial
 
 from .engine_jobs import ENGINES
 from .local_run import RunOptions, record_local_run
+from .maintenance_run import record_maintenance_run
 from .progress_run import record_progress_run
 from .request_workload import RequestWorkload
 from .restore_run import record_restore_run
 
 SCENARIOS: dict[str, Callable[[RunOptions], None]] = {
     "mixed": record_local_run,
+    "maintenance": record_maintenance_run,
     "restores": record_restore_run,
     "requests": partial(record_local_run, workload_type=RequestWorkload),
     **{f"progress-{engine}": partial(record_progress_run, engine=engine) for engine in ENGINES},

@@ -19,6 +19,7 @@ from faultcheck.unreliable_writer import DELIVERY_FAULTS
 SCHEDULES = {f"progress-{engine}": ("kill_minority", "cut_one_way") for engine in ENGINES}
 SCHEDULES["restores"] = ()
 SCHEDULES["requests"] = ("kill_minority", "isolate_minority", "kill_all", "pause_minority")
+SCHEDULES["maintenance"] = ()
 
 
 @pytest.fixture(scope="module")
@@ -77,3 +78,9 @@ def test_job_progresses_after_the_last_fault(runs, engine):
     counts = check_scenario(runs, f"progress-{engine}")
     if engine in ("cover", "dense", "window"):
         assert counts[f"log {engine} engines"]
+
+
+def test_promises_hold_through_a_rolling_restart_and_a_rotation(runs):
+    counts = check_scenario(runs, "maintenance")
+    assert (counts["fault upgrade"], counts["fault rotation_stage"]) == (5, 3)
+    assert counts["jobs counted"] and counts["jobs optimal"]

@@ -91,9 +91,18 @@ class LeaderRouter:
         self._marks = MarkStore(cluster_id)
         # From the latest response. Only a fallback, since the file may prescribe other routes.
         self._member_addresses: list[str] = []
-        credentials = cluster_file.parent / "credentials"
-        self._token = read_file(credentials / "api.token").decode().strip()
-        self._tls = ssl.create_default_context(cadata=read_file(credentials / "ca.pem").decode())
+        self._certificates = ""
+        self._load_credentials()
+
+    def _load_credentials(self) -> None:
+        directory = self._cluster_file.parent / "credentials"
+        token = read_file(directory / "api.token").decode().strip()
+        certificates = read_file(directory / "ca.pem").decode()
+        if not token or not certificates:
+            raise ShunterError("bad_input", f"api.token or ca.pem in {directory} is empty")
+        if certificates != self._certificates:
+            self._tls = ssl.create_default_context(cadata=certificates)
+        self._token, self._certificates = token, certificates
 
     def deliver_request(self, request: Request) -> bytes:
         """Send `request`, which must be safe to repeat, until a leader answers it."""
@@ -269,6 +278,9 @@ class LeaderRouter:
         return connection
 
     def _create_connection(self, address: str) -> ReplicaConnection:
+        # A rotation replaces the files. Those that do not load leave the credentials unchanged.
+        with contextlib.suppress(ShunterError, ssl.SSLError):
+            self._load_credentials()
         return ReplicaConnection(address, PROBE_TIMEOUT_SECONDS, self._tls)
 
     def _send_request(

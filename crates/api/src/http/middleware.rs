@@ -1,6 +1,6 @@
 //! Authentication, forwarding to the leader, and the response headers.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use axum::{
     Json,
@@ -15,6 +15,7 @@ use shunter_client::{
     JOB_IDENTITY_HEADER, MAX_JSON_BYTES, MAX_SHORT_BODY_BYTES, MAX_UPLOAD_BYTES, NO_FORWARD_HEADER,
     REQUEST_ID_HEADER, build_base_url, send_with_timeout,
 };
+use shunter_transport::Reloading;
 use subtle::ConstantTimeEq;
 use tokio::time::Instant;
 use tower_http::timeout::TimeoutBody;
@@ -60,14 +61,17 @@ impl IntoResponse for ErrorResponse {
 }
 
 pub async fn require_token(
-    State(token): State<Arc<str>>,
+    State(tokens): State<Reloading<Vec<String>>>,
     request: Request,
     next: Next,
 ) -> Response {
     let is_authorized = (request.headers().get(header::AUTHORIZATION))
         .and_then(|value| value.to_str().ok()?.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-        .is_some_and(|(_, given)| given.trim().as_bytes().ct_eq(token.as_bytes()).into());
+        .is_some_and(|(_, given)| {
+            let is_given = |token: &String| given.trim().as_bytes().ct_eq(token.as_bytes()).into();
+            tokens.get_current().iter().any(is_given)
+        });
     if is_authorized {
         return next.run(request).await;
     }

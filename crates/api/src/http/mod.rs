@@ -11,8 +11,6 @@ mod polling;
 mod server;
 mod upload;
 
-use std::sync::Arc;
-
 use axum::{
     Json, Router,
     extract::DefaultBodyLimit,
@@ -27,6 +25,7 @@ use shunter_client::{
     ApiError, COMMIT_MARK_HEADER, ErrorCode, HttpTransport, JOB_IDENTITY_HEADER, MAX_JSON_BYTES,
     MAX_UPLOAD_BYTES,
 };
+use shunter_transport::Reloading;
 use tower_http::cors::{Any, CorsLayer};
 use utoipa::{
     OpenApi,
@@ -51,13 +50,17 @@ type JsonResult<T> = Result<Json<T>, ErrorResponse>;
 )]
 struct ApiDocument;
 
-fn build_router(service: Service, transport: HttpTransport, token: String) -> Router {
+fn build_router(
+    service: Service,
+    transport: HttpTransport,
+    tokens: Reloading<Vec<String>>,
+) -> Router {
     let forwarding = (
         from_fn_with_state((service.clone(), transport), middleware::forward_to_leader),
         from_fn_with_state(service.clone(), identity::exchange_commit_marks),
         from_fn_with_state(service.clone(), identity::check_job_identity),
     );
-    let authentication = from_fn_with_state(Arc::<str>::from(token), middleware::require_token);
+    let authentication = from_fn_with_state(tokens, middleware::require_token);
     let polling = from_fn_with_state(service.clone(), polling::wait_on_follower);
     let job_routes =
         OpenApiRouter::new().routes(routes!(jobs::get_job, jobs::update_job, jobs::delete_job));

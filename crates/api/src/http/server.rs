@@ -1,6 +1,6 @@
 //! The HTTP server. It shares the coordinator's port, and bounds its connections.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, path::Path, sync::Arc, time::Duration};
 
 use axum::{Router, http::Request, response::Response};
 use hyper::{
@@ -12,7 +12,7 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use shunter_client::{ApiError, BODY_STALL_TIMEOUT, HttpTransport};
-use shunter_transport::{ApiClient, Credentials, Endpoint};
+use shunter_transport::{ApiClient, Credentials, Endpoint, Reloading};
 use tokio::sync::{OnceCell, Semaphore, mpsc};
 use tokio_io_timeout::TimeoutWriter;
 
@@ -31,7 +31,7 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct ApiServer {
     clients: mpsc::Receiver<ApiClient>,
     transport: HttpTransport,
-    token: String,
+    tokens: Reloading<Vec<String>>,
 }
 
 impl ApiServer {
@@ -40,22 +40,22 @@ impl ApiServer {
         endpoint: &mut Endpoint,
         host_name: &str,
         credentials: &Credentials,
+        data_directory: &Path,
     ) -> Result<Self, ApiError> {
+        let (host_name, cache_path) = (host_name.to_owned(), data_directory.join("https.pem"));
+        let tls = Reloading::new(credentials, move |credentials| {
+            credentials.create_api_server_config(&[&host_name], Some(&cache_path))
+        })?;
         Ok(Self {
-            clients: endpoint
-                .divert_api_clients(credentials.create_api_server_config(&[host_name])?),
+            clients: endpoint.divert_api_clients(tls),
             transport: HttpTransport::new(credentials)?,
-            token: credentials.read_api_token()?,
+            tokens: Reloading::new(credentials, Credentials::read_accepted_tokens)?,
         })
-    }
-
-    pub fn get_token(&self) -> &str {
-        &self.token
     }
 
     /// Serves requests until the endpoint closes.
     pub async fn serve_requests(mut self, service: Service) {
-        let router = super::build_router(service, self.transport, self.token);
+        let router = super::build_router(service, self.transport, self.tokens);
         let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT + RESERVED_CONNECTION_COUNT));
         let client_permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
         while let Ok(permit) = permits.clone().acquire_owned().await

@@ -1,7 +1,7 @@
 //! The client against a scripted replica, which loses replies at exact points.
 
 use shunter_client::{ApiError, Client, ErrorCode, JobOptions, JobUpdate, Upload};
-use shunter_transport::{ApiClient, ClusterConfig, Endpoint, Member, Role};
+use shunter_transport::{ApiClient, ClusterConfig, Endpoint, Member, Reloading, Role};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 
 #[derive(Clone, Copy)]
@@ -16,7 +16,10 @@ async fn start_replica(replies: &[Reply]) -> (Client, tempfile::TempDir) {
     let member = Member { id: 1, address: "127.0.0.1:0".into() };
     let mut config = ClusterConfig::create(directory.path(), vec![member]).unwrap();
     let mut endpoint = Endpoint::new(&config, Role::Coordinator).unwrap();
-    let tls = config.get_credentials().create_api_server_config(&[]).unwrap();
+    let tls = Reloading::new(&config.get_credentials(), |files| {
+        files.create_api_server_config(&[], None)
+    })
+    .unwrap();
     let mut clients = endpoint.divert_api_clients(tls);
     let acceptor = endpoint.listen("127.0.0.1:0").await.unwrap();
     config.replicas[0].address = acceptor.get_local_address().to_owned();

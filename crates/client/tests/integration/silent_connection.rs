@@ -5,7 +5,7 @@ use std::time::Duration;
 use http_body_util::BodyExt;
 use reqwest::Method;
 use shunter_client::{ErrorCode, HttpTransport, send_with_timeout};
-use shunter_transport::{ClusterConfig, Endpoint, Member, Role};
+use shunter_transport::{ClusterConfig, Endpoint, Member, Reloading, Role};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const BASE_TIMEOUT: Duration = Duration::from_secs(1000);
@@ -17,7 +17,10 @@ async fn start_server(response: &'static str) -> (HttpTransport, String) {
     let member = Member { id: 1, address: "127.0.0.1:0".into() };
     let config = ClusterConfig::create(directory.path(), vec![member]).unwrap();
     let mut endpoint = Endpoint::new(&config, Role::Coordinator).unwrap();
-    let tls = config.get_credentials().create_api_server_config(&[]).unwrap();
+    let tls = Reloading::new(&config.get_credentials(), |files| {
+        files.create_api_server_config(&[], None)
+    })
+    .unwrap();
     let mut clients = endpoint.divert_api_clients(tls);
     let acceptor = endpoint.listen("127.0.0.1:0").await.unwrap();
     let url = format!("https://{}", acceptor.get_local_address());

@@ -4,7 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
 use shunter_transport::{
-    ClusterConfig, ClusterId, Endpoint, Member, MemoryNetwork, Network, Role, TcpNetwork,
+    ClusterConfig, ClusterId, Endpoint, Member, MemoryNetwork, Network, Reloading, Role, TcpNetwork,
 };
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
@@ -151,7 +151,10 @@ async fn api_shares_the_port_and_verifies_only_for_its_hosts() {
     std::fs::copy(original.get_path(), replacement.get_path()).unwrap();
     let config = ClusterConfig::load(replacement.get_path()).unwrap();
     let credentials = config.get_credentials();
-    let server_config = credentials.create_api_server_config(&["planner.example"]).unwrap();
+    let server_config = Reloading::new(&credentials, |files| {
+        files.create_api_server_config(&["planner.example"], None)
+    })
+    .unwrap();
     let mut endpoint = Endpoint::new(&config, Role::Coordinator).unwrap();
     let mut api_clients = endpoint.divert_api_clients(server_config);
     let address = start_server(endpoint.clone()).await;

@@ -3,3 +3,4 @@
 mod config;
 mod connections;
 mod frames;
+mod rotation;

@@ -1,0 +1,77 @@
+//! Replaces all credentials in three stages. The files of adjacent stages work together, in any
+//! mixture, so they need not reach the machines at the same time (`journal/credential-rotation.md`).
+
+use std::io::ErrorKind;
+
+use crate::credentials::{
+    AUTHORITY_CERTIFICATE_FILE, AUTHORITY_KEY_FILE, MARK_KEY_FILE, OTHER_TOKEN_FILE, TOKEN_FILE,
+    get_identity_file_name,
+};
+use crate::{ConfigError, Credentials, Role};
+
+/// Holds the new credentials until the end of a rotation.
+const NEXT_DIRECTORY: &str = "next";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RotationStage {
+    /// The old credentials are used, and both are accepted.
+    Accept = 1,
+    /// The new credentials are used, and both are accepted.
+    Switch = 2,
+    /// Only the new credentials are accepted.
+    Revoke = 3,
+}
+
+impl Credentials {
+    /// Rewrites the files for `stage`. A repeated call completes an interrupted one.
+    pub fn enter_rotation_stage(&self, stage: RotationStage) -> Result<(), ConfigError> {
+        let next = Self::new(self.directory.join(NEXT_DIRECTORY));
+        let completed_stage = next.read_optional_file("stage")?.and_then(|text| text.parse().ok());
+        let expected_stage = completed_stage.unwrap_or(0) + 1;
+        if ![expected_stage - 1, expected_stage].contains(&(stage as u8)) {
+            let cause = format!("the next stage is {expected_stage}, not {}", stage as u8);
+            return Err(ConfigError::new(&self.directory, cause));
+        }
+        match stage {
+            RotationStage::Accept => self.accept_credentials(&next)?,
+            RotationStage::Switch => {
+                let identities = [Role::Coordinator, Role::Worker].map(get_identity_file_name);
+                for name in [AUTHORITY_KEY_FILE, TOKEN_FILE, &identities[0], &identities[1]] {
+                    self.write_file(name, &next.read_file(name)?)?;
+                }
+            }
+            RotationStage::Revoke => {
+                self.write_file(AUTHORITY_CERTIFICATE_FILE, &next.read_authority_certificate()?)?;
+                // Copying the directory distributes an empty file, but not a deletion.
+                self.write_file(OTHER_TOKEN_FILE, "")?;
+                return next.remove_directory();
+            }
+        }
+        next.write_file("stage", &(stage as u8).to_string())
+    }
+
+    fn accept_credentials(&self, next: &Self) -> Result<(), ConfigError> {
+        self.write_file(MARK_KEY_FILE, &self.read_mark_key()?)?;
+        if next.read_optional_file("stage")?.is_none() {
+            next.remove_directory()?;
+            next.generate_files()?;
+        }
+        let certificates = self.read_authority_certificate()?;
+        let certificate = next.read_authority_certificate()?;
+        if !certificates.contains(&certificate) {
+            let text = format!("{}\n{certificate}", certificates.trim_end());
+            self.write_file(AUTHORITY_CERTIFICATE_FILE, &text)?;
+        }
+        let tokens = format!("{}\n{}\n", self.read_api_token()?, next.read_api_token()?);
+        self.write_file(OTHER_TOKEN_FILE, &tokens)
+    }
+
+    fn remove_directory(&self) -> Result<(), ConfigError> {
+        match std::fs::remove_dir_all(&self.directory) {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                Err(ConfigError::new(&self.directory, error))
+            }
+            _ => Ok(()),
+        }
+    }
+}
