@@ -63,9 +63,9 @@ def test_planned_stop_is_refused_while_another_replica_is_down(tmp_path):
         def check_stop(replica_id):
             return cluster.try_command("replica", "check-stop", "--id", replica_id)
 
-        assert check_stop(1) == {"id": 1}
+        assert check_stop(1)["exit_code"] == 0
         assert check_stop(4)["error"] == "bad_input"
         cluster.stop_node(3)
         wait_until(lambda: check_stop(1).get("error") == "conflict", 30, "the refusal")
         assert "[3]" in check_stop(2)["message"]
-        assert check_stop(3) == {"id": 3}
+        assert check_stop(3)["exit_code"] == 0
