@@ -19,6 +19,8 @@ pub enum TaskKind {
     Improve,
     /// Dives by message passing over patterns and stocks.
     PassMessages,
+    /// Conflict-driven search without a relaxation, which gives solutions and bounds.
+    Satisfy,
 }
 
 /// One value for each [`TaskKind`]. [`crate::by_kind`] encodes it.

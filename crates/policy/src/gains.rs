@@ -58,7 +58,7 @@ const THREAD_GROWTH: f64 = 2.0;
 pub(crate) fn get_initial_weights() -> ByKind<f32> {
     ByKind::from_fn(|kind| match kind {
         TaskKind::Construct => 5.0,
-        TaskKind::Relax | TaskKind::Improve => 1.0,
+        TaskKind::Relax | TaskKind::Improve | TaskKind::Satisfy => 1.0,
         TaskKind::Tree => 0.7,
         // The source claims a minimum share for each dive.
         TaskKind::PassMessages => 0.04,
@@ -297,7 +297,7 @@ impl GainTracker {
             TaskKind::Separate if self.is_relaxation_bound_best() => LEADING_SEPARATE_WEIGHT,
             TaskKind::Relax | TaskKind::Separate => 0.05,
             TaskKind::Decompose => DECOMPOSE_WEIGHT,
-            TaskKind::Construct | TaskKind::PassMessages => 0.04,
+            TaskKind::Construct | TaskKind::PassMessages | TaskKind::Satisfy => 0.04,
         }
     }
 }

@@ -110,6 +110,7 @@ impl<Id: Copy + Eq> Roles<Id> {
         }
         self.combiners[Separate] = self.combiners[Relax];
         self.combiners[PassMessages] = self.combiners[Construct];
+        self.combiners[Satisfy] = self.combiners[Construct];
     }
 
     fn is_on_probation(&self, member: &Member<Id>, now: Duration) -> bool {
@@ -123,7 +124,10 @@ impl<Id: Copy + Eq> Roles<Id> {
             _ if other == kind || kind == TaskKind::Relax || *holder != Some(id) => 0.0,
             TaskKind::Relax => 1.0,
             TaskKind::Improve | TaskKind::Decompose | TaskKind::Tree => 0.25,
-            TaskKind::Separate | TaskKind::Construct | TaskKind::PassMessages => 0.0,
+            TaskKind::Separate
+            | TaskKind::Construct
+            | TaskKind::PassMessages
+            | TaskKind::Satisfy => 0.0,
         };
         self.combiners.iter().map(get_load).sum()
     }

@@ -44,7 +44,7 @@ fn create_source(
             .clone()
     };
     match kind {
-        TaskKind::Tree | TaskKind::PassMessages => None,
+        TaskKind::Tree | TaskKind::PassMessages | TaskKind::Satisfy => None,
 
         TaskKind::Relax => {
             // The relaxation omits the lower bound of a total.
