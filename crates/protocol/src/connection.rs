@@ -5,7 +5,7 @@ use shunter_ledger::{BlobHash, Conflict, WorkerId};
 use shunter_policy::{ByKind, TaskKind};
 use shunter_tree::{LeafId, ObjectiveLattice};
 
-use crate::{CheckpointReport, JobDescription, Pacing, RunId};
+use crate::{CheckpointReport, JobDescription, LinkScope, Pacing, PeerId, RunId};
 
 /// The first message of a worker on any connection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +27,8 @@ pub enum Request {
     /// Followed by the certificate of a bound as a blob. The reply is `()`. The leader then serves the blob
     /// until this connection closes. Only a durable one can be named in the ledger.
     StoreCertificate { boot_id: u64, is_durable: bool },
+    /// Opens a link to another worker, which closes the connection unless its topology has that link.
+    OpenLink { scope: LinkScope, sender: PeerId, recipient: PeerId },
 }
 
 /// The commits that the state of a worker's job depends on.
@@ -60,7 +62,7 @@ pub struct Admission {
     pub member_addresses: Vec<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct WorkerDescription {
     /// Random for each boot.
     pub process_id: u64,
@@ -68,7 +70,7 @@ pub struct WorkerDescription {
     pub thread_count: u32,
     /// Equal for the workers that share one blob cache.
     pub cache_id: u64,
-    /// Where this worker serves blobs to other workers.
+    /// Where other workers fetch blobs from this one, and open links to it.
     pub peer_address: Option<String>,
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Every connection opens with a [`Request`]. A control connection then carries [`ToCoordinator`]
 //! and [`ToWorker`] messages. Blobs take connections of their own, so they delay no control message.
+//! A link between two workers carries [`PeerMessage`]s.
 //!
 //! Invariants:
 //! - Messages on one connection arrive in order. Only checkpoints survive a reconnection: the worker
@@ -12,18 +13,21 @@
 //!   its [`AssumedState`] with the ledger.
 
 mod connection;
+mod peer;
 mod sharing;
 mod solution;
 mod to_coordinator;
 mod to_worker;
 mod transfer;
+mod vector_history;
 
 pub use connection::{
     Admission, AssumedState, LeaderIdentity, MemoryShortage, Registration, Request, Resumption,
     WorkerDescription,
 };
+pub use peer::{LinkScope, Neighbour, PeerId, PeerMessage, Topology};
 pub use sharing::{
-    CertificateBound, MemberStatus, SharingReport, SharingUpdate, TaskMessage, Team,
+    CertificateBound, MemberStatus, PeerTraffic, SharingReport, SharingUpdate, TaskMessage, Team,
     VectorEncoding, VectorUpdate,
 };
 pub use shunter_ledger::RunId;
@@ -33,3 +37,4 @@ pub use to_worker::{
     BlobSource, Heaviness, JobDescription, LeafSet, Pacing, SingleThreadRun, ToWorker,
 };
 pub use transfer::{PackedBlob, receive_blob, receive_blob_if, send_blob};
+pub use vector_history::VectorHistory;

@@ -1,9 +1,16 @@
 //! What workers share besides the tree: the incumbent's vector, roles and the messages of tasks.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shunter_ledger::{BlobHash, RootPart};
-use shunter_policy::{Assignment, ByKind, Recipient, Report, TaskKind};
+use shunter_policy::{Assignment, ByKind, Report, TaskKind};
+
+use crate::{PeerId, Topology};
+
+/// The encoded size of a [`TaskMessage`] without its payload.
+const ENVELOPE_BYTES: usize = 96;
 
 /// From a worker. Each may be lost with its connection.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -14,7 +21,11 @@ pub enum SharingReport {
     },
     /// The first one makes the worker a member of the team that runs tasks outside the tree.
     Status(Box<MemberStatus>),
-    Messages(Vec<TaskMessage<Recipient>>),
+    /// For recipients without a route over links. The next batch waits for [`SharingUpdate::BatchRelayed`].
+    Messages(Vec<TaskMessage>),
+    /// The link to this neighbour is silent or slow, or cannot be opened.
+    LinkFailed(PeerId),
+    Traffic(PeerTraffic),
     /// Only the combiner of the tree is heard.
     RestartTree,
     /// Follows [`crate::Request::StoreCertificate`]. [`SharingUpdate::ReleaseCertificate`] answers it.
@@ -28,7 +39,10 @@ pub enum SharingReport {
 pub enum SharingUpdate {
     Vector(VectorUpdate),
     Team(Box<Team>),
-    Messages(Vec<TaskMessage<usize>>),
+    /// Precedes the [`Team`] whose process indices it uses.
+    Topology(Box<Topology>),
+    Messages(Vec<TaskMessage>),
+    BatchRelayed,
     /// The worker fetches this blob from the leader.
     EvaluateCertificate(BlobHash),
     /// The claim of this certificate is decided, so its submission and its evaluations end.
@@ -53,8 +67,28 @@ pub struct VectorUpdate {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum VectorEncoding {
     Complete(Bytes),
-    /// They apply in order to the vector that the request named.
-    Differences(Vec<Bytes>),
+    /// They apply in order to the vector with `base_objective`.
+    Differences {
+        base_objective: f64,
+        differences: Vec<Bytes>,
+    },
+}
+
+impl VectorEncoding {
+    pub fn count_bytes(&self) -> usize {
+        match self {
+            Self::Complete(bytes) => bytes.len(),
+            Self::Differences { differences, .. } => differences.iter().map(Bytes::len).sum(),
+        }
+    }
+}
+
+/// What a worker has sent over its links, and what it has dropped, since its previous report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PeerTraffic {
+    pub task_bytes: u64,
+    pub vector_bytes: u64,
+    pub dropped_message_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,11 +108,25 @@ pub struct Team {
     pub is_audited: bool,
 }
 
-/// Opaque data between the task sources of `kind`. `Peer` is the recipient on the way to the leader,
-/// and the sender's process index on the way from it.
+/// Opaque data between the task sources of `kind`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct TaskMessage<Peer> {
+pub struct TaskMessage {
     pub kind: TaskKind,
-    pub peer: Peer,
+    /// The first receiver sets it from its own topology, so that a reply finds a sender whose index has changed.
+    pub sender_index: Option<usize>,
+    /// Process indices. The sender gets no copy.
+    pub recipients: Range<usize>,
+    /// The links that the message has passed.
+    pub hop_count: u8,
     pub payload: Bytes,
+}
+
+impl TaskMessage {
+    pub fn new(kind: TaskKind, recipients: Range<usize>, payload: Bytes) -> Self {
+        Self { kind, sender_index: None, recipients, hop_count: 0, payload }
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.payload.len() + ENVELOPE_BYTES
+    }
 }

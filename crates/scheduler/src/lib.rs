@@ -19,6 +19,7 @@ mod failures;
 mod outbox;
 mod pacing;
 mod presolve;
+mod rate_limiter;
 mod relay;
 mod run;
 mod scheduler;

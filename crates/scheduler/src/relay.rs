@@ -8,9 +8,9 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use shunter_protocol::ToWorker;
 
-use crate::{ConnectionId, outbox::Outbox};
+use crate::{ConnectionId, outbox::Outbox, rate_limiter::RateLimiter};
 
-const BYTES_PER_SECOND: f64 = 20e6;
+const BYTES_PER_SECOND: u32 = 20_000_000;
 const FIRST_HINT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_HINT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -19,8 +19,7 @@ pub(crate) struct Relay {
     hints: Option<Bytes>,
     version: u32,
     delivered: FxHashMap<ConnectionId, u32>,
-    /// The time at which the budget has paid for all bytes sent.
-    paid_at: Duration,
+    limiter: RateLimiter<BYTES_PER_SECOND>,
     next_hint_request_at: Duration,
     hint_interval: Duration,
 }
@@ -47,15 +46,14 @@ impl Relay {
     }
 
     pub fn update_worker(&mut self, connection: ConnectionId, now: Duration, outbox: &mut Outbox) {
-        if self.paid_at > now + Duration::from_millis(100) {
+        if now < self.limiter.get_next_send_time() {
             return;
         }
         if let Some(hints) = &self.hints
             && self.delivered.insert(connection, self.version) != Some(self.version)
         {
             outbox.send_message(connection, ToWorker::Hints(hints.clone()));
-            let cost = Duration::from_secs_f64(hints.len() as f64 / BYTES_PER_SECOND);
-            self.paid_at = self.paid_at.max(now) + cost;
+            self.limiter.record_bytes(hints.len(), now);
         }
     }
 }

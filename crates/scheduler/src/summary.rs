@@ -98,6 +98,10 @@ pub struct SchedulerMetrics {
     pub dropped_task_message_count: u64,
     /// Incumbent vectors and their differences, sent to workers.
     pub sent_vector_bytes: u64,
+    /// What workers have sent each other over links, counted once for each link.
+    pub peer_task_bytes: u64,
+    pub peer_vector_bytes: u64,
+    pub failed_link_count: u64,
     /// Blob transfers that were started, by their source.
     pub leader_transfer_count: u64,
     pub peer_transfer_count: u64,

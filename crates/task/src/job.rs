@@ -7,7 +7,12 @@ use parking_lot::Mutex;
 use shunter_model::Problem;
 use shunter_policy::{Assignment, ByKind, Recipient, TaskKind};
 
-use crate::BoundOffer;
+use crate::{BoundOffer, backpressure::UnsentBytes};
+
+/// See [`Job::is_congested`].
+const CONGESTION_BYTES: usize = 4 << 20;
+/// A source that ignores the congestion loses its further messages.
+const MAX_UNSENT_BYTES: usize = 64 << 20;
 
 /// Beyond these limits the oldest unread entries are dropped.
 const MAX_UNREAD_BYTES: usize = 64 << 20;
@@ -96,6 +101,7 @@ struct JobState {
     is_audited: bool,
     offer: Option<BoundOffer>,
     spare_memory_bytes: u64,
+    dropped_message_count: u64,
 }
 
 /// See the module documentation. No method waits for a task or for the network.
@@ -103,6 +109,7 @@ pub struct Job {
     /// The threads of this process.
     pub thread_count: usize,
     state: Mutex<JobState>,
+    unsent_bytes: ByKind<UnsentBytes>,
     on_event: Box<dyn Fn(JobEvent) + Send + Sync>,
 }
 
@@ -213,17 +220,25 @@ impl Job {
         self.state.lock().candidates.drain(..).collect()
     }
 
-    /// Sends `payload` to the source of `kind` in `recipient`, which may be this process. The leader
-    /// relays a bounded number of bytes a second, and drops the rest.
+    /// Sends `payload` to the source of `kind` in `recipient`, which may be this process. It never
+    /// blocks, so a sender of bulk data checks [`Self::is_congested`] first.
     pub fn send_message(&self, kind: TaskKind, recipient: Recipient, payload: Bytes) {
         let Assignment { process_index, process_count, is_combiner, .. } = self.get_assignment();
         if recipient == Recipient::Process(process_index)
             || (recipient == Recipient::Combiner && is_combiner[kind])
         {
             self.deliver_message(kind, Message { sender_index: process_index, payload });
+        } else if self.unsent_bytes[kind].get_count() + payload.len() > MAX_UNSENT_BYTES {
+            self.state.lock().dropped_message_count += 1;
         } else if process_count > 1 {
+            let payload = self.unsent_bytes[kind].track_payload(payload);
             (self.on_event)(JobEvent::SendMessage { kind, recipient, payload });
         }
+    }
+
+    /// Returns whether the messages of `kind` are queued faster than their routes take them.
+    pub fn is_congested(&self, kind: TaskKind) -> bool {
+        self.unsent_bytes[kind].get_count() >= CONGESTION_BYTES
     }
 
     pub fn has_messages(&self, kind: TaskKind) -> bool {
@@ -281,8 +296,14 @@ impl Job {
             is_audited: false,
             offer: None,
             spare_memory_bytes: u64::MAX,
+            dropped_message_count: 0,
         };
-        Self { thread_count, state: Mutex::new(state), on_event: Box::new(on_event) }
+        Self {
+            thread_count,
+            state: Mutex::new(state),
+            unsent_bytes: ByKind::default(),
+            on_event: Box::new(on_event),
+        }
     }
 
     pub fn set_assignment(&self, assignment: Assignment) {
@@ -337,14 +358,21 @@ impl Job {
     }
 
     pub fn deliver_message(&self, kind: TaskKind, message: Message) {
-        let mailbox = &mut self.state.lock().mailboxes[kind];
+        let state = &mut *self.state.lock();
+        let mailbox = &mut state.mailboxes[kind];
         mailbox.byte_count += message.payload.len();
         mailbox.messages.push_back(message);
         while mailbox.byte_count > MAX_UNREAD_BYTES
             && let Some(oldest) = mailbox.messages.pop_front()
         {
             mailbox.byte_count -= oldest.payload.len();
+            state.dropped_message_count += 1;
         }
+    }
+
+    /// Returns how many messages have exceeded the limits on unsent and unread bytes since the last call.
+    pub fn take_dropped_message_count(&self) -> u64 {
+        std::mem::take(&mut self.state.lock().dropped_message_count)
     }
 
     /// Ignores a `state` that is no newer than the current one.
@@ -359,6 +387,17 @@ impl Job {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn kind_is_congested_until_its_payloads_are_released() {
+        let (sender, events) = std::sync::mpsc::channel();
+        let job = Job::new(1, false, move |event| sender.send(event).unwrap());
+        job.set_assignment(Assignment { process_count: 2, ..job.get_assignment() });
+        job.send_message(TaskKind::Relax, Recipient::Others, vec![0; CONGESTION_BYTES].into());
+        assert!(job.is_congested(TaskKind::Relax) && !job.is_congested(TaskKind::Improve));
+        assert_eq!(events.try_iter().count(), 1);
+        assert!(!job.is_congested(TaskKind::Relax));
+    }
 
     #[test]
     fn each_kind_gets_its_minimum_share_of_the_weights() {

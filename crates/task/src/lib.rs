@@ -9,12 +9,14 @@
 //! - Data that leaves the process assumes no cutoff below [`Job::get_committed_threshold`].
 //! - All columns are those of the presolved problem.
 
+mod backpressure;
 mod context;
 mod job;
 mod offer;
 #[cfg(feature = "testing")]
 pub mod testing;
 
+pub use backpressure::attach_guard;
 pub use context::{
     CancelCondition, SubMip, SubMipEffort, SubMipResult, SubMipTree, TaskContext, TaskSource,
 };

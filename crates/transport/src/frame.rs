@@ -133,6 +133,10 @@ impl FrameWriter {
         Ok(())
     }
 
+    pub fn count_buffered_bytes(&self) -> usize {
+        self.buffer.len() - self.written_bytes
+    }
+
     /// Writes the buffered frames. Cancel safe: the next call continues.
     pub async fn flush(&mut self) -> io::Result<()> {
         while self.written_bytes < self.buffer.len() {

@@ -9,10 +9,9 @@ use shunter_ledger::BlobHash;
 use shunter_protocol::{
     BlobSource, PackedBlob, Request, ToCoordinator, receive_blob_if, send_blob,
 };
-use shunter_transport::{Acceptor, Connection, Endpoint, Role, run_blocking};
+use shunter_transport::{Connection, Endpoint, Role, run_blocking};
 use tokio::{
     sync::{Notify, OnceCell, SetOnce, mpsc, oneshot},
-    task::JoinSet,
     time::{sleep, timeout},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -20,13 +19,11 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::blob_cache::BlobCache;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// An unreachable source has to be replaced quickly, but a first packet in a tunnel can take seconds.
 const PEER_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A transfer from a peer that takes longer continues beside one from another source. The delay
 /// doubles each time, since the slow end may be this one.
 const FIRST_HEDGE_DELAY: Duration = Duration::from_secs(10);
-const MAX_SERVED_TRANSFERS: usize = 16;
 /// Sharing a smaller blob saves less than its file costs.
 const MIN_CACHED_BYTES: usize = 64 << 10;
 
@@ -173,22 +170,7 @@ impl BlobStore {
         self.new_leader.notified().await;
     }
 
-    pub async fn serve_peers(self, mut acceptor: Acceptor) {
-        let mut transfers = JoinSet::new();
-        loop {
-            tokio::select! {
-                biased;
-                Some(_) = transfers.join_next() => {}
-                connection = acceptor.accept(), if transfers.len() < MAX_SERVED_TRANSFERS => {
-                    transfers.spawn(self.clone().serve_peer(connection));
-                }
-            }
-        }
-    }
-
-    async fn serve_peer(self, mut connection: Connection) -> io::Result<()> {
-        let request = timeout(REQUEST_TIMEOUT, connection.reader.receive()).await??;
-        let Request::FetchBlob(hash) = request else { return Ok(()) };
+    pub async fn serve_blob(&self, hash: BlobHash, mut connection: Connection) -> io::Result<()> {
         let get_parts = |entry: &Entry| Some((entry.blob.get()?.clone(), entry.packed.clone()));
         let parts = self.state.lock().entries.get(&hash).and_then(get_parts);
         let (blob, packed) = parts.ok_or(io::ErrorKind::NotFound)?;

@@ -12,7 +12,7 @@ pub struct WorkerConfig {
     pub thread_count: usize,
     /// Workers that share this directory fetch each blob once. `None` stores no blob.
     pub cache_directory: Option<PathBuf>,
-    /// The address on which the worker serves blobs to other workers.
+    /// The address on which the worker accepts links and blob requests of other workers.
     pub peer_listen: Option<String>,
     /// The address that other workers dial, if it is not the bound one. Port 0 is the bound port.
     pub peer_advertise: Option<String>,

@@ -16,6 +16,7 @@ mod job_tasks;
 mod link;
 mod members;
 mod memory;
+mod peers;
 mod root_states;
 mod session;
 mod shared_blobs;

@@ -182,7 +182,7 @@ async fn start_workers(
     let shared_cores = (count_cores() / arguments.workers.max(1)).max(1);
     let threads = arguments.threads.map_or(shared_cores, Into::into).to_string();
     for index in 1..=arguments.workers as u64 {
-        let options = ["worker", "--threads", &threads, "--cache-dir"];
+        let options = ["worker", "--threads", &threads, "--listen", "127.0.0.1:0", "--cache-dir"];
         nodes.push(spawn_node(Role::Worker, index, &options, config)?);
     }
     let wait_until_ready = async {

@@ -127,7 +127,7 @@ impl Scheduler {
             ToCoordinator::Sharing(id, report) => {
                 if let Some(active) = self.job.as_mut().filter(|_| Some(id) == run_id) {
                     active.sharing.handle_report(
-                        (connection, description.cache_id),
+                        (connection, description),
                         report,
                         self.now,
                         (&mut self.outbox, &mut self.metrics),

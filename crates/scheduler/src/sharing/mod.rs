@@ -5,13 +5,14 @@ mod confirmation;
 mod messages;
 mod restarts;
 mod team;
+mod topology;
 mod vectors;
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use shunter_ledger::{BlobHash, Incumbent, Job};
-use shunter_protocol::{RunId, SharingReport, TaskMessage};
+use shunter_protocol::{RunId, SharingReport, WorkerDescription};
 
 use crate::{ConnectionId, Output, SchedulerMetrics, blobs::BlobTracker, outbox::Outbox};
 use messages::MessageRelay;
@@ -49,7 +50,7 @@ impl Sharing {
 
     pub fn handle_report(
         &mut self,
-        (connection, cache_id): (ConnectionId, u64),
+        (connection, description): (ConnectionId, &WorkerDescription),
         report: SharingReport,
         now: Duration,
         (outbox, metrics): (&mut Outbox, &mut SchedulerMetrics),
@@ -60,7 +61,8 @@ impl Sharing {
             }
             SharingReport::Status(status) => {
                 self.team.update_member(connection, &status, now);
-                self.team.confirmations.add_member(connection, cache_id);
+                self.team.confirmations.add_member(connection, description.cache_id);
+                self.team.groups.add_member(connection, description);
             }
             SharingReport::ClaimedBound(claim) => {
                 self.team.confirmations.handle_claim(connection, claim)
@@ -69,18 +71,17 @@ impl Sharing {
                 self.team.confirmations.handle_evaluation(connection, result, outbox)
             }
             SharingReport::RestartTree => self.team.request_restart(connection),
-            SharingReport::Messages(messages) => {
-                let Some(sender_index) = self.team.policy.get_process_index(connection) else {
-                    return;
-                };
-                for TaskMessage { kind, peer, payload } in messages {
-                    let recipients = self.team.policy.list_recipients(connection, kind, peer);
-                    let message = TaskMessage { kind, peer: sender_index, payload };
-                    match self.messages.queue_message(message, &recipients, now) {
-                        Some(byte_count) => metrics.relayed_task_bytes += byte_count as u64,
-                        None => metrics.dropped_task_message_count += 1,
-                    }
+            SharingReport::Messages(messages) => self.messages.queue_batch(connection, messages),
+            SharingReport::LinkFailed(peer) => {
+                metrics.failed_link_count += 1;
+                if self.team.groups.record_link_failure(connection, peer, now) {
+                    self.team.policy.request_update();
                 }
+            }
+            SharingReport::Traffic(traffic) => {
+                metrics.peer_task_bytes += traffic.task_bytes;
+                metrics.peer_vector_bytes += traffic.vector_bytes;
+                metrics.dropped_task_message_count += traffic.dropped_message_count;
             }
         }
     }
@@ -90,6 +91,7 @@ impl Sharing {
     }
 
     pub fn remove_worker(&mut self, connection: ConnectionId, now: Duration) {
+        self.messages.remove_worker(connection);
         self.vectors.remove_worker(connection);
         self.team.remove_member(connection, now);
     }
@@ -108,7 +110,7 @@ impl Sharing {
         metrics.sent_vector_bytes += self.vectors.answer_requests(now, outbox);
         self.team.confirmations.advance(worker_count, now, outbox);
         self.team.advance(job, blobs, now, outbox);
-        self.messages.flush_batches(worker_count, now, outbox);
+        metrics.relayed_task_bytes += self.messages.relay_messages(&self.team.groups, now, outbox);
     }
 
     pub fn poll_timeout(&self) -> Option<Duration> {

@@ -8,7 +8,10 @@ use shunter_ledger::{Action, ConfirmedBound, Job, RootPart};
 use shunter_policy::{ByKind, Policy, TaskKind};
 use shunter_protocol::{CertificateBound, MemberStatus, SharingUpdate, Team, ToWorker};
 
-use super::{announcement::Announcement, confirmation::Confirmations, restarts::RestartGuard};
+use super::{
+    announcement::Announcement, confirmation::Confirmations, restarts::RestartGuard,
+    topology::Groups,
+};
 use crate::{ConnectionId, blobs::BlobTracker, outbox::Outbox};
 
 /// After a failover, the members keep their roles for this long, while the others return.
@@ -16,6 +19,7 @@ const INHERITANCE_DELAY: Duration = Duration::from_millis(1500);
 
 pub(super) struct TeamState {
     pub policy: Policy<ConnectionId>,
+    pub groups: Groups,
     busy_thread_counts: BTreeMap<ConnectionId, u32>,
     pub confirmations: Confirmations,
     is_restart_requested: bool,
@@ -38,6 +42,7 @@ impl TeamState {
         }
         Self {
             policy,
+            groups: Groups::default(),
             busy_thread_counts: BTreeMap::new(),
             confirmations: Confirmations::new(inherited_until),
             is_restart_requested: false,
@@ -63,6 +68,7 @@ impl TeamState {
 
     pub fn remove_member(&mut self, connection: ConnectionId, now: Duration) {
         self.policy.remove_process(connection, now);
+        self.groups.remove_member(connection);
         self.confirmations.remove_member(connection);
         self.busy_thread_counts.remove(&connection);
     }
@@ -106,9 +112,13 @@ impl TeamState {
                 ConfirmedBound { bound, certificate },
             ));
         }
-        for (connection, mut assignment) in
-            self.policy.poll_assignments(record.bound, record.get_objective(), now)
-        {
+        let assignments = self.policy.poll_assignments(record.bound, record.get_objective(), now);
+        if !assignments.is_empty() {
+            let connections = assignments.iter().map(|(connection, _)| *connection).collect();
+            let combiners = ByKind::from_fn(|kind| self.policy.get_combiner(kind));
+            self.groups.update_topology(connections, combiners, outbox);
+        }
+        for (connection, mut assignment) in assignments {
             assignment.tree_age_seconds = self.restart_guard.get_tree_age_seconds(job) as f32;
             assignment.job_age_seconds = record.running_seconds as f32;
             // A combiner can commit only the successor of the latest version.

@@ -1,7 +1,5 @@
 //! Sends the incumbent's vector to the workers that ask for it, as differences where possible.
-//!
-//! A request names the vector that the worker holds by its objective, which no two incumbents of a
-//! job share. So no state has to survive a reconnection, and a slow worker skips versions.
+//! Those are the heads of the groups, and the workers without a link to a head.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -10,25 +8,22 @@ use std::{
 
 use bytes::Bytes;
 use shunter_ledger::JobRecord;
-use shunter_protocol::{SharingUpdate, ToWorker, VectorEncoding, VectorUpdate};
+use shunter_protocol::{SharingUpdate, ToWorker, VectorEncoding, VectorHistory, VectorUpdate};
 
 use super::{EncodedVector, EncodingRequest};
-use crate::{ConnectionId, outbox::Outbox};
+use crate::{ConnectionId, outbox::Outbox, rate_limiter::RateLimiter};
 
 /// Leaves half of a gigabit link to the log and the checkpoints.
-const BYTES_PER_SECOND: f64 = 60e6;
+const BYTES_PER_SECOND: u32 = 60_000_000;
 /// What a message costs the leader besides its payload, in bytes of the budget.
 const MESSAGE_COST_BYTES: usize = 6000;
-const BURST_DURATION: Duration = Duration::from_millis(50);
-const MAX_DIFFERENCE_COUNT: usize = 64;
 /// A larger update does not fit into a frame, and is not sent. The vector only guides heuristics.
 const MAX_UPDATE_BYTES: usize = 60 << 20;
 
 #[derive(Default)]
 pub(super) struct VectorFeed {
     latest: Option<EncodedVector>,
-    /// Consecutive differences up to `latest`, each with the objective of its base.
-    differences: VecDeque<(f64, Bytes)>,
+    history: VectorHistory,
     is_encoding: bool,
     /// The objective that each requester holds.
     requests: BTreeMap<ConnectionId, Option<f64>>,
@@ -36,8 +31,7 @@ pub(super) struct VectorFeed {
     queue: VecDeque<ConnectionId>,
     /// The requesters that already hold `latest`, or for which it is too large.
     parked: Vec<ConnectionId>,
-    /// The time at which the budget has paid for all bytes sent.
-    paid_at: Duration,
+    limiter: RateLimiter<BYTES_PER_SECOND>,
 }
 
 impl VectorFeed {
@@ -65,15 +59,14 @@ impl VectorFeed {
 
     pub fn set_vector(&mut self, vector: EncodedVector) {
         self.is_encoding = false;
-        match self.latest.as_ref().zip(vector.difference.clone()) {
-            Some((base, difference)) => self.differences.push_back((base.objective, difference)),
-            None => self.differences.clear(),
-        }
-        while self.differences.len() > MAX_DIFFERENCE_COUNT
-            || count_bytes(self.differences.iter()) > vector.complete.len()
-        {
-            self.differences.pop_front();
-        }
+        let encoding = match self.latest.as_ref().zip(vector.difference.clone()) {
+            Some((base, difference)) => VectorEncoding::Differences {
+                base_objective: base.objective,
+                differences: vec![difference],
+            },
+            None => VectorEncoding::Complete(vector.complete.clone()),
+        };
+        self.history.record_encoding(encoding, vector.complete.len());
         self.latest = Some(vector);
         self.queue.extend(self.parked.drain(..));
     }
@@ -90,15 +83,9 @@ impl VectorFeed {
                 self.parked.push(connection);
                 continue;
             }
-            let missing =
-                self.differences.iter().skip_while(|(base, _)| Some(*base) != held_objective);
-            let (byte_count, encoding) = match count_bytes(missing.clone()) {
-                0 => (latest.complete.len(), VectorEncoding::Complete(latest.complete.clone())),
-                byte_count => {
-                    let differences = missing.map(|(_, bytes)| bytes.clone()).collect();
-                    (byte_count, VectorEncoding::Differences(differences))
-                }
-            };
+            let encoding = (self.history.find_differences(held_objective))
+                .unwrap_or_else(|| VectorEncoding::Complete(latest.complete.clone()));
+            let byte_count = encoding.count_bytes();
             if byte_count > MAX_UPDATE_BYTES {
                 self.parked.push(connection);
                 continue;
@@ -107,8 +94,7 @@ impl VectorFeed {
             let EncodedVector { objective, column_count, .. } = *latest;
             let update = SharingUpdate::Vector(VectorUpdate { objective, column_count, encoding });
             outbox.send_message(connection, ToWorker::Sharing(update));
-            let cost = (byte_count + MESSAGE_COST_BYTES) as f64 / BYTES_PER_SECOND;
-            self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(cost);
+            self.limiter.record_bytes(byte_count + MESSAGE_COST_BYTES, now);
             sent_bytes += byte_count as u64;
         }
         sent_bytes
@@ -116,12 +102,8 @@ impl VectorFeed {
 
     pub fn poll_timeout(&self) -> Option<Duration> {
         (self.latest.is_some() && !self.is_encoding && !self.queue.is_empty())
-            .then(|| self.paid_at.saturating_sub(BURST_DURATION))
+            .then(|| self.limiter.get_next_send_time())
     }
-}
-
-fn count_bytes<'a>(differences: impl Iterator<Item = &'a (f64, Bytes)>) -> usize {
-    differences.map(|(_, bytes)| bytes.len()).sum()
 }
 
 #[cfg(test)]
@@ -156,8 +138,9 @@ mod tests {
         for (index, held) in (0..).zip([Some(7.0), Some(9.0), Some(6.5), None, Some(5.0)]) {
             feed.add_request(ConnectionId(index), held);
         }
-        let list_differences = |versions: &[u8]| {
-            VectorEncoding::Differences(versions.chunks(1).map(Bytes::copy_from_slice).collect())
+        let list_differences = |versions: &[u8]| VectorEncoding::Differences {
+            base_objective: f64::from(versions[0] + 1),
+            differences: versions.chunks(1).map(Bytes::copy_from_slice).collect(),
         };
         let mut expected = vec![VectorEncoding::Complete(vec![5; 3].into()); 4];
         expected[0] = list_differences(&[6, 5]);

@@ -4,7 +4,9 @@
 mod checkpoints;
 mod demand;
 mod findings;
+mod routing;
 mod sharing;
+mod vectors;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -12,8 +14,8 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_ledger::{BlobHash, Conflict, WorkerId};
 use shunter_protocol::{
-    CheckpointReport, Heaviness, JobDescription, Pacing, Resumption, SharingReport, TaskMessage,
-    ToCoordinator, ToWorker,
+    CheckpointReport, Heaviness, JobDescription, Pacing, Resumption, SharingReport, ToCoordinator,
+    ToWorker,
 };
 use shunter_task::JobEvent;
 use shunter_tree::{Branch, Leaf, LeafId, Statistics};
@@ -306,7 +308,7 @@ impl<S: Search> Session<S> {
                 self.gap_sequence = Some(self.next_sequence);
             }
             SearchEvent::Task(JobEvent::SendMessage { kind, recipient, payload }) => {
-                self.queue_task_message(TaskMessage { kind, peer: recipient, payload });
+                self.send_task_message(kind, recipient, payload);
             }
             SearchEvent::Task(JobEvent::RestartTree) => {
                 self.send_sharing_report(SharingReport::RestartTree)

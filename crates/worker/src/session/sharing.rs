@@ -1,68 +1,72 @@
-//! Keeps the committed incumbent's vector current, and connects the task sources to their team.
+//! Connects the task sources to their team: statuses, task messages and the incumbent's vector.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
-use shunter_model::{DecodeError, decode_solution, decode_solution_difference};
+use bytes::Bytes;
 use shunter_policy::{Recipient, TaskKind, get_batch_interval, get_report_interval};
 use shunter_protocol::{
-    SharingReport, SharingUpdate, TaskMessage, Team, ToCoordinator, VectorEncoding, VectorUpdate,
+    PeerId, PeerMessage, PeerTraffic, SharingReport, SharingUpdate, TaskMessage, Team,
+    ToCoordinator, VectorUpdate,
 };
-use shunter_task::{Message, PublishedState};
+use shunter_task::{Job, Message, PublishedState};
 use tokio::time::Instant;
 
-use super::Session;
-use crate::Search;
+use super::{
+    Session,
+    routing::{Hop, Router},
+    vectors::{VectorReplica, VectorSource},
+};
+use crate::{Search, peers::LinkEvent};
 
 /// A stale vector makes a member's moves conflict. Other searches only guide heuristics with it.
 const MEMBER_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
-/// Further task messages are dropped, so that a batch fits into a frame.
-const MAX_BATCH_BYTES: usize = 8 << 20;
+/// A batch for the leader ends with the message that reaches this size.
+const BATCH_BYTES: usize = 1 << 20;
 
 pub(super) struct SharingState {
-    /// The latest committed solution whose values have arrived.
-    vector: Option<(f64, Arc<[f64]>)>,
-    /// `None` while a request stands.
-    request_at: Option<Instant>,
+    vectors: VectorReplica,
+    /// `None` until the leader of this connection has sent a topology.
+    router: Option<Router>,
     is_member: bool,
     process_count: usize,
     status_at: Instant,
-    batch: Vec<TaskMessage<Recipient>>,
-    batch_byte_count: usize,
+    /// The messages of this process that wait for `router`.
+    unrouted_messages: Vec<(TaskKind, Recipient, Bytes)>,
+    peer_messages: VecDeque<(PeerId, PeerMessage)>,
+    relay_queue: VecDeque<TaskMessage>,
+    is_batch_unacknowledged: bool,
     next_batch_at: Instant,
+    /// Since the last status.
+    traffic: PeerTraffic,
 }
 
 impl SharingState {
     pub fn new(now: Instant) -> Self {
         Self {
-            vector: None,
-            request_at: Some(now),
+            vectors: VectorReplica::new(now),
+            router: None,
             is_member: false,
             process_count: 1,
             status_at: now,
-            batch: Vec::new(),
-            batch_byte_count: 0,
+            unrouted_messages: Vec::new(),
+            peer_messages: VecDeque::new(),
+            relay_queue: VecDeque::new(),
+            is_batch_unacknowledged: false,
             next_batch_at: now,
+            traffic: PeerTraffic::default(),
         }
     }
 
+    /// Discards the queued messages, because a new connection has other process indices.
     pub fn reset_connection(&mut self, now: Instant) {
-        *self = Self { vector: self.vector.take(), ..Self::new(now) };
+        self.vectors = std::mem::replace(self, Self::new(now)).vectors;
+        self.vectors.reset_requests(now);
     }
 
-    fn get_held_objective(&self) -> Option<f64> {
-        self.vector.as_ref().map(|(objective, _)| *objective)
-    }
-
-    fn decode_vector(&self, update: &VectorUpdate) -> Result<Vec<f64>, DecodeError> {
-        match (&update.encoding, &self.vector) {
-            (VectorEncoding::Complete(bytes), _) => decode_solution(bytes, update.column_count),
-            (VectorEncoding::Differences(differences), Some((_, base))) => (differences.iter())
-                .try_fold(base.to_vec(), |base, bytes| decode_solution_difference(bytes, base)),
-            (VectorEncoding::Differences(_), None) => {
-                Err(DecodeError("received a difference without its base".into()))
-            }
-        }
+    fn apply_vector_update(&mut self, update: VectorUpdate, now: Instant) {
+        let interval = if self.is_member { MEMBER_REQUEST_INTERVAL } else { REQUEST_INTERVAL };
+        self.vectors.apply_update(update, now + interval);
     }
 }
 
@@ -70,22 +74,49 @@ impl<S: Search> Session<S> {
     pub(super) fn handle_sharing_update(&mut self, update: SharingUpdate, now: Instant) {
         match update {
             SharingUpdate::Team(team) => self.set_team(&team),
+            SharingUpdate::Topology(topology) => {
+                self.sharing.router.get_or_insert_default().set_topology(*topology)
+            }
             SharingUpdate::EvaluateCertificate(_) | SharingUpdate::ReleaseCertificate(_) => {}
             SharingUpdate::Messages(messages) => {
-                let Some(job) = self.search.get_job() else { return };
-                for TaskMessage { kind, peer: sender_index, payload } in messages {
-                    job.deliver_message(kind, Message { sender_index, payload });
+                messages.iter().for_each(|message| self.deliver_message(message))
+            }
+            SharingUpdate::BatchRelayed => self.sharing.is_batch_unacknowledged = false,
+            SharingUpdate::Vector(update) => self.sharing.apply_vector_update(update, now),
+        }
+    }
+
+    pub fn handle_link_event(&mut self, peer: PeerId, event: LinkEvent, now: Instant) {
+        let Some(router) = &mut self.sharing.router else { return };
+        match event {
+            LinkEvent::Opened => router.set_link_state(peer, true),
+            LinkEvent::Closed { is_timeout } => {
+                router.set_link_state(peer, false);
+                if is_timeout {
+                    self.send_sharing_report(SharingReport::LinkFailed(peer));
                 }
             }
-            SharingUpdate::Vector(update) => {
-                let values = self.sharing.decode_vector(&update).ok().map(Arc::from);
-                self.sharing.vector = values.clone().map(|values| (update.objective, values));
-                let is_member = self.sharing.is_member;
-                self.sharing.request_at =
-                    Some(now + if is_member { MEMBER_REQUEST_INTERVAL } else { REQUEST_INTERVAL });
-                self.set_incumbent(update.objective, values);
+            LinkEvent::Unsent(message) => self.sharing.relay_queue.push_back(message),
+            LinkEvent::Received(PeerMessage::Task(mut message)) => {
+                message.sender_index = message.sender_index.or(router.get_process_index(peer));
+                message.hop_count = message.hop_count.saturating_add(1);
+                if message.sender_index.is_some() {
+                    self.forward_message(&message);
+                }
             }
+            LinkEvent::Received(PeerMessage::RequestVector { held_objective }) => {
+                self.sharing.vectors.add_peer_request(peer, held_objective)
+            }
+            // The requests of the head set the pace.
+            LinkEvent::Received(PeerMessage::Vector(update)) => {
+                self.sharing.vectors.apply_update(update, now)
+            }
+            LinkEvent::Received(PeerMessage::Heartbeat) => {}
         }
+    }
+
+    pub fn poll_peer_message(&mut self) -> Option<(PeerId, PeerMessage)> {
+        self.sharing.peer_messages.pop_front()
     }
 
     pub fn get_search(&self) -> &S {
@@ -95,6 +126,9 @@ impl<S: Search> Session<S> {
     pub fn set_team(&mut self, team: &Team) {
         self.sharing.process_count = team.assignment.process_count;
         self.search.set_team(team);
+        for (kind, recipient, payload) in std::mem::take(&mut self.sharing.unrouted_messages) {
+            self.send_task_message(kind, recipient, payload);
+        }
     }
 
     pub fn import_root_state(&self, kind: TaskKind, state: PublishedState) {
@@ -103,34 +137,101 @@ impl<S: Search> Session<S> {
         }
     }
 
-    pub(super) fn queue_task_message(&mut self, message: TaskMessage<Recipient>) {
-        let byte_count = self.sharing.batch_byte_count + message.payload.len();
-        if self.is_connected && byte_count <= MAX_BATCH_BYTES {
-            self.sharing.batch_byte_count = byte_count;
-            self.sharing.batch.push(message);
+    pub(super) fn send_task_message(
+        &mut self,
+        kind: TaskKind,
+        recipient: Recipient,
+        payload: Bytes,
+    ) {
+        let Some(Router { topology, .. }) = &self.sharing.router else {
+            return self.sharing.unrouted_messages.push((kind, recipient, payload));
+        };
+        let recipients = match (recipient, topology.combiner_indices[kind]) {
+            (Recipient::Process(index), _) | (Recipient::Combiner, Some(index)) => index..index + 1,
+            (Recipient::Combiner, None) => return,
+            (Recipient::Others, _) => 0..self.sharing.process_count,
+        };
+        self.forward_message(&TaskMessage::new(kind, recipients, payload));
+    }
+
+    fn forward_message(&mut self, message: &TaskMessage) {
+        let Some(router) = &self.sharing.router else { return };
+        for (hop, recipients) in router.route_message(message) {
+            let message = TaskMessage { recipients, ..message.clone() };
+            match hop {
+                Hop::Local => self.deliver_message(&message),
+                Hop::Leader => self.sharing.relay_queue.push_back(message),
+                Hop::Peer(peer) => {
+                    self.sharing.traffic.task_bytes += message.count_bytes() as u64;
+                    self.sharing.peer_messages.push_back((peer, PeerMessage::Task(message)));
+                }
+            }
+        }
+    }
+
+    /// The payload is copied, so that an unread message does not occupy the window of its link.
+    fn deliver_message(&self, message: &TaskMessage) {
+        if let Some((job, sender_index)) = self.search.get_job().zip(message.sender_index) {
+            let payload = Bytes::copy_from_slice(&message.payload);
+            job.deliver_message(message.kind, Message { sender_index, payload });
         }
     }
 
     pub(super) fn send_sharing_reports(&mut self, now: Instant) {
-        if self.get_request_time().is_some_and(|time| now >= time) {
-            self.sharing.request_at = None;
-            let held_objective = self.sharing.get_held_objective();
-            self.send_sharing_report(SharingReport::RequestVector { held_objective });
-        }
+        self.exchange_vectors(now);
         if now >= self.sharing.status_at {
-            let status = self.search.take_member_status();
-            self.sharing.is_member = status.is_some();
-            self.sharing.status_at = now + self.pacing.heartbeat_interval;
-            if let Some(status) = status {
-                self.sharing.status_at = now + get_report_interval(self.sharing.process_count);
-                self.send_sharing_report(SharingReport::Status(status.into()));
-            }
+            self.send_status(now);
         }
-        if !self.sharing.batch.is_empty() && now >= self.sharing.next_batch_at {
+        if self.get_batch_time().is_some_and(|time| now >= time) {
             self.sharing.next_batch_at = now + get_batch_interval(self.sharing.process_count);
-            self.sharing.batch_byte_count = 0;
-            let batch = std::mem::take(&mut self.sharing.batch);
+            self.sharing.is_batch_unacknowledged = true;
+            let (mut batch, mut byte_count) = (Vec::new(), 0);
+            while byte_count < BATCH_BYTES
+                && let Some(message) = self.sharing.relay_queue.pop_front()
+            {
+                byte_count += message.count_bytes();
+                batch.push(message);
+            }
             self.send_sharing_report(SharingReport::Messages(batch));
+        }
+    }
+
+    fn send_status(&mut self, now: Instant) {
+        let status = self.search.take_member_status();
+        self.sharing.is_member = status.is_some();
+        self.sharing.status_at = now + self.pacing.heartbeat_interval;
+        let Some(status) = status else { return };
+        self.sharing.status_at = now + get_report_interval(self.sharing.process_count);
+        self.send_sharing_report(SharingReport::Status(status.into()));
+        let traffic = PeerTraffic {
+            dropped_message_count: self.search.get_job().map_or(0, Job::take_dropped_message_count),
+            ..std::mem::take(&mut self.sharing.traffic)
+        };
+        if traffic != PeerTraffic::default() {
+            self.send_sharing_report(SharingReport::Traffic(traffic));
+        }
+    }
+
+    fn exchange_vectors(&mut self, now: Instant) {
+        if let Some((objective, values)) = self.sharing.vectors.take_vector(self.job.objective) {
+            self.set_incumbent(objective, Some(values));
+        }
+        let (is_behind, needs_vector) = (self.is_vector_behind(), self.needs_vector());
+        let SharingState { vectors, router, peer_messages, traffic, .. } = &mut self.sharing;
+        vectors.answer_peer_requests(|peer, update| {
+            traffic.vector_bytes += update.encoding.count_bytes() as u64;
+            peer_messages.push_back((peer, PeerMessage::Vector(update)));
+        });
+        let (head, held_objective) =
+            (router.as_ref().and_then(Router::find_own_head), vectors.get_held_objective());
+        match needs_vector.then(|| vectors.start_request(head, is_behind, now)).flatten() {
+            Some(VectorSource::Head(peer)) => {
+                peer_messages.push_back((peer, PeerMessage::RequestVector { held_objective }))
+            }
+            Some(VectorSource::Leader) => {
+                self.send_sharing_report(SharingReport::RequestVector { held_objective })
+            }
+            None => {}
         }
     }
 
@@ -141,16 +242,26 @@ impl<S: Search> Session<S> {
     }
 
     pub(super) fn poll_sharing_timeout(&self) -> Option<Instant> {
-        let batch_at = (!self.sharing.batch.is_empty()).then_some(self.sharing.next_batch_at);
-        [self.get_request_time(), batch_at, Some(self.sharing.status_at)]
+        let request_at = self.sharing.vectors.get_request_time().filter(|_| self.needs_vector());
+        [request_at, self.get_batch_time(), Some(self.sharing.status_at)]
             .into_iter()
             .flatten()
             .min()
     }
 
+    fn get_batch_time(&self) -> Option<Instant> {
+        let SharingState { relay_queue, is_batch_unacknowledged, next_batch_at, .. } =
+            &self.sharing;
+        (!relay_queue.is_empty() && !is_batch_unacknowledged).then_some(*next_batch_at)
+    }
+
+    fn is_vector_behind(&self) -> bool {
+        let held_objective = self.sharing.vectors.get_held_objective().unwrap_or(f64::INFINITY);
+        self.job.objective.is_some_and(|committed| committed < held_objective)
+    }
+
     /// A member asks in advance, which saves it a round trip for each incumbent.
-    fn get_request_time(&self) -> Option<Instant> {
-        let is_behind = self.job.objective != self.sharing.get_held_objective();
-        self.sharing.request_at.filter(|_| is_behind || self.sharing.is_member)
+    fn needs_vector(&self) -> bool {
+        self.sharing.is_member || self.is_vector_behind()
     }
 }

@@ -3,7 +3,8 @@
 use futures::future::OptionFuture;
 use rand::Rng;
 use shunter_protocol::{
-    AssumedState, JobDescription, MemoryShortage, SharingUpdate, ToCoordinator, ToWorker,
+    AssumedState, JobDescription, LinkScope, MemoryShortage, PeerId, SharingUpdate, ToCoordinator,
+    ToWorker,
 };
 use shunter_task::{JobEvent as TaskEvent, PublishedState, TaskKind};
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
@@ -15,6 +16,7 @@ use crate::{
     certificates::Certificates,
     job_tasks::{self, TaskResult},
     memory::measure_memory,
+    peers::{LinkEvent, PeerLinks},
     root_states::RootStates,
     session::Session,
 };
@@ -27,6 +29,7 @@ pub(super) struct JobState<S> {
     tasks: JoinSet<TaskResult<S>>,
     root_states: RootStates,
     certificates: Certificates,
+    pub peers: PeerLinks,
     /// Read only once `session` exists.
     events: mpsc::UnboundedReceiver<SearchEvent>,
     pub session: Option<Session<S>>,
@@ -37,6 +40,7 @@ pub(super) enum JobEvent<S> {
     Presolved(Option<ToCoordinator>),
     Task(TaskResult<S>),
     RootState(TaskKind, PublishedState),
+    Link(PeerId, LinkEvent),
 }
 
 impl<B: SearchBackend> Shell<B> {
@@ -45,6 +49,23 @@ impl<B: SearchBackend> Shell<B> {
             (ToWorker::SetPacing(pacing), _) => self.pacing = *pacing,
             (ToWorker::SetObjective(objective), Some(job)) => {
                 job.description.objective = Some(*objective)
+            }
+            (ToWorker::Sharing(SharingUpdate::Topology(topology)), Some(job)) => {
+                let Some(link) = &self.link else { return };
+                let (is_head, link_count) =
+                    (topology.headed_group.is_some(), topology.neighbours.len());
+                tracing::debug!(
+                    topology.epoch,
+                    topology.process_index,
+                    is_head,
+                    link_count,
+                    "topology"
+                );
+                let scope = LinkScope {
+                    leader_boot_id: link.leader_identity.boot_id,
+                    run_id: job.description.run_id,
+                };
+                job.peers.set_neighbours(scope, &topology.neighbours);
             }
             _ => {}
         }
@@ -154,6 +175,7 @@ impl<B: SearchBackend> Shell<B> {
         self.job = Some(JobState {
             certificates: Certificates::new(description.run_id, self.blobs.clone()),
             root_states: RootStates::new(description.run_id, self.blobs.clone()),
+            peers: PeerLinks::new(self.endpoint.clone(), PeerId(self.description.process_id)),
             description,
             known_since,
             presolve_task: None,
@@ -179,6 +201,9 @@ impl<B: SearchBackend> Shell<B> {
             (JobEvent::RootState(kind, state), Some(session)) => {
                 session.import_root_state(kind, state);
                 job.update_team();
+            }
+            (JobEvent::Link(peer, event), Some(session)) => {
+                session.handle_link_event(peer, event, now)
             }
             (JobEvent::Search(event), Some(session)) => {
                 let result = session.handle_search_event(event, now);
@@ -271,6 +296,13 @@ impl<S: Search> JobState<S> {
         }
     }
 
+    pub fn send_peer_messages(&mut self, now: Instant) {
+        while let Some((peer, message)) = self.session.as_mut().and_then(Session::poll_peer_message)
+        {
+            self.peers.send_message(peer, message, now);
+        }
+    }
+
     /// Returns when the next offer may be due.
     pub fn submit_due_offer(&mut self, now: Instant) -> Option<Instant> {
         let session = self.session.as_ref()?;
@@ -299,6 +331,7 @@ impl<S: Search> JobState<S> {
                     let event = result.map_or_else(SearchEvent::Failed, |()| SearchEvent::Task(TaskEvent::BoundOffered));
                     return JobEvent::Search(event);
                 }
+                Some((peer, event)) = self.peers.receive_event() => return JobEvent::Link(peer, event),
                 else => std::future::pending::<()>().await,
             }
         }

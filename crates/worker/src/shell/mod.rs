@@ -26,6 +26,7 @@ use crate::{
     link::{LeaderSearch, Link, Refusals, sleep_until_due},
     members::Members,
     memory::{MemoryGuard, measure_memory},
+    peers::{IncomingLink, serve_peers},
     session::Session,
 };
 use job::{JobEvent, JobState};
@@ -97,8 +98,10 @@ pub async fn run_worker(
     };
     let (message_sender, messages) = mpsc::unbounded_channel();
     let blobs = BlobStore::new(endpoint.clone(), cache, message_sender);
-    let _peer_server = acceptor
-        .map(|acceptor| AbortOnDropHandle::new(tokio::spawn(blobs.clone().serve_peers(acceptor))));
+    let (link_sender, incoming_links) = mpsc::channel(1);
+    let _peer_server = acceptor.map(|acceptor| {
+        AbortOnDropHandle::new(tokio::spawn(serve_peers(acceptor, blobs.clone(), link_sender)))
+    });
     let memory_guard = config
         .memory_limit_bytes
         .map(|limit| MemoryGuard::new(limit, config.thread_count, Instant::now()));
@@ -124,7 +127,7 @@ pub async fn run_worker(
         idle_since: Some(Instant::now()),
         shutdown_limit: None,
     };
-    shell.run_loop(messages, shutdown).await
+    shell.run_loop(messages, incoming_links, shutdown).await
 }
 
 fn choose_peer_address(config: &WorkerConfig, bound_address: &str) -> String {
@@ -139,6 +142,7 @@ impl<B: SearchBackend> Shell<B> {
     async fn run_loop(
         mut self,
         mut messages: mpsc::UnboundedReceiver<ToCoordinator>,
+        mut incoming_links: mpsc::Receiver<IncomingLink>,
         shutdown: CancellationToken,
     ) -> Result<(), WorkerError> {
         let mut shutdown = std::pin::pin!(shutdown.cancelled());
@@ -158,6 +162,11 @@ impl<B: SearchBackend> Shell<B> {
                     self.handle_job_event(event);
                 }
                 Some(message) = messages.recv() => self.send_message(&message),
+                Some(incoming) = incoming_links.recv() => {
+                    if let Some(job) = &self.job {
+                        job.peers.accept_link(incoming);
+                    }
+                }
                 Some(link) = OptionFuture::from(self.leader_search.as_mut()) => match link {
                     Some(link) => self.open_link(link),
                     None => break,
@@ -188,6 +197,7 @@ impl<B: SearchBackend> Shell<B> {
         while let Some(message) = self.get_session().and_then(Session::poll_message) {
             self.send_message(&message);
         }
+        self.job.iter_mut().for_each(|job| job.send_peer_messages(now));
         let link_timeout = self.maintain_link(now);
         if self.suspend_at.take_if(|suspend_at| now >= *suspend_at).is_some() {
             self.idle_since.get_or_insert(now);
@@ -273,6 +283,7 @@ impl<B: SearchBackend> Shell<B> {
         self.last_leader = Some(link.leader_address.clone());
         (self.link, self.leader_search, self.suspend_at) = (Some(link), None, None);
         self.refusals.lock().clear();
+        self.job.iter_mut().for_each(|job| job.peers.close_links());
         self.idle_since.take_if(|_| self.job.is_some());
         let presolving = self.job.as_ref().filter(|job| job.presolve_task.is_some());
         let mut registration = Registration {
