@@ -54,6 +54,7 @@ pub(crate) async fn accept_workers(coordinator: Coordinator) {
 
 async fn serve_connection(coordinator: Coordinator, mut connection: Connection) -> io::Result<()> {
     match timeout(REQUEST_TIMEOUT, connection.reader.receive()).await?? {
+        Request::OpenLink { .. } => Err(io::ErrorKind::Unsupported.into()),
         Request::Join { avoided_address, assumed_state, commit_mark } => {
             let term = wait_for_leader(&coordinator, avoided_address).await;
             let leader = coordinator.get_replica().watch_leadership().borrow().leader.clone();

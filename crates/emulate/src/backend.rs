@@ -25,6 +25,7 @@ use crate::{
     Fault, Monitor, Region, SyntheticTree,
     tasks::{BoundFault, EmulatedTasks, RestartObserver},
     threads::Threads,
+    traffic::{Arrival, ArrivalObserver},
 };
 
 type DecodedModel = (Bytes, Arc<SyntheticTree>);
@@ -40,6 +41,7 @@ pub struct EmulatedBackend {
     pub monitor: Arc<Monitor>,
     /// For checkers. Receives the seed of the tree. Default: does nothing.
     pub on_restart_request: RestartObserver,
+    pub on_arrival: ArrivalObserver,
     latest_tree: Arc<Mutex<Option<DecodedModel>>>,
 }
 
@@ -49,6 +51,9 @@ pub struct EmulatedSearch {
     reschedule: Arc<Notify>,
     _timer_task: AbortOnDropHandle<()>,
     tasks: Option<(Arc<EmulatedTasks>, AbortOnDropHandle<()>)>,
+    monitor: Arc<Monitor>,
+    on_arrival: ArrivalObserver,
+    vector_objective: std::cell::Cell<Option<f64>>,
 }
 
 impl EmulatedBackend {
@@ -59,6 +64,7 @@ impl EmulatedBackend {
             bound_fault: None,
             monitor: Arc::default(),
             on_restart_request: Arc::new(|_| {}),
+            on_arrival: Arc::new(|_| {}),
             latest_tree: Arc::default(),
         }
     }
@@ -118,10 +124,19 @@ impl SearchBackend for EmulatedBackend {
         let task =
             AbortOnDropHandle::new(tokio::spawn(run_timer(threads.clone(), reschedule.clone())));
         let tasks = tasks.map(|tasks| {
-            let task = tokio::spawn(tasks.clone().run_tasks(threads.clone()));
+            let task =
+                tokio::spawn(tasks.clone().run_tasks(threads.clone(), self.on_arrival.clone()));
             (tasks, AbortOnDropHandle::new(task))
         });
-        Ok(EmulatedSearch { threads, reschedule, _timer_task: task, tasks })
+        Ok(EmulatedSearch {
+            threads,
+            reschedule,
+            _timer_task: task,
+            tasks,
+            monitor: self.monitor.clone(),
+            on_arrival: self.on_arrival.clone(),
+            vector_objective: None.into(),
+        })
     }
 }
 
@@ -166,7 +181,15 @@ impl Search for EmulatedSearch {
         Instant::now() >= self.threads.lock().root_ends_at
     }
 
-    fn set_incumbent(&self, objective: f64, _: Option<Arc<[f64]>>) {
+    fn set_incumbent(&self, objective: f64, values: Option<Arc<[f64]>>) {
+        if let Some(values) = values {
+            let tree = self.threads.lock().tree.clone();
+            let is_intact =
+                tree.iter_values(values[0] as u64, objective).eq(values.iter().copied());
+            assert!(is_intact, "the vector with objective {objective} has wrong values");
+            self.monitor.record_vector(self.vector_objective.replace(Some(objective)), objective);
+            (self.on_arrival)(Arrival::Vector);
+        }
         let cutoff = self.update_threads(|threads| {
             threads.set_objective(objective);
             threads.cutoff_rule.get_cutoff(Some(objective))

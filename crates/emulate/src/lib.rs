@@ -12,10 +12,12 @@ mod fixings;
 mod monitor;
 mod tasks;
 mod threads;
+mod traffic;
 mod tree;
 mod walk;
 
 pub use backend::{EmulatedBackend, EmulatedSearch};
 pub use monitor::Monitor;
 pub use tasks::BoundFault;
+pub use traffic::Arrival;
 pub use tree::{Fault, Region, SyntheticTree, TreeParameters};

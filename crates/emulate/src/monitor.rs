@@ -22,6 +22,7 @@ pub struct Monitor {
     /// When each injected objective was discovered.
     discoveries: Mutex<BTreeMap<u64, Instant>>,
     latencies: Mutex<Vec<Duration>>,
+    vector_latencies: Mutex<Vec<Duration>>,
 }
 
 impl Monitor {
@@ -56,10 +57,28 @@ impl Monitor {
         std::mem::take(&mut self.latencies.lock())
     }
 
+    /// As [`Self::take_latencies`], until the search also had the values.
+    pub fn take_vector_latencies(&self) -> Vec<Duration> {
+        std::mem::take(&mut self.vector_latencies.lock())
+    }
+
     pub(crate) fn record_improvement(&self, previous: Option<f64>, objective: f64) {
+        self.record_latencies(&self.latencies, previous, objective);
+    }
+
+    pub(crate) fn record_vector(&self, previous: Option<f64>, objective: f64) {
+        self.record_latencies(&self.vector_latencies, previous, objective);
+    }
+
+    fn record_latencies(
+        &self,
+        latencies: &Mutex<Vec<Duration>>,
+        previous: Option<f64>,
+        objective: f64,
+    ) {
         let range = objective as u64..previous.map_or(u64::MAX, |previous| previous as u64);
         let discoveries = self.discoveries.lock();
-        self.latencies.lock().extend(discoveries.range(range).map(|(_, time)| time.elapsed()));
+        latencies.lock().extend(discoveries.range(range).map(|(_, time)| time.elapsed()));
     }
 
     pub(crate) fn register_search(&self, search: &Arc<Mutex<Threads>>) {

@@ -12,11 +12,17 @@ use shunter_task::{BoundOffer, Job};
 use shunter_worker::{CertificateEvaluator, SearchEvent, SearchSetup};
 use tokio::time::sleep;
 
-use crate::{Region, fixings::exchange_fixings, threads::Threads};
+use crate::{
+    Region,
+    fixings::exchange_fixings,
+    threads::Threads,
+    traffic::{ArrivalObserver, Traffic},
+};
 
 const TASK_DURATION: Duration = Duration::from_millis(200);
 /// The bound after `n` rounds is this distance, divided by `n`, below the optimum.
 const FIRST_ROUND_SLACK: f64 = 50_000.0;
+const FULL_SIZE_STEPS_PER_ROUND: u64 = 50;
 const RESTART_PROBABILITY: f64 = 0.1;
 const BOUND_ERROR: f64 = 2.0 * FIRST_ROUND_SLACK;
 
@@ -72,18 +78,27 @@ impl EmulatedTasks {
         Box::new(move |certificate| f64::from_bits(decode_number(certificate)) + error)
     }
 
-    pub async fn run_tasks(self: Arc<Self>, threads: Arc<Mutex<Threads>>) {
+    pub async fn run_tasks(
+        self: Arc<Self>,
+        threads: Arc<Mutex<Threads>>,
+        on_arrival: ArrivalObserver,
+    ) {
         let (tree, job) = (threads.lock().tree.clone(), &self.job);
         let mut random = Xoshiro256PlusPlus::seed_from_u64(self.seed);
         let (mut round_count, mut has_restarted) = (0, false);
-        loop {
+        // A full-size root has slow rounds, and its bound leaves room for injected solutions.
+        let (steps_per_round, max_bound) = match tree.parameters.traffic_scale {
+            Some(_) => (FULL_SIZE_STEPS_PER_ROUND, tree.get_optimum() - FIRST_ROUND_SLACK),
+            None => (1, tree.get_optimum()),
+        };
+        for step_index in 0.. {
             sleep(TASK_DURATION.div_f64(self.speed)).await;
             let is_combiner = job.get_assignment().is_combiner;
-            if is_combiner[TaskKind::Relax] {
+            if is_combiner[TaskKind::Relax] && step_index % steps_per_round == 0 {
                 let state = job.get_state(TaskKind::Relax);
                 round_count =
                     1 + state.map_or(0, |state| decode_number(&state.payload)).max(round_count);
-                let bound = tree.get_optimum() - FIRST_ROUND_SLACK / round_count as f64;
+                let bound = max_bound - FIRST_ROUND_SLACK / round_count as f64;
                 let is_corrupt = self.bound_fault == Some(BoundFault::HighClaims);
                 let claim = if is_corrupt { bound + BOUND_ERROR } else { bound };
                 job.queue_offer(BoundOffer::new(claim, move || {
@@ -93,7 +108,11 @@ impl EmulatedTasks {
                 job.publish_state(TaskKind::Relax, bound, payload.into());
             }
             let point = random.random_range(0..tree.parameters.point_count);
-            exchange_fixings(job, &mut threads.lock(), point);
+            match tree.parameters.traffic_scale {
+                Some(scale) => Traffic { job, scale, on_arrival: &on_arrival }.exchange_messages(step_index, &mut random),
+                // They end a job within seconds of its optimal solution.
+                None => exchange_fixings(job, &mut threads.lock(), point),
+            }
             let payload = point.to_le_bytes().to_vec().into();
             job.send_message(TaskKind::Improve, Recipient::Combiner, payload);
             for message in job.take_messages(TaskKind::Improve) {

@@ -180,7 +180,7 @@ impl Threads {
 
     pub fn record_solution(&mut self, point: u64, objective: f64) {
         if self.cutoff_rule.admits_objective(objective) && self.set_objective(objective) {
-            let values = Arc::new([point as f64, objective]);
+            let values = self.tree.iter_values(point, objective).collect();
             self.send_event(SearchEvent::Solution { objective, values });
         }
     }

@@ -52,6 +52,10 @@ pub struct TreeParameters {
     pub presolved_bytes: usize,
     /// Whether the workers also emulate the tasks of a large model.
     pub has_tasks: bool,
+    /// With tasks, the workers also exchange the messages of a full-size model, at this multiple of their sizes.
+    pub traffic_scale: Option<f64>,
+    /// Columns without cost, which lengthen the vectors. Each unit of the objective changes 1% of them.
+    pub extra_column_count: usize,
     pub fault: Option<Fault>,
 }
 
@@ -69,6 +73,8 @@ impl TreeParameters {
             gated_fraction: 0.0,
             presolved_bytes: 64,
             has_tasks: false,
+            traffic_scale: None,
+            extra_column_count: 0,
             fault: None,
         }
     }
@@ -125,14 +131,29 @@ impl SyntheticTree {
         let mut builder = ProblemBuilder::default();
         builder.add_column(0.0, 0.0, (self.parameters.point_count - 1) as f64, true);
         builder.add_column(1.0, 0.0, WORST_OBJECTIVE, true);
+        let extra_indices = 0..self.parameters.extra_column_count;
+        extra_indices
+            .clone()
+            .for_each(|_| _ = builder.add_column(0.0, 0.0, WORST_OBJECTIVE, false));
+        let extra_names = extra_indices.map(|index| format!("extra{index}"));
         let model = Model {
             name: serde_json::to_string(&self.parameters).expect("the parameters are plain data"),
             sense: Sense::Minimize,
             problem: builder.build(),
-            column_names: vec!["point".into(), "objective".into()],
+            column_names: ["point".into(), "objective".into()]
+                .into_iter()
+                .chain(extra_names)
+                .collect(),
             row_names: Vec::new(),
         };
         model.encode_blob()
+    }
+
+    pub(crate) fn iter_values(&self, point: u64, objective: f64) -> impl Iterator<Item = f64> {
+        let get_extra_value = move |index| ((objective as usize + index) / 100) as f64 + 0.5;
+        [point as f64, objective]
+            .into_iter()
+            .chain((0..self.parameters.extra_column_count).map(get_extra_value))
     }
 
     pub(crate) fn decode_model(blob: bytes::Bytes) -> Result<Self, String> {

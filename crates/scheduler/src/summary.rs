@@ -94,7 +94,7 @@ pub struct SchedulerMetrics {
     /// Errors, wrong results, failed downloads, and crashes during a job.
     pub worker_failure_count: u64,
     pub relayed_task_bytes: u64,
-    /// Messages between tasks that exceeded the budget of the relay.
+    /// Messages between tasks that exceeded the limit of a queue in a worker.
     pub dropped_task_message_count: u64,
     /// Incumbent vectors and their differences, sent to workers.
     pub sent_vector_bytes: u64,

@@ -60,6 +60,10 @@ pub fn create_member(id: HostId) -> Member {
 impl Cluster {
     pub fn new(context: Context) -> Self {
         let initial_size = if context.draw_bool(0.7) { 3 } else { 5 };
+        Self::with_size(context, initial_size)
+    }
+
+    pub fn with_size(context: Context, initial_size: u64) -> Self {
         let members: BTreeSet<_> = (1..=initial_size).collect();
         let state = ClusterState { unrecovered: members.clone(), members, ..Default::default() };
         let compaction_bytes = 1 << context.draw_number(10..20);

@@ -12,6 +12,7 @@ mod cluster;
 mod context;
 mod disk;
 mod faults;
+mod groups_scenario;
 mod history_scenario;
 mod instance;
 mod ledger_checker;
@@ -35,12 +36,15 @@ pub enum Scenario {
     Solve,
     /// Replication through bootstraps, overrides, restores and resizes, with old disks.
     History,
+    /// Up to three groups of workers that exchange task messages while their heads fail.
+    Groups,
 }
 
 pub fn run_simulation(scenario: Scenario, seed: u64) -> Outcome {
     match scenario {
         Scenario::Log => scenario::run_scenario::<log_workload::LogWorkload>(seed),
         Scenario::Solve => scenario::run_scenario::<solve_workload::SolveWorkload>(seed),
+        Scenario::Groups => groups_scenario::run_scenario(seed),
         Scenario::History => history_scenario::run_scenario(seed),
     }
 }

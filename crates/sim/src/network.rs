@@ -94,6 +94,16 @@ impl SimulatedNetwork {
         self.state.lock().blocked_links = links;
     }
 
+    /// Returns the accepting host of each open or recent connection.
+    pub fn list_server_hosts(&self) -> Vec<HostId> {
+        self.state
+            .lock()
+            .connections
+            .iter()
+            .filter_map(|record| parse_host(&record.address))
+            .collect()
+    }
+
     /// Resets one direction of a random connection. The other end learns of it when this one closes.
     pub fn reset_connection(&self) {
         let state = self.state.lock();

@@ -47,6 +47,11 @@ fn history_scenario_has_no_violation() {
 }
 
 #[test]
+fn groups_scenario_has_no_violation() {
+    assert_no_violation(Scenario::Groups, 6);
+}
+
+#[test]
 fn seed_replays_exactly_on_any_thread() {
     for &scenario in Scenario::value_variants() {
         let outcomes: Vec<_> = (100..105).map(|seed| run_simulation(scenario, seed)).collect();

@@ -24,8 +24,21 @@ enum Event {
     KillWorkers,
     /// 100 improvements, 10 ms apart, each on another worker.
     SolutionBurst,
+    /// 100 improvements, 100 ms apart. Every 20th changes all columns, and the others 1% of them.
+    Schedules,
     /// Kills and restarts all replicas.
     RestartReplicas,
+}
+
+impl Event {
+    /// Returns how far the first `solution_count` solutions of this event lower the objective.
+    fn get_gain(self, solution_count: u64) -> u64 {
+        match self {
+            Self::SolutionBurst => solution_count,
+            Self::Schedules => solution_count + solution_count / 20 * 100,
+            _ => 0,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum, Serialize, Deserialize)]
@@ -58,9 +71,12 @@ struct Arguments {
     /// The size of the presolved model.
     #[arg(long, default_value_t = 64)]
     model_bytes: usize,
-    /// Workers serve blobs to each other.
+    /// Workers listen, so they serve blobs to each other and form groups.
     #[arg(long)]
     peer_blobs: bool,
+    /// Workers exchange the task messages of a full-size model, and its vectors of 250 KB.
+    #[arg(long)]
+    tasks: bool,
     /// The job starts with this many open nodes in the ledger.
     #[arg(long, default_value_t = 0)]
     open_nodes: usize,
@@ -99,7 +115,14 @@ impl Arguments {
             root_time: Duration::from_secs_f64(self.root_seconds),
             gated_fraction: self.gated_fraction,
             presolved_bytes: self.model_bytes,
-            solution_count: if self.events.contains(&Event::SolutionBurst) { 0 } else { 20 },
+            solution_count: if self.events.iter().any(|event| event.get_gain(1) > 0) {
+                0
+            } else {
+                20
+            },
+            has_tasks: self.tasks,
+            traffic_scale: Some(1.0),
+            extra_column_count: if self.tasks { 25_000 } else { 0 },
             ..shunter_emulate::TreeParameters::new(self.seed, 1 << 20)
         };
         let sample = shunter_emulate::SyntheticTree::new(parameters.clone());

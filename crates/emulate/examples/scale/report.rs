@@ -1,5 +1,7 @@
 //! The figures of a run, from its samples.
 
+use std::time::Duration;
+
 use serde::Serialize;
 use serde_json::{Value, json};
 use shunter_coordinator::SchedulerMetrics;
@@ -33,6 +35,14 @@ impl Sample {
     }
 }
 
+fn summarize_latencies(mut latencies: Vec<Duration>) -> Value {
+    latencies.sort();
+    let get_percentile = |percent: usize| {
+        latencies.get(latencies.len().saturating_sub(1) * percent / 100).map(Duration::as_secs_f64)
+    };
+    json!({ "p50": get_percentile(50), "p99": get_percentile(99), "max": get_percentile(100) })
+}
+
 #[derive(Default, Serialize)]
 pub struct Recording {
     pub samples: Vec<Sample>,
@@ -56,11 +66,6 @@ impl Recording {
         let last_busy = self.samples.iter().rfind(|sample| sample.get_busy_fraction() >= 0.9);
         let end_seconds = self.samples.last().map_or(0.0, |sample| sample.seconds);
         let thread_seconds = job.statistics.thread_seconds;
-        let mut latencies = monitor.take_latencies();
-        latencies.sort();
-        let get_percentile = |percent: usize| {
-            latencies.get(latencies.len() * percent / 100).map(|latency| latency.as_secs_f64())
-        };
         let events: Vec<_> = self
             .events
             .iter()
@@ -83,7 +88,8 @@ impl Recording {
             "leader_peak_megabytes": self.samples.iter().map(|sample| sample.leader_peak_resident_bytes / 1_000_000).max(),
             "max_open_node_count": self.samples.iter().map(|sample| sample.open_node_count).max(),
             "snapshot_bytes_per_open_node": (job.open_node_count > 0).then(|| job.snapshot_bytes as f64 / job.open_node_count as f64),
-            "incumbent_latency_seconds": { "p50": get_percentile(50), "p99": get_percentile(99) },
+            "incumbent_latency_seconds": summarize_latencies(monitor.take_latencies()),
+            "vector_latency_seconds": summarize_latencies(monitor.take_vector_latencies()),
             "events": events,
             "last_leader": status.metrics,
         })

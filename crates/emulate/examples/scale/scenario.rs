@@ -110,12 +110,14 @@ async fn inject_event(
             let survivor_count = cluster.workers.len() * 7 / 10;
             cluster.workers.drain(survivor_count..).for_each(|worker| worker.abort());
         }
-        Event::SolutionBurst => {
+        Event::SolutionBurst | Event::Schedules => {
+            let interval =
+                if event == Event::Schedules { 10 * BURST_INTERVAL } else { BURST_INTERVAL };
             let (monitor, optimum) = (cluster.backend.monitor.clone(), tree.get_optimum() as u64);
             tokio::spawn(async move {
                 for index in 1..=BURST_SIZE {
-                    monitor.inject_solution(index as usize * 7919, optimum - index);
-                    sleep(BURST_INTERVAL).await;
+                    monitor.inject_solution(index as usize * 7919, optimum - event.get_gain(index));
+                    sleep(interval).await;
                 }
             });
         }
@@ -131,8 +133,8 @@ fn check_answer(
     if arguments.time_limit.is_some() && job.status == JobStatus::TimeLimit {
         return Ok(());
     }
-    let has_burst = arguments.events.contains(&Event::SolutionBurst);
-    let objective = Some(tree.get_optimum() - if has_burst { BURST_SIZE as f64 } else { 0.0 });
+    let gain = arguments.events.iter().map(|event| event.get_gain(BURST_SIZE)).max();
+    let objective = Some(tree.get_optimum() - gain.unwrap_or(0) as f64);
     let expected = match arguments.count {
         true => (JobStatus::Counted, objective, tree.parameters.point_count),
         false => (JobStatus::Optimal, objective, 0),

@@ -6,7 +6,6 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use shunter_ledger::JobRecord;
 use shunter_protocol::{SharingUpdate, ToWorker, VectorEncoding, VectorHistory, VectorUpdate};
 
@@ -108,6 +107,8 @@ impl VectorFeed {
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
+
     use super::*;
     use crate::Output;
 

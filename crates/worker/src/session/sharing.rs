@@ -147,6 +147,12 @@ impl<S: Search> Session<S> {
             return self.sharing.unrouted_messages.push((kind, recipient, payload));
         };
         let recipients = match (recipient, topology.combiner_indices[kind]) {
+            // The role has been assigned, and waits for its root state.
+            (Recipient::Combiner, Some(sender_index)) if sender_index == topology.process_index => {
+                let message = TaskMessage::new(kind, 0..0, payload);
+                return self
+                    .deliver_message(&TaskMessage { sender_index: Some(sender_index), ..message });
+            }
             (Recipient::Process(index), _) | (Recipient::Combiner, Some(index)) => index..index + 1,
             (Recipient::Combiner, None) => return,
             (Recipient::Others, _) => 0..self.sharing.process_count,
