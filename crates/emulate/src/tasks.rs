@@ -109,7 +109,8 @@ impl EmulatedTasks {
             }
             let point = random.random_range(0..tree.parameters.point_count);
             match tree.parameters.traffic_scale {
-                Some(scale) => Traffic { job, scale, on_arrival: &on_arrival }.exchange_messages(step_index, &mut random),
+                Some(scale) => Traffic { job, scale, on_arrival: &on_arrival }
+                    .exchange_messages(step_index, &mut random),
                 // They end a job within seconds of its optimal solution.
                 None => exchange_fixings(job, &mut threads.lock(), point),
             }

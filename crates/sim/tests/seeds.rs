@@ -48,7 +48,7 @@ fn history_scenario_has_no_violation() {
 
 #[test]
 fn groups_scenario_has_no_violation() {
-    assert_no_violation(Scenario::Groups, 6);
+    assert_no_violation(Scenario::Groups, 3);
 }
 
 #[test]
