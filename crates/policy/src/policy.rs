@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
-    Assignment, Recipient, Report, TaskKind,
+    Assignment, Report, TaskKind,
     gains::GainTracker,
     get_report_interval,
     roles::{Member, Roles},
@@ -157,15 +157,5 @@ impl<Id: Copy + Ord> Policy<Id> {
 
     pub fn get_combiner(&self, kind: TaskKind) -> Option<Id> {
         self.roles.combiners[kind]
-    }
-
-    /// Returns the processes that a message of `sender` for the source of `kind` goes to.
-    pub fn list_recipients(&self, sender: Id, kind: TaskKind, recipient: Recipient) -> Vec<Id> {
-        let mut ids = self.members.iter().map(|member| member.id);
-        match recipient {
-            Recipient::Combiner => self.get_combiner(kind).into_iter().collect(),
-            Recipient::Process(index) => ids.nth(index).into_iter().collect(),
-            Recipient::Others => ids.filter(|&id| id != sender).collect(),
-        }
     }
 }
