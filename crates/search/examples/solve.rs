@@ -39,6 +39,9 @@ struct Arguments {
     /// A solution file. The search panics at the first step that wrongly excludes it.
     #[arg(long)]
     witness: Option<PathBuf>,
+    /// A solution file, which may be partial or infeasible.
+    #[arg(long)]
+    start: Option<PathBuf>,
 }
 
 fn read_witness(model: &Model, path: &Path) -> anyhow::Result<Witness> {
@@ -77,6 +80,9 @@ fn main() -> anyhow::Result<()> {
     };
     options.settings.witness =
         arguments.witness.map(|path| read_witness(&model, &path)).transpose()?;
+    if let Some(path) = &arguments.start {
+        options.start_solution = Some(model.match_solution(&read_solution(path, &model)?).values);
+    }
     let result = solve(&model.problem, &options);
     let summary = serde_json::json!({
         "status": format!("{:?}", result.status),
