@@ -23,4 +23,4 @@ mod testing;
 pub use dive::{DiveStart, dive_and_repair};
 pub use propagation::{FirstConflict, FixingRule, count_locks, fix_integer_columns};
 pub use source::ConstructionSource;
-pub use start::repair_plan;
+pub use start::find_feasible_point;

@@ -10,15 +10,16 @@ use crate::{
     dive_variants::START_DIVE,
 };
 
-/// Makes `values` feasible at little cost, submits the result and offers it to the population of `job`.
-/// Returns its objective.
-pub fn repair_plan(
+/// Returns a feasible point that chains reach from `values`. `context` has to verify points of `problem`.
+pub fn find_feasible_point(
     context: &mut dyn TaskContext,
-    job: &Job,
     problem: &Problem,
     values: &[f64],
-) -> Option<f64> {
-    Attempt::new(context, job, problem, &ChainStructure::new(problem)).repair_point(values)
+) -> Option<Vec<f64>> {
+    let (job, structure) = (&Job::new(1, true, |_| {}), &ChainStructure::new(problem));
+    Attempt { is_polished: false, ..Attempt::new(context, job, problem, structure) }
+        .repair_point(values)?;
+    Some(job.take_candidates().pop()?.values.to_vec())
 }
 
 impl Attempt<'_> {
@@ -32,6 +33,9 @@ impl Attempt<'_> {
             (self.problem, &self.structure.round_point(self.problem, &plan.values));
         let relaxation = self.capped_problem.unwrap_or(problem);
         let start = DiveStart { relaxation, values, duals: &vec![0.0; problem.row_count()] };
+        if dive.is_none() {
+            self.job.offer_plan(problem.compute_objective(values), values.clone());
+        }
         // Chains are quick and rarely fail, but lose several percent, because they change nothing around
         // the violated rows.
         self.is_polished = false;

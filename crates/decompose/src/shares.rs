@@ -22,10 +22,8 @@ impl Shares {
 
     /// Sets the minimum shares of this process. Returns its threads for the blocks.
     pub fn claim_threads(self, job: &Job) -> usize {
-        // The shares sum to less than 1 at each step.
-        job.set_minimum_share(TaskKind::Decompose, 0.0);
-        job.set_minimum_share(TaskKind::Improve, self.improvement);
-        job.set_minimum_share(TaskKind::Decompose, self.blocks);
+        job.set_minimum_share(TaskKind::Decompose, TaskKind::Improve, self.improvement);
+        job.set_minimum_share(TaskKind::Decompose, TaskKind::Decompose, self.blocks);
         (self.blocks * job.thread_count as f32).round() as usize
     }
 }

@@ -16,6 +16,7 @@ mod methods;
 mod neighbourhood;
 mod population;
 mod region_context;
+mod repair;
 mod restart;
 mod selection;
 mod source;

@@ -178,7 +178,9 @@ impl NeighbourhoodSearch<'_> {
         let create_relaxation = || GuidedRelaxation::new(subproblem, point, self.selector.guide);
         let values = match strategy.method {
             Method::Cycle | Method::Annealing => unreachable!("find_move runs these methods"),
-            Method::SubMip => solve_sub_mip(context, subproblem, strategy)?,
+            Method::SubMip => {
+                solve_sub_mip(context, subproblem, strategy.size, strategy.expected_seconds)?
+            }
             Method::Choice(method) => search_choices(context, subproblem, method, effort)?,
             Method::Dive => dive_near_start(context, subproblem, &create_relaxation(), effort)?,
             Method::Alternation => alternate_sides(

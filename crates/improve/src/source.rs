@@ -18,6 +18,7 @@ use crate::{
     lineage::Lineage,
     neighbourhood::NeighbourhoodSearch,
     population::{Population, Update},
+    repair::PlanRepair,
     selection::Selector,
     strategy::StrategyTable,
 };
@@ -37,6 +38,7 @@ pub struct ImproveSource {
     /// The bits of the objective of an incumbent that is infeasible in the presolved problem.
     unusable_objective: AtomicU64,
     attempts: RunningAttempts,
+    repair: PlanRepair,
 }
 
 impl ImproveSource {
@@ -45,6 +47,7 @@ impl ImproveSource {
         let problem = clear_cutoff_rows(problem);
         let structure = RowStructure::new(&problem);
         Self {
+            repair: PlanRepair::new(&problem, job.clone()),
             problem,
             job,
             main: ArcSwapOption::empty(),
@@ -155,10 +158,13 @@ impl TaskSource for ImproveSource {
                 || objective.to_bits() != self.unusable_objective.load(Relaxed)
         };
         let has_point = self.job.get_incumbent().is_some_and(|best| is_usable(best.objective));
-        if has_point { self.job.thread_count } else { 0 }
+        if has_point { self.job.thread_count } else { self.repair.get_demand() }
     }
 
     fn run_task(&self, context: &mut dyn TaskContext) {
+        if self.repair.run_task(context) {
+            return;
+        }
         let Some(main) = self.get_main_lineage() else { return };
         self.synchronize_lineage(context, &main);
         let guide = &*self.get_guide();

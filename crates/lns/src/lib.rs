@@ -11,9 +11,11 @@
 //! - The cost of an operation follows the size of the neighbourhood, not that of the model.
 
 mod closure;
+mod corridor;
 mod cutoff_rows;
 mod difference;
 mod elastic;
+mod elastic_rows;
 mod fusion;
 mod guide;
 mod merging;
@@ -27,9 +29,11 @@ mod structure;
 mod subproblem;
 mod trial;
 
+pub use corridor::{Corridor, select_corridor};
 pub use cutoff_rows::clear_cutoff_rows;
 pub use difference::select_difference;
 pub use elastic::VirtualSwitches;
+pub use elastic_rows::{ElasticColumn, ElasticRows};
 pub use fusion::{Fusion, find_fusion_move, rebase_move};
 pub use guide::Guide;
 pub use merging::MoveMerger;

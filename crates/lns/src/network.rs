@@ -4,8 +4,12 @@
 //! Node 0 stands for the missing row of a column that has only one. An arc is *blocked* if that change
 //! alone violates a bound of the column or one of its other rows.
 
-use std::collections::VecDeque;
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+};
 
+use ordered_float::OrderedFloat;
 use rand::{Rng, seq::IndexedRandom};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -55,9 +59,18 @@ impl ResidualNetwork {
         size: usize,
         random: &mut impl Rng,
     ) -> Self {
+        Self::around_row(point, structure, size, structure.node_rows.choose(random).copied())
+    }
+
+    pub(crate) fn around_row(
+        point: &WorkingPoint,
+        structure: &RowStructure,
+        size: usize,
+        first_row: Option<usize>,
+    ) -> Self {
         let problem = &point.problem;
         // For each node from 1 on, its row and the sign of the coefficients of its inflows.
-        let mut nodes = Vec::from_iter(structure.node_rows.choose(random).map(|&row| (row, 1.0)));
+        let mut nodes = Vec::from_iter(first_row.map(|row| (row, 1.0)));
         let mut indices: FxHashMap<_, _> = nodes.iter().map(|&(row, _)| (row, 0)).collect();
         let (mut arcs, mut columns) = (Vec::new(), FxHashSet::default());
         let (mut index, mut entry_count) = (0, 0);
@@ -147,6 +160,38 @@ impl ResidualNetwork {
                 _ if is_out_of_bounds => f64::INFINITY,
                 _ => cost.max(0.0),
             };
+        }
+    }
+
+    /// Returns the columns of the shortest cycle through `first_arc`, on which no other arc gains.
+    pub(crate) fn find_shortest_cycle(&mut self, first_arc: ResidualArc) -> Option<Vec<u32>> {
+        self.labels.fill(f64::INFINITY);
+        self.labels[first_arc.head as usize] = 0.0;
+        self.parent_arcs.fill(NO_ARC);
+        let mut queue = BinaryHeap::from([Reverse((OrderedFloat(0.0), first_arc.head))]);
+        loop {
+            let Reverse((OrderedFloat(label), node)) = queue.pop()?;
+            if node == first_arc.tail {
+                let get_parent = |arc: &ResidualArc| {
+                    self.arcs.get(self.parent_arcs[arc.tail as usize] as usize).copied()
+                };
+                return Some(
+                    std::iter::successors(Some(first_arc), get_parent)
+                        .map(|arc| arc.column)
+                        .collect(),
+                );
+            }
+            for index in self.starts[node as usize]..self.starts[node as usize + 1] {
+                let arc = &self.arcs[index as usize];
+                let (head, label) = (
+                    arc.head as usize,
+                    label + arc.cost.max(0.0) + arc.penalty + MIN_LABEL_DECREASE,
+                );
+                if label < self.labels[head] && arc.column != first_arc.column {
+                    (self.labels[head], self.parent_arcs[head]) = (label, index);
+                    queue.push(Reverse((label.into(), arc.head)));
+                }
+            }
         }
     }
 

@@ -90,6 +90,13 @@ impl RowStructure {
         }
     }
 
+    /// Treats `rows` as links of the whole model, however short they are.
+    pub fn without_rows(mut self, rows: impl Iterator<Item = usize>) -> Self {
+        rows.for_each(|row| (self.class_bits[row], self.is_node[row]) = (0, false));
+        self.node_rows.retain(|&row| self.is_node[row]);
+        self
+    }
+
     /// Returns the sets worth searching: each common class alone, all but one class, and all. Among
     /// three or more classes, the capacity rows alone connect too little.
     pub fn list_class_sets(&self) -> Vec<ClassSet> {

@@ -177,7 +177,7 @@ impl RelaxSource {
         state: &mut SourceState,
     ) {
         let share = if root.get_round_count() < EARLY_ROUND_COUNT { EARLY_SHARE } else { 0.0 };
-        self.job.set_minimum_share(TaskKind::Relax, share);
+        self.job.set_minimum_share(TaskKind::Relax, TaskKind::Relax, share);
         if let Some(objective_limit) = self.find_higher_limit(root) {
             root.raise_objective_limit(objective_limit);
         } else if root.is_separation_due() {

@@ -17,6 +17,8 @@ const MAX_UNSENT_BYTES: usize = 64 << 20;
 /// Beyond these limits the oldest unread entries are dropped.
 const MAX_UNREAD_BYTES: usize = 64 << 20;
 const MAX_CANDIDATE_COUNT: usize = 16;
+/// Minimum shares with a higher sum are scaled down.
+const MAX_CLAIMED_SHARE: f32 = 0.97;
 
 /// An immutable point that passed a verifier.
 #[derive(Clone, Debug)]
@@ -87,7 +89,8 @@ struct Mailbox {
 
 struct JobState {
     assignment: Assignment,
-    minimum_shares: ByKind<f32>,
+    /// By kind, and by the kind of the source that claims it.
+    minimum_shares: ByKind<ByKind<f32>>,
     incumbent: Option<Solution>,
     bound: f64,
     committed_bound: f64,
@@ -95,6 +98,8 @@ struct JobState {
     relaxation: Option<Arc<RootRelaxation>>,
     gap_columns: Arc<[u32]>,
     start: Option<StartPlan>,
+    /// With its objective.
+    plan: Option<(f64, Vec<f64>)>,
     candidates: VecDeque<Solution>,
     mailboxes: ByKind<Mailbox>,
     states: ByKind<Option<PublishedState>>,
@@ -115,8 +120,15 @@ pub struct Job {
 
 /// The side of the task sources.
 impl Job {
+    /// The share of the threads that the repair of a plan gets, until it finds the incumbent better.
+    pub const PLAN_SHARE: f32 = 0.7;
+
     pub fn get_assignment(&self) -> Assignment {
         let JobState { mut assignment, minimum_shares, .. } = *self.state.lock();
+        let minimum_shares =
+            minimum_shares.map(|_, claims| claims.values().fold(0.0, |max, claim| claim.max(max)));
+        let excess = (minimum_shares.values().sum::<f32>() / MAX_CLAIMED_SHARE).max(1.0);
+        let minimum_shares = minimum_shares.map(|_, share| share / excess);
         let mut total_weight: f32 = assignment.weights.values().sum();
         // Each raised weight can push another kind below its share.
         for _ in minimum_shares.values().filter(|&&share| share > 0.0) {
@@ -135,10 +147,10 @@ impl Job {
         assignment
     }
 
-    /// Raises the weight of `kind` in this process to `share` of all weights. The shares sum to less
-    /// than 1. It is for work whose gain comes late or through another kind, so that the policy cannot rate it.
-    pub fn set_minimum_share(&self, kind: TaskKind, share: f32) {
-        self.state.lock().minimum_shares[kind] = share;
+    /// Raises the weight of `kind` in this process to `share` of all weights, and replaces the earlier claim
+    /// of `claimant`. It is for work whose gain comes late or through another kind, so that the policy cannot rate it.
+    pub fn set_minimum_share(&self, claimant: TaskKind, kind: TaskKind, share: f32) {
+        self.state.lock().minimum_shares[kind][claimant] = share;
     }
 
     /// Returns the best solution whose values this process has. Presolve may have removed it, if it
@@ -203,6 +215,24 @@ impl Job {
 
     pub fn take_start(&self) -> Option<StartPlan> {
         self.state.lock().start.take()
+    }
+
+    /// Offers a good point with a few violations to the repair of this process. The one with the lowest
+    /// `objective` waits.
+    pub fn offer_plan(&self, objective: f64, values: Vec<f64>) {
+        self.set_minimum_share(TaskKind::Improve, TaskKind::Improve, Self::PLAN_SHARE);
+        let plan = &mut self.state.lock().plan;
+        if plan.as_ref().is_none_or(|waiting| objective <= waiting.0) {
+            *plan = Some((objective, values));
+        }
+    }
+
+    pub fn has_plan(&self) -> bool {
+        self.state.lock().plan.is_some()
+    }
+
+    pub fn take_plan(&self) -> Option<Vec<f64>> {
+        Some(self.state.lock().plan.take()?.1)
     }
 
     /// Offers a feasible point, better than the incumbent or not, to the population of this process.
@@ -290,6 +320,7 @@ impl Job {
             relaxation: None,
             gap_columns: Arc::default(),
             start: None,
+            plan: None,
             candidates: VecDeque::new(),
             mailboxes: ByKind::default(),
             states: ByKind::default(),
@@ -407,7 +438,7 @@ mod tests {
             ..job.get_assignment()
         });
         let shares = [(TaskKind::Decompose, 0.8), (TaskKind::Relax, 0.1)];
-        shares.into_iter().for_each(|(kind, share)| job.set_minimum_share(kind, share));
+        shares.into_iter().for_each(|(kind, share)| job.set_minimum_share(kind, kind, share));
         let weights = job.get_assignment().weights;
         for (kind, expected) in shares {
             assert!((weights[kind] / weights.values().sum::<f32>() - expected).abs() < 1e-6);

@@ -13,6 +13,8 @@ use super::{
 /// The columns of a budget sum to at least this in the relaxation.
 const MIN_USAGE: f64 = 15.0;
 const MIN_ROW_LENGTH: usize = 8;
+const LONG_ROW_LENGTH: usize = 20;
+const MIN_LONG_ROW_USAGE: f64 = 2.5;
 /// A margin can be infeasible, so a dive may buy it back at this many typical costs a unit.
 const MARGIN_COST: f64 = 100.0;
 
@@ -20,7 +22,7 @@ const MARGIN_COST: f64 = 100.0;
 pub struct Budget {
     pub row: usize,
     /// 1 if the resource is used up as the activity rises, and otherwise -1.
-    sign: f64,
+    pub sign: f64,
     /// In an equation, the column that holds the total, and its coefficient. Its bound is the limit.
     total_column: Option<(usize, f64)>,
     /// The use of the resource in the relaxation, and its mean for one unit of a column.
@@ -29,16 +31,34 @@ pub struct Budget {
 }
 
 pub fn find_budgets(problem: &Problem, values: &[f64]) -> Vec<Budget> {
-    let rows = (0..problem.row_count()).filter(|&row| problem.get_row(row).len() >= MIN_ROW_LENGTH);
-    rows.filter_map(|row| describe_budget(problem, values, row)).collect()
+    (0..problem.row_count())
+        .filter_map(|row| describe_budget(problem, values, row, MIN_USAGE))
+        .collect()
 }
 
-fn describe_budget(problem: &Problem, values: &[f64], row: usize) -> Option<Budget> {
+/// Also returns the long rows of resources that are too small for a margin, such as a fleet of five.
+pub fn find_all_budgets(problem: &Problem, values: &[f64]) -> Vec<Budget> {
+    let describe_row = |row| {
+        let is_long = problem.get_row(row).len() >= LONG_ROW_LENGTH;
+        describe_budget(problem, values, row, if is_long { MIN_LONG_ROW_USAGE } else { MIN_USAGE })
+    };
+    (0..problem.row_count()).filter_map(describe_row).collect()
+}
+
+fn describe_budget(
+    problem: &Problem,
+    values: &[f64],
+    row: usize,
+    min_usage: f64,
+) -> Option<Budget> {
+    if problem.get_row(row).len() < MIN_ROW_LENGTH {
+        return None;
+    }
     let entries = problem.get_row(row).iter();
     let mut singletons = entries.clone().filter(|entry| problem.get_column(entry.0).len() == 1);
     let (sign, total_column) = match (problem.row_lower[row], problem.row_upper[row]) {
         _ if problem.is_narrow_row(row) => {
-            let total = singletons.clone().find(|entry| values[entry.0] >= MIN_USAGE)?;
+            let total = singletons.clone().find(|entry| values[entry.0] >= min_usage)?;
             (-total.1.signum(), Some(total))
         }
         (f64::NEG_INFINITY, _) => (1.0, None),
@@ -58,7 +78,7 @@ fn describe_budget(problem: &Problem, values: &[f64], row: usize) -> Option<Budg
         if sums[0].1 == 0.0 { [sums[1]; 2] } else { sums }
     };
     let budget = Budget { row, sign, total_column, load, unit: load / usage };
-    (usage >= MIN_USAGE && !is_unlimited).then_some(budget)
+    (usage >= min_usage && !is_unlimited).then_some(budget)
 }
 
 impl Budget {

@@ -16,7 +16,9 @@ mod switches;
 use shunter_model::Problem;
 
 pub use self::{
-    margins::find_budgets, penalty::estimate_cost_scale, region::RoundedPoint,
+    margins::{find_all_budgets, find_budgets},
+    penalty::estimate_cost_scale,
+    region::RoundedPoint,
     scaling::estimate_column_magnitudes,
 };
 use self::{phase::PhaseState, region::Restriction};

@@ -7,8 +7,6 @@ use shunter_lns::{Subproblem, get_work_limit};
 use shunter_model::Problem;
 use shunter_task::{SubMip, SubMipEffort, TaskContext};
 
-use crate::strategy::Strategy;
-
 /// Durations have a heavy tail, so an attempt ends at this multiple of the mean of its strategy.
 const MAX_DURATION_RATIO: f64 = 5.0;
 const MIN_EXPECTED_SECONDS: f64 = 0.004;
@@ -19,10 +17,11 @@ const MAX_QUICK_SIZE: usize = 20_000;
 pub(crate) fn solve_sub_mip(
     context: &mut dyn TaskContext,
     subproblem: &Subproblem,
-    strategy: Strategy,
+    size: usize,
+    expected_seconds: f64,
 ) -> Option<Vec<f64>> {
-    let tail_limit = 1e6 * MAX_DURATION_RATIO * strategy.expected_seconds.max(MIN_EXPECTED_SECONDS);
-    let work_limit = (0.5 * get_work_limit(strategy.size)).min(tail_limit);
+    let tail_limit = 1e6 * MAX_DURATION_RATIO * expected_seconds.max(MIN_EXPECTED_SECONDS);
+    let work_limit = (0.5 * get_work_limit(size)).min(tail_limit);
     let start = Some(&subproblem.start_values[..]);
     let result = context
         .solve_sub_mip(&SubMip { start, ..describe_sub_mip(&subproblem.problem, work_limit) });
