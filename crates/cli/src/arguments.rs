@@ -107,7 +107,7 @@ pub enum ClusterCommand {
         #[arg(long, value_name = "FILE")]
         solution: PathBuf,
     },
-    /// Change the limits or the gap of a job, or add a solution
+    /// Change the limits, the gap or the priority of a job, or add a solution
     Update(UpdateArguments),
     /// Continue a stopped job with new limits
     Resume(UpdateArguments),
@@ -266,6 +266,12 @@ pub struct LimitArguments {
     /// Stop at this RFC 3339 time, such as 2030-01-31T18:00:00+01:00
     #[arg(long, value_name = "TIME")]
     pub deadline: Option<Timestamp>,
+    /// The job takes the workers of all jobs with a lower priority. For a new job, the default is 0
+    #[arg(long, value_name = "N", allow_negative_numbers = true)]
+    pub priority: Option<i32>,
+    /// Use at most T threads, and leave the other workers to later jobs
+    #[arg(long, value_name = "T", value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_threads: Option<u32>,
     /// A starting solution. It may be partial, stale or infeasible
     #[arg(long, value_name = "FILE")]
     pub start: Option<PathBuf>,
@@ -379,6 +385,9 @@ pub struct UpdateArguments {
     /// Remove the deadline
     #[arg(long, conflicts_with = "deadline")]
     pub no_deadline: bool,
+    /// Remove the thread limit
+    #[arg(long, conflicts_with = "max_threads")]
+    pub no_max_threads: bool,
 }
 
 #[derive(Args)]

@@ -142,6 +142,8 @@ pub fn build_options(job: &JobArguments) -> JobOptions {
         deadline: job.limits.deadline,
         start_job: job.start_job.clone(),
         replace: job.replace,
+        priority: job.limits.priority.unwrap_or(0),
+        max_threads: job.limits.max_threads,
         cutoff: job.cutoff,
         count: job.count,
         audit: job.audit,
@@ -161,6 +163,9 @@ fn build_update(arguments: &UpdateArguments) -> Result<JobUpdate, ApiError> {
         deadline: limits.deadline,
         remove_time_limit: arguments.no_time_limit,
         remove_deadline: arguments.no_deadline,
+        priority: limits.priority,
+        max_threads: limits.max_threads,
+        remove_max_threads: arguments.no_max_threads,
         ..JobUpdate::default()
     };
     Ok(update.with_start_file(start.as_ref().map(|start| &*start.content)))

@@ -100,7 +100,7 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
             "{error}; repair or empty {data_dir}, then start the replica again"
         )));
     }
-    if coordinator.get_replica().with_state(|state| state.0.get_running_job().is_some()) {
+    if coordinator.get_replica().with_state(|state| state.0.iter_running_jobs().next().is_some()) {
         tokio::time::sleep(STOP_DELAY).await;
     }
     coordinator.shutdown().await;

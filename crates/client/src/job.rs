@@ -45,6 +45,12 @@ pub struct JobOptions {
     /// decimal places of each row.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub feasibility_tolerance: Option<f64>,
+    /// A job takes the workers of all jobs with a lower priority.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub priority: i32,
+    /// The job uses at most this many threads, and leaves the other workers to later jobs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_threads: Option<u32>,
 }
 
 /// A change to a job. An omitted field keeps its value.
@@ -63,6 +69,12 @@ pub struct JobUpdate {
     /// In place of `start`: a solution file that is compressed or not UTF-8, in Base64.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub start_base64: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub priority: Option<i32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_threads: Option<u32>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub remove_max_threads: bool,
 }
 
 impl JobUpdate {
@@ -144,8 +156,8 @@ pub struct ModelSummary {
     pub allowance_names: Vec<String>,
 }
 
-fn is_zero(count: &usize) -> bool {
-    *count == 0
+fn is_zero<T: Default + PartialEq>(number: &T) -> bool {
+    *number == T::default()
 }
 
 /// What became of a starting solution.
@@ -251,6 +263,11 @@ pub struct JobStatus {
     /// Connected worker processes.
     pub worker_count: usize,
     pub thread_count: usize,
+    /// Those of them that this job has now.
+    #[serde(default)]
+    pub assigned_worker_count: usize,
+    #[serde(default)]
+    pub assigned_thread_count: usize,
     /// Thread time in tree search over all connected thread time.
     pub busy_fraction: f64,
     pub thread_seconds: ThreadSeconds,

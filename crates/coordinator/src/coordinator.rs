@@ -1,6 +1,7 @@
 //! The handle through which the API uses a coordinator.
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{Arc, Weak},
     time::{Duration, SystemTime},
@@ -89,9 +90,9 @@ pub(crate) struct Shared {
     /// The inputs of the scheduler, while this replica leads.
     pub term: watch::Sender<Option<term::TermHandle>>,
     pub summary: Mutex<Arc<ClusterSummary>>,
-    /// The scheduler's latest reading, and its time.
+    /// The scheduler's latest reading for each running job, and its time.
     /// A clock that is paused has no time.
-    pub job_clock: Mutex<Option<(JobClock, Option<Instant>)>>,
+    pub job_clocks: Mutex<BTreeMap<JobId, (JobClock, Option<Instant>)>>,
     /// The original problem that solutions were last verified against.
     pub problem: Mutex<Option<(BlobHash, (Problem, Penalties))>>,
     pub served_blobs: ServedBlobs,
@@ -100,6 +101,11 @@ pub(crate) struct Shared {
     blobs: BlobCells<Bytes, CACHED_BLOB_COUNT>,
     changes: watch::Sender<u64>,
     stop: CancellationToken,
+}
+
+fn extrapolate_clock(&(clock, read_at): &(JobClock, Option<Instant>)) -> JobClock {
+    let age_seconds = read_at.map_or(0.0, |time| time.elapsed().min(MAX_CLOCK_AGE).as_secs_f64());
+    JobClock { running_seconds: clock.running_seconds + age_seconds, ..clock }
 }
 
 /// One running coordinator. Clones refer to the same one.
@@ -126,7 +132,7 @@ impl Coordinator {
             wall_clock: config.wall_clock,
             term: watch::Sender::new(None),
             summary: Mutex::default(),
-            job_clock: Mutex::default(),
+            job_clocks: Mutex::default(),
             problem: Mutex::default(),
             served_blobs: ServedBlobs::default(),
             solution_locks: Mutex::default(),
@@ -163,11 +169,14 @@ impl Coordinator {
         run_id: Option<RunId>,
         action: Action,
     ) -> impl Future<Output = Result<Reply, CoordinatorError>> + Send + use<> {
-        let clock = self.read_job_clock();
+        let clocks = match run_id {
+            Some(run_id) => Vec::from_iter(self.read_job_clock(run_id.job_id)),
+            None => self.shared.job_clocks.lock().values().map(extrapolate_clock).collect(),
+        };
         let unix_ms = (self.shared.wall_clock)();
         let version_check = self.read_local(|ledger| ledger.check_cluster_version(&action));
         let append = |run_id, action| {
-            self.replica.propose(Command { unix_ms, clocks: Vec::from_iter(clock), run_id, action })
+            self.replica.propose(Command { unix_ms, clocks: clocks.clone(), run_id, action })
         };
         let commit = self.check_rollback().map(|()| {
             drop(self.find_term_action().map(|action| append(None, action)));
@@ -176,13 +185,9 @@ impl Coordinator {
         async move { Ok(commit??.await??) }
     }
 
-    /// Returns the running time of the running job, which is ahead of the committed one.
-    pub fn read_job_clock(&self) -> Option<JobClock> {
-        self.shared.job_clock.lock().map(|(clock, read_at)| {
-            let age_seconds =
-                read_at.map_or(0.0, |time| time.elapsed().min(MAX_CLOCK_AGE).as_secs_f64());
-            JobClock { running_seconds: clock.running_seconds + age_seconds, ..clock }
-        })
+    /// Returns the running time of a running job, which is ahead of the committed one.
+    pub fn read_job_clock(&self, job_id: JobId) -> Option<JobClock> {
+        self.shared.job_clocks.lock().get(&job_id).map(extrapolate_clock)
     }
 
     /// Whoever commits a solution of `job_id` holds this lock shared, so an exclusive holder sees no

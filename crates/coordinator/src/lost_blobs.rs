@@ -11,9 +11,11 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) async fn fail_jobs_with_lost_blobs(coordinator: Coordinator) {
     let find_lost_blob = |ledger: &Ledger| {
-        let (job, replica) = (ledger.get_running_job()?, coordinator.get_replica());
-        let hash = job.list_blobs().into_iter().find(|hash| !replica.contains_blob(&hash.0))?;
-        Some((job.record.id, hash, hash == job.record.spec.model))
+        let replica = coordinator.get_replica();
+        ledger.iter_running_jobs().find_map(|job| {
+            let hash = job.list_blobs().into_iter().find(|hash| !replica.contains_blob(&hash.0))?;
+            Some((job.record.id, hash, hash == job.record.spec.model))
+        })
     };
     loop {
         sleep(CHECK_INTERVAL).await;

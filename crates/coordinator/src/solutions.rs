@@ -60,7 +60,6 @@ impl Coordinator {
         if offered_objective.is_some_and(|offered| is_bound_undercut(objective, offered)) {
             return Ok(SolutionOutcome::Infeasible(Vec::new()));
         }
-        // The scheduler commits one solution at a time, so waiting would also block the next job.
         let _shared = tokio::select! {
             biased;
             guard = self.get_solution_lock(job_id).read_owned() => guard,

@@ -11,7 +11,7 @@ use std::{
 
 use futures::{
     FutureExt, StreamExt,
-    future::{BoxFuture, OptionFuture},
+    future::BoxFuture,
     stream::{FuturesOrdered, FuturesUnordered},
 };
 use rustc_hash::FxHashMap;
@@ -73,7 +73,7 @@ pub(crate) async fn run_terms(coordinator: Coordinator) {
             Err(error) = Term::run_scheduler(&coordinator) => Some(error),
         };
         coordinator.shared.term.send_replace(None);
-        *coordinator.shared.job_clock.lock() = None;
+        coordinator.shared.job_clocks.lock().clear();
         *coordinator.shared.summary.lock() = Arc::default();
         // The pause lasts as long as the history, and so as this boot.
         if let Err(error) = coordinator.check_rollback() {
@@ -92,15 +92,13 @@ struct Term<'a> {
     started_at: Instant,
     connections: FxHashMap<ConnectionId, mpsc::Sender<ToWorker>>,
     proposals: FuturesOrdered<BoxFuture<'static, Commit>>,
-    solution_commit: Option<BoxFuture<'a, Result<bool, CoordinatorError>>>,
+    solution_commits: FuturesUnordered<BoxFuture<'a, (RunId, Result<bool, CoordinatorError>)>>,
     encodings: FuturesUnordered<BoxFuture<'a, (RunId, Result<EncodedVector, CoordinatorError>)>>,
     /// The inputs of the next step.
     events: Vec<(ConnectionId, WorkerEvent)>,
     commits: Vec<Commit>,
-    solution_verdict: Option<bool>,
+    solution_verdict: Option<(RunId, bool)>,
     summarize_at: Instant,
-    /// The run that the outputs of the last step refer to.
-    run_id: Option<RunId>,
 }
 
 impl<'a> Term<'a> {
@@ -130,11 +128,10 @@ impl<'a> Term<'a> {
             let wake_at = term.started_at + term.scheduler.poll_timeout();
             tokio::select! {
                 biased;
-                Some(result) = OptionFuture::from(term.solution_commit.as_mut()) => {
-                    term.solution_commit = None;
+                Some((run_id, result)) = term.solution_commits.next() => {
                     // The ledger refuses a solution only when its job or level has ended.
                     let has_job_ended = matches!(result, Err(CoordinatorError::Ledger(_)));
-                    term.solution_verdict = Some(has_job_ended || result?);
+                    term.solution_verdict = Some((run_id, has_job_ended || result?));
                 }
                 Some((run_id, result)) = term.encodings.next() => {
                     if !matches!(result, Err(CoordinatorError::Ledger(_))) {
@@ -165,13 +162,12 @@ impl<'a> Term<'a> {
             started_at: now,
             connections: FxHashMap::default(),
             proposals: FuturesOrdered::new(),
-            solution_commit: None,
+            solution_commits: FuturesUnordered::new(),
             encodings: FuturesUnordered::new(),
             events: Vec::new(),
             commits: Vec::new(),
             solution_verdict: None,
             summarize_at: now,
-            run_id: None,
         }
     }
 
@@ -181,7 +177,6 @@ impl<'a> Term<'a> {
         let time = Time { monotonic: now - self.started_at, unix_ms: (shared.wall_clock)() };
         self.coordinator.read_local(|ledger| {
             self.scheduler.advance(time, ledger);
-            self.run_id = ledger.get_running_job().map(|job| job.record.get_run_id());
             self.handle_inputs(ledger)?;
             self.scheduler.advance(time, ledger);
             if now >= self.summarize_at {
@@ -191,22 +186,26 @@ impl<'a> Term<'a> {
             }
             Ok::<_, CoordinatorError>(())
         })?;
-        let previous = shared.job_clock.lock().map(|(clock, _)| clock);
-        *shared.job_clock.lock() = self.scheduler.get_job_clock().map(|clock| {
-            let is_running = previous.is_some_and(|previous| {
-                previous.job_id == clock.job_id && previous.running_seconds < clock.running_seconds
-            });
-            (clock, is_running.then_some(now))
-        });
+        self.publish_clocks(now);
         while let Some(output) = self.scheduler.poll_output() {
             self.execute_output(output);
         }
         Ok(())
     }
 
+    fn publish_clocks(&self, now: Instant) {
+        let mut clocks = self.coordinator.shared.job_clocks.lock();
+        let readings = self.scheduler.iter_job_clocks().map(|clock| {
+            let is_running = (clocks.get(&clock.job_id))
+                .is_some_and(|(previous, _)| previous.running_seconds < clock.running_seconds);
+            (clock.job_id, (clock, is_running.then_some(now)))
+        });
+        *clocks = readings.collect();
+    }
+
     fn handle_inputs(&mut self, ledger: &Ledger) -> Result<(), CoordinatorError> {
-        if let Some(is_feasible) = self.solution_verdict.take() {
-            self.scheduler.handle_solution_result(is_feasible);
+        if let Some((run_id, is_feasible)) = self.solution_verdict.take() {
+            self.scheduler.handle_solution_result(run_id, is_feasible, ledger);
         }
         for commit in self.commits.drain(..) {
             match commit {
@@ -249,7 +248,7 @@ impl<'a> Term<'a> {
                 }
             }
             Output::Close(connection) => _ = self.connections.remove(&connection),
-            Output::Propose(action) => self.propose_action(None, action),
+            Output::Propose(run_id, action) => self.propose_action(run_id, action),
             Output::Refine(run_id, batches) => {
                 self.propose_action(Some(run_id), Action::Refine(run_id.job_id, batches));
             }
@@ -258,8 +257,8 @@ impl<'a> Term<'a> {
                 self.encodings.push(task.map(move |result| (run_id, result)).boxed());
             }
             Output::CommitSolution(run_id, objective, values) => {
-                self.solution_commit =
-                    Some(self.coordinator.commit_offer(run_id, objective, values).boxed());
+                let commit = self.coordinator.commit_offer(run_id, objective, values);
+                self.solution_commits.push(commit.map(move |result| (run_id, result)).boxed());
             }
         }
     }
@@ -267,7 +266,7 @@ impl<'a> Term<'a> {
     fn propose_action(&mut self, run_id: Option<RunId>, action: Action) {
         self.proposals.push_back(
             self.coordinator
-                .propose_in_run(self.run_id, action)
+                .propose_in_run(run_id, action)
                 .map(move |reply| (run_id, reply))
                 .boxed(),
         );

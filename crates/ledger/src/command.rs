@@ -14,7 +14,7 @@ use crate::{
 pub struct Command {
     /// The leader's wall clock. It dates events and enforces deadlines; no proof depends on it.
     pub unix_ms: u64,
-    /// One for each running job.
+    /// Of the running jobs that the command concerns.
     pub clocks: Vec<JobClock>,
     /// The run whose search `action` refers to. The command is refused if the job has switched its
     /// objective level since.
@@ -81,6 +81,8 @@ pub enum Action {
     SwitchLevel(JobId, LevelSwitch),
     /// A solution of the running guide, with the objective of its level.
     CommitGuidedSolution(JobId, Incumbent),
+    /// Runs a queued job beside the first one.
+    StartJob(JobId),
 }
 
 /// New limits for a job.
@@ -92,6 +94,10 @@ pub struct JobChange {
     /// The limit covers the running time of all runs of the job.
     pub time_limit_seconds: LimitChange<f64>,
     pub deadline_unix_ms: LimitChange<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub priority: Option<i32>,
+    #[serde(default)]
+    pub max_thread_count: LimitChange<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -141,6 +141,8 @@ impl Job {
         let options = &mut self.record.spec.options;
         change.time_limit_seconds.update_limit(&mut options.time_limit_seconds);
         change.deadline_unix_ms.update_limit(&mut options.deadline_unix_ms);
+        change.max_thread_count.update_limit(&mut options.max_thread_count);
+        options.priority = change.priority.unwrap_or(options.priority);
         Ok(())
     }
 

@@ -1,4 +1,4 @@
-//! The set of jobs and their queue.
+//! The set of jobs, and the commands that change it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -14,19 +14,22 @@ use crate::{
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Ledger {
-    jobs: BTreeMap<JobId, Job>,
-    /// The active jobs. The first one is running.
-    queue: VecDeque<JobId>,
+    pub(crate) jobs: BTreeMap<JobId, Job>,
+    /// The active jobs, by descending priority.
+    pub(crate) queue: VecDeque<JobId>,
+    /// The running jobs other than the first of `queue`.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) concurrent_ids: BTreeSet<JobId>,
     jobs_by_request_id: BTreeMap<String, JobId>,
     submitted_count: u64,
     #[serde(default)]
     pub commits: CommitLog,
     pub(crate) requests: RequestLog,
     /// The deadlines of the queued jobs, and outdated ones until they pass.
-    deadlines: BTreeSet<(u64, JobId)>,
+    pub(crate) deadlines: BTreeSet<(u64, JobId)>,
     /// The queued jobs that the current command may have ended or given a deadline. Empty between commands.
     #[serde(skip)]
-    changed_ids: Vec<JobId>,
+    pub(crate) changed_ids: Vec<JobId>,
     /// 0 until it is first raised.
     #[serde(default)]
     pub(crate) cluster_version: u32,
@@ -53,21 +56,6 @@ impl Ledger {
 
     pub fn find_job_by_request_id(&self, request_id: &str) -> Option<&Job> {
         self.jobs_by_request_id.get(request_id).map(|id| &self.jobs[id])
-    }
-
-    pub fn get_running_job(&self) -> Option<&Job> {
-        self.iter_queue().next().filter(|job| !job.record.is_unchecked())
-    }
-
-    /// Iterates over the running job and then the queued ones.
-    pub fn iter_queue(&self) -> impl ExactSizeIterator<Item = &Job> {
-        self.queue.iter().map(|id| &self.jobs[id])
-    }
-
-    /// Returns whether a command at `unix_ms` may end a job by its deadline.
-    pub fn has_expired_deadline(&self, unix_ms: u64) -> bool {
-        self.deadlines.first().is_some_and(|&(deadline, _)| deadline <= unix_ms)
-            || self.get_running_job().is_some_and(|job| job.is_past_deadline(unix_ms))
     }
 
     /// Returns whether the job of `run_id` has switched its objective level since that run began.
@@ -142,6 +130,7 @@ impl Ledger {
             }
             Action::RaiseBound(id, bound) => self.get_running_job_mut(id)?.root.commit_bound(bound),
             Action::Tick => {}
+            Action::StartJob(id) => self.start_job(id)?,
             Action::BeginTerm(term_id) => self.commits.begin_term(term_id),
             Action::RecordRollback(rollback) => self.commits.rollback = Some(rollback),
             Action::ArchiveAudit { job, tree_epoch, archive } => {
@@ -225,6 +214,7 @@ impl Ledger {
         if let Some(job) = self.find_repeated_job(&spec.request_id) {
             return job.match_submission(&spec, submission_hash);
         }
+        let replaced_index = replaced_job.and_then(|id| self.find_queue_index(id));
         if let Some(replaced_job) = replaced_job {
             self.cancel_job(replaced_job, unix_ms)?;
         }
@@ -236,12 +226,10 @@ impl Ledger {
         job.record.levels = Levels::new(job.record.spec.model, level_bounds);
         starts.into_iter().for_each(|start| job.add_checked_start(start, unix_ms));
         self.jobs.insert(id, job);
-        // A replacement does not preempt a third job.
-        let running_count =
-            self.iter_queue().take(1).filter(|job| job.record.status == JobStatus::Running).count();
-        let index = if replaced_job.is_some() { running_count } else { self.queue.len() };
-        self.queue.insert(index, id);
-        self.changed_ids.push(id);
+        match replaced_job {
+            Some(_) => self.enqueue_replacement(id, replaced_index),
+            None => self.enqueue_job(id),
+        }
         Ok(id)
     }
 
@@ -289,7 +277,7 @@ impl Ledger {
         let job = self.get_job_mut(id, |_| true)?;
         if job.record.status.is_active() {
             job.finish_job(JobStatus::Cancelled, unix_ms);
-            self.queue.retain(|&queued_id| queued_id != id);
+            self.dequeue_job(id);
         }
         Ok(())
     }
@@ -298,7 +286,13 @@ impl Ledger {
     fn resume_job(&mut self, id: JobId, change: JobChange) -> Result<(), LedgerError> {
         let job = self.get_job_mut(id, |_| true)?;
         if job.record.status.is_active() {
-            return job.change_options(change);
+            let previous_priority = job.record.spec.options.priority;
+            job.change_options(change)?;
+            if job.record.spec.options.priority != previous_priority {
+                self.dequeue_job(id);
+                self.enqueue_job(id);
+            }
+            return Ok(());
         }
         if !job.record.has_search_left() {
             return Err(LedgerError::NothingToResume(id));
@@ -308,57 +302,15 @@ impl Ledger {
         job.record.quarantined_leaf_count = 0;
         (job.record.status, job.record.finished_unix_ms) = (JobStatus::Queued, None);
         (job.record.message, job.record.conflict_rows) = (None, Vec::new());
-        self.queue.push_back(id);
-        self.changed_ids.push(id);
+        self.enqueue_job(id);
         Ok(())
-    }
-
-    /// Ends the jobs that are finished or past their deadline, and starts the next one.
-    fn advance_queue(&mut self, unix_ms: u64) {
-        while let Some(id) = self.queue.front() {
-            let job = self.jobs.get_mut(id).expect("a queued job exists");
-            if job.record.is_unchecked() {
-                break;
-            }
-            if job.record.status == JobStatus::Queued {
-                job.record.status = JobStatus::Running;
-                job.record.epoch += 1;
-            }
-            if job.record.status == JobStatus::Running {
-                job.settle_job(unix_ms);
-            }
-            if job.record.status.is_active() {
-                break;
-            }
-            self.queue.pop_front();
-        }
-        let mut ended_ids = BTreeSet::new();
-        for job in self.changed_ids.drain(..).filter_map(|id| self.jobs.get(&id)) {
-            let (id, deadline) = (job.record.id, job.record.spec.options.deadline_unix_ms);
-            match job.record.status.is_active() {
-                true => self.deadlines.extend(deadline.map(|deadline| (deadline, id))),
-                false => _ = ended_ids.insert(id),
-            }
-        }
-        for (_, id) in self.deadlines.extract_if(..=(unix_ms, JobId(u64::MAX)), |_| true) {
-            if let Some(job) = self.jobs.get_mut(&id)
-                && job.record.status == JobStatus::Queued
-                && job.is_past_deadline(unix_ms)
-            {
-                job.finish_job(JobStatus::TimeLimit, unix_ms);
-                ended_ids.insert(id);
-            }
-        }
-        if !ended_ids.is_empty() {
-            self.queue.retain(|id| !ended_ids.contains(id));
-        }
     }
 
     fn get_running_job_mut(&mut self, id: JobId) -> Result<&mut Job, LedgerError> {
         self.get_job_mut(id, |status| status == JobStatus::Running)
     }
 
-    fn get_job_mut(
+    pub(crate) fn get_job_mut(
         &mut self,
         id: JobId,
         is_allowed: impl Fn(JobStatus) -> bool,

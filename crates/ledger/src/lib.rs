@@ -10,7 +10,7 @@
 //! - A root state is replaced only by a successor whose bound is no lower.
 //! - A request with a key takes effect at most once, and all its attempts get one result.
 //! - With several objective levels, all this holds for each level (see `levels`).
-//! - Only the ledger ends a job, and at most one job is running.
+//! - Only the ledger ends a job. The first job of the queue runs, and so does each that the leader starts.
 
 mod audit_log;
 mod cluster_version;
@@ -23,6 +23,7 @@ mod job;
 mod ledger;
 mod levels;
 mod open_tree;
+mod queue;
 mod record;
 mod request;
 mod request_log;

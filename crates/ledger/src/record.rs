@@ -17,6 +17,11 @@ pub struct JobOptions {
     pub is_counting: bool,
     pub is_audited: bool,
     pub seed: u64,
+    /// A job of a higher priority precedes in the queue.
+    #[serde(default)]
+    pub priority: i32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_thread_count: Option<u32>,
 }
 
 /// What a client submits.

@@ -81,9 +81,18 @@ pub struct Registration {
     /// The pacing that the worker is following.
     pub pacing: Pacing,
     pub stored_blobs: Vec<BlobHash>,
+    #[serde(default)]
+    pub job: Option<JobShare>,
     pub presolving_run: Option<RunId>,
     pub resumption: Option<Resumption>,
     pub memory_shortage: Option<MemoryShortage>,
+}
+
+/// The run that a worker has, and its [`JobDescription::thread_limit`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobShare {
+    pub run_id: RunId,
+    pub thread_limit: Option<u32>,
 }
 
 /// The worker takes no part in this run, which does not fit into its `--memory-limit`.

@@ -52,6 +52,9 @@ pub enum ToCoordinator {
     FetchDropped(BlobHash),
     /// The leading bytes of the `values` of the next [`Self::OfferSolution`], which exceed one frame.
     SolutionPart(Bytes),
+    /// Answers [`crate::ToWorker::LeaveJob`] once every checkpoint is acknowledged. After a timeout the
+    /// answer is [`Self::Goodbye`], so that no late acknowledgement reaches the worker's next search.
+    JobLeft,
 }
 
 /// A checkpoint, and the changes in what the worker holds that come with it.

@@ -13,7 +13,7 @@ use crate::{RunId, SharingUpdate};
 pub enum ToWorker {
     Heartbeat,
     SetPacing(Pacing),
-    /// The running job. It is repeated when presolve commits.
+    /// The job of the worker. It is repeated when presolve commits.
     SetJob(Option<Box<JobDescription>>),
     /// With `is_minimal`, the worker skips every optional reduction.
     Presolve {
@@ -62,6 +62,8 @@ pub enum ToWorker {
     SetMembers(Vec<String>),
     /// The worker shows its latest one to the next leader.
     SetCommitMark(String),
+    /// The worker commits its frontier, drops its job and answers with [`crate::ToCoordinator::JobLeft`].
+    LeaveJob,
 }
 
 /// Open leaves of the ledger, with their common paths stored once.
@@ -93,6 +95,15 @@ pub struct JobDescription {
     /// The job's seed, offset for each worker.
     pub seed: u64,
     pub single_thread_run: Option<SingleThreadRun>,
+    /// The threads of this worker that the job may use, if not all.
+    #[serde(default)]
+    pub thread_limit: Option<u32>,
+}
+
+impl JobDescription {
+    pub fn limit_thread_count(&self, thread_count: usize) -> usize {
+        self.thread_limit.map_or(thread_count, |limit| thread_count.min(limit as usize))
+    }
 }
 
 /// A run that begins at the root on the cluster's only thread, and so has to be reproducible.

@@ -3,7 +3,7 @@
 use shunter_ledger::Ledger;
 use shunter_protocol::{AssumedState, JobDescription};
 
-use crate::scheduler::describe_job;
+use crate::job::describe_job;
 
 /// Returns why `assumed` is not valid for `ledger`, which belongs to the history `history_id`.
 ///
@@ -14,17 +14,26 @@ pub fn find_state_mismatch(
     ledger: &Ledger,
 ) -> Option<String> {
     let AssumedState {
-        job: JobDescription { objective, bound, seed, single_thread_run, .. }, ..
+        job: JobDescription { objective, bound, seed, single_thread_run, thread_limit, .. },
+        ..
     } = *assumed;
     if assumed.history_id != history_id {
         let previous_id = assumed.history_id;
         return Some(format!("the history is {history_id:016x}, and was {previous_id:016x}"));
     }
     let is_same_run = |job: &_| {
-        JobDescription { objective, bound, seed, single_thread_run, ..describe_job(job) }
-            == assumed.job
+        JobDescription {
+            objective,
+            bound,
+            seed,
+            single_thread_run,
+            thread_limit,
+            ..describe_job(job)
+        } == assumed.job
     };
-    let Some(job) = ledger.get_running_job().filter(|job| is_same_run(job)) else {
+    let Some(job) =
+        ledger.find_running_job(assumed.job.run_id.job_id).filter(|job| is_same_run(job))
+    else {
         return Some("its run is not the current one".to_owned());
     };
     if let Some(objective) = objective

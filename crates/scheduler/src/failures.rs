@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use shunter_ledger::JobId;
 use shunter_protocol::WorkerDescription;
 
 use crate::FailingWorker;
@@ -53,8 +54,8 @@ struct Record {
     failures: Failures,
     /// Restored if the process that seemed to have crashed registers again.
     failures_before_crash: Option<Failures>,
-    /// The failures of the kind [`FailureKind::Error`] in the current run.
-    error_count: u32,
+    /// The failures of the kind [`FailureKind::Error`] in the current run of each job.
+    error_counts: BTreeMap<JobId, u32>,
 }
 
 /// What the earlier failures of a worker mean for its new connection.
@@ -109,7 +110,7 @@ impl FailureRecords {
         &mut self,
         (identity, description): (WorkerIdentity, &WorkerDescription),
         (kind, reason): (FailureKind, String),
-        has_healthy_peer: bool,
+        (job_id, has_healthy_peer): (JobId, bool),
         now: Duration,
     ) {
         let record = self.by_process_id.entry(description.process_id).or_insert_with(|| Record {
@@ -118,11 +119,11 @@ impl FailureRecords {
             thread_count: description.thread_count,
             failures: Failures::default(),
             failures_before_crash: None,
-            error_count: 0,
+            error_counts: BTreeMap::new(),
         });
         let previous = std::mem::take(&mut record.failures);
         let has_recovered =
-            record.error_count == 0 && now >= previous.excluded_until + RECOVERY_DURATION;
+            record.error_counts.is_empty() && now >= previous.excluded_until + RECOVERY_DURATION;
         let (count, exclusion) = match has_recovered {
             true => (1, MIN_EXCLUSION),
             false if has_healthy_peer => (previous.count + 1, 2 * previous.exclusion),
@@ -137,7 +138,9 @@ impl FailureRecords {
         let excluded_until = if is_excluded { now + exclusion } else { now };
         record.failures = Failures { count, reason, failed_at: now, exclusion, excluded_until };
         record.failures_before_crash = (kind == FailureKind::Crash).then_some(previous);
-        record.error_count += u32::from(kind == FailureKind::Error);
+        if kind == FailureKind::Error {
+            *record.error_counts.entry(job_id).or_default() += 1;
+        }
     }
 
     /// Lets the next process of this worker inherit its record.
@@ -147,9 +150,10 @@ impl FailureRecords {
         }
     }
 
-    pub fn has_repeated_errors(&self, process_id: u64) -> bool {
-        (self.by_process_id.get(&process_id))
-            .is_some_and(|record| record.error_count >= REPEATED_FAILURE_COUNT)
+    pub fn has_repeated_errors(&self, process_id: u64, job_id: JobId) -> bool {
+        let count =
+            self.by_process_id.get(&process_id).and_then(|record| record.error_counts.get(&job_id));
+        count.is_some_and(|&count| count >= REPEATED_FAILURE_COUNT)
     }
 
     pub fn is_excluded(&self, process_id: u64, now: Duration) -> bool {
@@ -165,16 +169,16 @@ impl FailureRecords {
     }
 
     /// Forgets the failures of a process that has just searched nodes, unless they are recent.
-    /// Returns whether it did.
-    pub fn record_progress(&mut self, process_id: u64, now: Duration) -> bool {
+    pub fn record_progress(&mut self, process_id: u64, now: Duration) {
         let is_recovered = |_: &u64, record: &mut Record| {
             now >= record.failures.excluded_until + RECOVERY_DURATION
         };
-        self.by_process_id.extract_if(process_id..=process_id, is_recovered).next().is_some()
+        self.by_process_id.extract_if(process_id..=process_id, is_recovered).next();
     }
 
-    pub fn start_run(&mut self) {
-        self.by_process_id.values_mut().for_each(|record| record.error_count = 0);
+    /// Forgets the errors of a run that has ended. Exclusions continue.
+    pub fn end_run(&mut self, job_id: JobId) {
+        self.by_process_id.values_mut().for_each(|record| _ = record.error_counts.remove(&job_id));
     }
 
     pub fn expire_records(&mut self, now: Duration) {
@@ -187,9 +191,9 @@ impl FailureRecords {
 
     /// Lists the workers that are excluded, or were and have not recovered.
     pub fn iter_failing_workers(&self, now: Duration) -> impl Iterator<Item = FailingWorker> {
-        let is_failing = move |Record { failures, error_count, .. }: &&Record| {
+        let is_failing = move |Record { failures, error_counts, .. }: &&Record| {
             let is_recent = now < failures.excluded_until + RECOVERY_DURATION;
-            *error_count > 0
+            !error_counts.is_empty()
                 || now < failures.excluded_until
                 || (is_recent && failures.count >= REPEATED_FAILURE_COUNT)
         };

@@ -13,7 +13,7 @@ pub enum Output {
     Send(ConnectionId, ToWorker),
     Close(ConnectionId),
     /// Proposals have to commit in order. The shell discards the scheduler if one fails to.
-    Propose(Action),
+    Propose(Option<RunId>, Action),
     /// A proposal whose outcomes the shell passes to `handle_outcomes`, unless the job has ended.
     Refine(RunId, Vec<RefinementBatch>),
     /// The shell verifies and commits the solution, then calls `handle_solution_result`.
@@ -24,6 +24,8 @@ pub enum Output {
 
 #[derive(Default)]
 pub(crate) struct Outbox {
+    /// The run that proposals refer to.
+    pub run_id: Option<RunId>,
     outputs: VecDeque<Output>,
     faults: Vec<(ConnectionId, String)>,
 }
@@ -34,7 +36,7 @@ impl Outbox {
     }
 
     pub fn propose_action(&mut self, action: Action) {
-        self.push_output(Output::Propose(action));
+        self.push_output(Output::Propose(self.run_id, action));
     }
 
     /// Counts a wrong result or an error against a worker, but not against its leaves. The worker

@@ -12,8 +12,9 @@ use crate::{
     ConnectionId, Departure,
     exposure::{Exposure, find_farthest_connection},
     failures::{FailedWorkers, FailureEvidence},
+    members::JobWorkers,
     outbox::Outbox,
-    workers::{Worker, Workers},
+    workers::Worker,
 };
 
 /// From this many crashes on, presolve runs without its optional reductions, and only conclusive
@@ -130,7 +131,7 @@ impl PresolveTask {
     pub fn assign_task(
         &mut self,
         job_id: JobId,
-        workers: &Workers,
+        workers: JobWorkers,
         now: Duration,
         outbox: &mut Outbox,
     ) {
@@ -143,8 +144,8 @@ impl PresolveTask {
                 return self.fail_job(job_id, &cause.clone(), outbox);
             }
             ErrorStage::MinimalPresolveFails => {
-                for connection in workers.iter_connections() {
-                    if workers.is_available(connection) && self.backups.insert(connection) {
+                for (connection, worker) in workers.iter_workers() {
+                    if workers.is_available(worker) && self.backups.insert(connection) {
                         outbox.send_message(connection, ToWorker::Presolve { is_minimal: true });
                     }
                 }
@@ -153,8 +154,8 @@ impl PresolveTask {
         }
         if let Some((assignee, assigned_at)) = self.assignee {
             let delay = self.get_backup_delay().filter(|_| crash_count <= 1);
-            let is_free = |other, _: &Worker| {
-                other != assignee && !self.backups.contains(&other) && workers.is_available(other)
+            let is_free = |other, worker: &Worker| {
+                other != assignee && !self.backups.contains(&other) && workers.is_available(worker)
             };
             if delay.is_some_and(|delay| now >= assigned_at + delay)
                 && let Some(backup) = find_largest_worker(workers, is_free)
@@ -167,14 +168,13 @@ impl PresolveTask {
         if crash_count >= FAILED_CRASH_COUNT {
             return self.fail_job(job_id, &format!("{crash_count} workers crashed"), outbox);
         }
-        let is_ready = |connection, worker: &Worker| {
-            now - worker.joined_at >= self.required_uptime && workers.is_available(connection)
+        let is_ready = |worker: &Worker| {
+            now - worker.joined_at >= self.required_uptime && workers.is_available(worker)
         };
-        let ready = workers.iter_workers().filter(|&(id, worker)| is_ready(id, worker));
+        let ready = workers.iter_workers().filter(|(_, worker)| is_ready(worker));
         let min_failure_count = ready.map(|(_, worker)| worker.reliability.failure_count).min();
-        let is_eligible = |connection, worker: &Worker| {
-            is_ready(connection, worker)
-                && Some(worker.reliability.failure_count) == min_failure_count
+        let is_eligible = |_, worker: &Worker| {
+            is_ready(worker) && Some(worker.reliability.failure_count) == min_failure_count
         };
         // Every second attempt stays on the largest worker, which is least likely to run out of memory.
         let connection = match self.last_crashed_connection.filter(|_| crash_count % 2 == 1) {
@@ -214,7 +214,7 @@ impl PresolveTask {
 }
 
 fn find_largest_worker(
-    workers: &Workers,
+    workers: JobWorkers,
     is_eligible: impl Fn(ConnectionId, &Worker) -> bool,
 ) -> Option<ConnectionId> {
     let eligible =

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use shunter_ledger::RunId;
 use shunter_protocol::ToWorker;
 
-use crate::{ConnectionId, Output, outbox::Outbox, workers::Workers};
+use crate::{ConnectionId, Output, members::Members, outbox::Outbox};
 
 /// After this time, a worker that has not sent its vector no longer blocks worse offers.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -34,9 +34,8 @@ pub(crate) struct SolutionIntake {
 }
 
 impl SolutionIntake {
-    /// Forgets the offers of the previous run. A commit in progress still reports its result.
-    pub fn reset_offers(&mut self, committed_objective: Option<f64>) {
-        *self = Self { committing: self.committing, committed_objective, ..Self::default() };
+    pub fn new(committed_objective: Option<f64>) -> Self {
+        Self { committed_objective, ..Self::default() }
     }
 
     pub fn handle_offer(
@@ -47,9 +46,7 @@ impl SolutionIntake {
         outbox: &mut Outbox,
     ) {
         let offers = self.committing.iter().chain(self.waiting.iter().map(|(offer, _)| offer));
-        let mut known = (offers.filter(|offer| offer.run_id == run_id))
-            .map(|offer| offer.objective)
-            .chain(self.committed_objective);
+        let mut known = offers.map(|offer| offer.objective).chain(self.committed_objective);
         if known.any(|known_objective| known_objective <= objective) {
             return;
         }
@@ -66,9 +63,8 @@ impl SolutionIntake {
     }
 
     /// The finder hears first, because its checkpoints wait for this commit.
-    pub fn handle_result(&mut self, is_feasible: bool, run_id: Option<RunId>, outbox: &mut Outbox) {
-        let offer = self.committing.take().filter(|offer| Some(offer.run_id) == run_id);
-        if let Some(Offer { connection, objective, .. }) = offer {
+    pub fn handle_result(&mut self, is_feasible: bool, outbox: &mut Outbox) {
+        if let Some(Offer { connection, objective, .. }) = self.committing.take() {
             if let Some(committed_objective) = self.committed_objective {
                 outbox.send_message(connection, ToWorker::SetObjective(committed_objective));
             }
@@ -81,7 +77,7 @@ impl SolutionIntake {
         self.committed_objective = committed_objective;
     }
 
-    pub fn advance(&mut self, workers: &Workers, now: Duration, outbox: &mut Outbox) {
+    pub fn advance(&mut self, members: &Members, now: Duration, outbox: &mut Outbox) {
         if self.committing.is_none()
             && let Some((offer, values)) = self.waiting.take()
         {
@@ -93,8 +89,8 @@ impl SolutionIntake {
         {
             self.is_broadcast_pending = false;
             self.next_broadcast_at =
-                now + BROADCAST_INTERVAL_PER_WORKER * workers.worker_count() as u32;
-            for connection in workers.iter_connections() {
+                now + BROADCAST_INTERVAL_PER_WORKER * members.worker_count() as u32;
+            for connection in members.iter_connections() {
                 outbox.send_message(connection, ToWorker::SetObjective(objective));
             }
         }

@@ -1,7 +1,15 @@
 //! The leader's view of the cluster, for status output and metrics.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use shunter_ledger::JobId;
+
+/// Updates the moving average `rate` of a counter that had `sampled_count` an `interval` ago.
+pub(crate) fn update_rate(rate: &mut f64, sampled_count: &mut u64, count: u64, interval: Duration) {
+    let increase = count - std::mem::replace(sampled_count, count);
+    *rate += 0.1 * (increase as f64 / interval.as_secs_f64() - *rate);
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterSummary {
@@ -12,8 +20,19 @@ pub struct ClusterSummary {
     pub workers: Vec<WorkerSummary>,
     pub lost_workers: Vec<LostWorker>,
     pub failing_workers: Vec<FailingWorker>,
-    pub job: Option<LiveJob>,
+    /// The running jobs, by id.
+    pub jobs: Vec<LiveJob>,
     pub metrics: SchedulerMetrics,
+}
+
+impl ClusterSummary {
+    pub fn count_pooled_bundles(&self) -> usize {
+        self.jobs.iter().map(|job| job.pool_size).sum()
+    }
+
+    pub fn find_job(&self, id: JobId) -> Option<&LiveJob> {
+        self.jobs.iter().find(|job| job.job_id == id)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,6 +71,8 @@ pub struct FailingWorker {
 pub struct LiveJob {
     pub job_id: JobId,
     pub phase: Phase,
+    pub worker_count: usize,
+    pub thread_count: u64,
     pub waiting_reason: Option<String>,
     pub elapsed_seconds: f64,
     /// Bundles of leaves that wait for a worker.
@@ -91,6 +112,8 @@ pub struct SchedulerMetrics {
     pub recovered_leaf_count: u64,
     pub backup_count: u64,
     pub lost_worker_count: u64,
+    /// Workers that left a running job for another one.
+    pub preemption_count: u64,
     /// Errors, wrong results, failed downloads, and crashes during a job.
     pub worker_failure_count: u64,
     pub relayed_task_bytes: u64,

@@ -1,19 +1,14 @@
 //! The connected workers.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use shunter_protocol::{MemoryShortage, Pacing, RunId, WorkerDescription};
+use shunter_ledger::JobId;
+use shunter_protocol::{Pacing, WorkerDescription};
 
 use crate::{
-    FailingWorker, LostWorker,
-    failures::{
-        FailureEvidence, FailureKind, FailureRecords, MAX_FAILED_WORKER_COUNT, Reliability,
-        WorkerIdentity,
-    },
+    LostWorker,
+    failures::{FailureRecords, Reliability, WorkerIdentity},
 };
 
 const LOSS_RETENTION: Duration = Duration::from_secs(3600);
@@ -35,7 +30,21 @@ pub enum Departure {
     Other,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum WorkerState {
+    /// It has no job, and has not been told so, since it may get the next one at once.
+    Released,
+    Idle,
+    Assigned {
+        since: Duration,
+    },
+    /// It commits its frontier, and gets no job before it answers with `JobLeft`.
+    Leaving,
+}
+
 pub(crate) struct Worker {
+    pub job_id: Option<JobId>,
+    pub state: WorkerState,
     pub description: WorkerDescription,
     pub identity: WorkerIdentity,
     /// Constant for a connection. An excluded worker is told of no job.
@@ -67,16 +76,7 @@ pub(crate) struct Workers {
     /// The description and the departure time of each lost worker, by name and process id.
     losses: BTreeMap<(String, u64), (WorkerDescription, Duration)>,
     thread_count: u64,
-    /// The workers that take no part in the running job.
-    memory_shortages: BTreeMap<ConnectionId, MemoryShortage>,
-    failures: FailureRecords,
-    /// The workers that take part in the running job, and have not failed repeatedly in it.
-    healthy_connections: BTreeSet<ConnectionId>,
-    /// When a healthy worker last left, or else when the run or the term began.
-    last_healthy_at: Duration,
-    run_id: Option<RunId>,
-    /// When the latest message of any worker arrived.
-    pub last_message_at: Duration,
+    pub failures: FailureRecords,
 }
 
 impl Workers {
@@ -92,10 +92,11 @@ impl Workers {
             (self.failures.register_process(&description, has_search, now))
                 .unwrap_or((WorkerIdentity(connection.0), Reliability::default()));
         self.thread_count += u64::from(description.thread_count);
-        self.last_message_at = now;
         self.remove_loss(&description);
         self.by_process_id.insert(description.process_id, connection);
         let worker = Worker {
+            job_id: None,
+            state: WorkerState::Released,
             description,
             identity,
             reliability,
@@ -106,73 +107,24 @@ impl Workers {
             solution_prefix: Vec::new(),
         };
         self.by_connection.insert(connection, worker);
-        self.update_health(connection);
     }
 
-    pub fn remove_worker(&mut self, connection: ConnectionId, now: Duration) -> Option<Worker> {
+    pub fn remove_worker(&mut self, connection: ConnectionId) -> Option<Worker> {
         let worker = self.by_connection.remove(&connection)?;
-        self.memory_shortages.remove(&connection);
-        if self.healthy_connections.remove(&connection) {
-            self.last_healthy_at = now;
-        }
         self.by_process_id.remove(&worker.description.process_id);
         self.failures.end_process(&worker.description);
         self.thread_count -= u64::from(worker.description.thread_count);
         Some(worker)
     }
 
-    /// The caller then removes the worker.
-    pub fn record_failure(
-        &mut self,
-        connection: ConnectionId,
-        failure: (FailureKind, String),
-        now: Duration,
-    ) {
-        let Some(worker) = self.by_connection.get(&connection) else { return };
-        let has_healthy_peer = self.healthy_connections.iter().any(|&other| other != connection);
-        let worker = (worker.identity, &worker.description);
-        self.failures.record_failure(worker, failure, has_healthy_peer, now);
-    }
-
-    /// Describes the departure of `worker`, which has been removed.
-    pub fn collect_evidence(
-        &self,
-        worker: &Worker,
-        failure_timeout: Duration,
-        now: Duration,
-    ) -> FailureEvidence {
-        let can_take_task = |&(connection, other): &(ConnectionId, &Worker)| {
-            let is_broken = other.reliability.is_excluded
-                && self.failures.has_repeated_errors(other.description.process_id);
-            !is_broken && !self.memory_shortages.contains_key(&connection)
-        };
-        let alternatives =
-            self.iter_workers().filter(can_take_task).map(|(_, other)| other.identity);
-        FailureEvidence {
-            identity: worker.identity,
-            alternatives: alternatives.take(MAX_FAILED_WORKER_COUNT + 1).collect(),
-            is_universal: self.failures.has_repeated_errors(worker.description.process_id)
-                && self.healthy_connections.is_empty()
-                && now >= self.last_healthy_at + failure_timeout,
-        }
-    }
-
-    pub fn record_progress(&mut self, connection: ConnectionId, now: Duration) {
-        let process_id = self.by_connection[&connection].description.process_id;
-        if self.failures.record_progress(process_id, now) {
-            self.update_health(connection);
-        }
-    }
-
-    /// Ends the exclusions that have expired, or all if no worker is healthy. Returns their workers,
-    /// which have to register again.
-    pub fn end_exclusions(&mut self, now: Duration) -> Vec<ConnectionId> {
+    /// Ends the exclusions that have expired, or all with `is_forced`. Returns their workers, which
+    /// have to register again.
+    pub fn end_exclusions(&mut self, is_forced: bool, now: Duration) -> Vec<ConnectionId> {
         let mut connections = Vec::new();
         for (&connection, worker) in &mut self.by_connection {
             let process_id = worker.description.process_id;
             if worker.reliability.is_excluded
-                && (self.healthy_connections.is_empty()
-                    || !self.failures.is_excluded(process_id, now))
+                && (is_forced || !self.failures.is_excluded(process_id, now))
             {
                 self.failures.end_exclusion(process_id, now);
                 // Its departure is no loss.
@@ -181,66 +133,6 @@ impl Workers {
             }
         }
         connections
-    }
-
-    pub fn list_failing_workers(&self, now: Duration) -> Vec<FailingWorker> {
-        let shortages = self.memory_shortages.iter().map(|(connection, shortage)| {
-            let description = &self.by_connection[connection].description;
-            FailingWorker {
-                name: description.name.clone(),
-                thread_count: description.thread_count,
-                reason: shortage.to_string(),
-                failure_count: 1,
-                retry_seconds: None,
-            }
-        });
-        self.failures.iter_failing_workers(now).chain(shortages).collect()
-    }
-
-    fn update_health(&mut self, connection: ConnectionId) {
-        let process_id = self.by_connection[&connection].description.process_id;
-        match self.is_available(connection) && !self.failures.has_repeated_errors(process_id) {
-            true => self.healthy_connections.insert(connection),
-            false => self.healthy_connections.remove(&connection),
-        };
-    }
-
-    pub fn record_memory_shortage(&mut self, connection: ConnectionId, shortage: MemoryShortage) {
-        self.memory_shortages.insert(connection, shortage);
-        self.update_health(connection);
-    }
-
-    /// Forgets the memory shortages and the errors of any other run. Exclusions continue.
-    pub fn follow_run(&mut self, run_id: Option<RunId>, now: Duration) {
-        if std::mem::replace(&mut self.run_id, run_id) != run_id {
-            self.memory_shortages.clear();
-            self.failures.start_run();
-            self.last_healthy_at = now;
-            for connection in Vec::from_iter(self.iter_connections()) {
-                self.update_health(connection);
-            }
-        }
-    }
-
-    pub fn is_excluded(&self, connection: ConnectionId) -> bool {
-        self.get_worker(connection).is_some_and(|worker| worker.reliability.is_excluded)
-    }
-
-    /// Returns whether a connected worker takes part in the running job.
-    pub fn is_available(&self, connection: ConnectionId) -> bool {
-        !self.is_excluded(connection) && !self.memory_shortages.contains_key(&connection)
-    }
-
-    pub fn iter_healthy_workers(&self) -> impl Iterator<Item = (ConnectionId, &Worker)> + Clone {
-        self.healthy_connections
-            .iter()
-            .map(|&connection| (connection, &self.by_connection[&connection]))
-    }
-
-    /// Returns the latest shortage if every worker has one.
-    pub fn find_common_shortage(&self) -> Option<MemoryShortage> {
-        let is_common = self.memory_shortages.len() == self.worker_count();
-        self.memory_shortages.values().next_back().copied().filter(|_| is_common)
     }
 
     pub fn record_loss(&mut self, description: &WorkerDescription, now: Duration) {
@@ -286,10 +178,6 @@ impl Workers {
 
     pub fn iter_workers(&self) -> impl Iterator<Item = (ConnectionId, &Worker)> {
         self.by_connection.iter().map(|(&connection, worker)| (connection, worker))
-    }
-
-    pub fn iter_connections(&self) -> impl Iterator<Item = ConnectionId> {
-        self.by_connection.keys().copied()
     }
 
     pub fn worker_count(&self) -> usize {

@@ -30,6 +30,8 @@ STATUS_FIELDS = (
     "detail",
     "elapsed_seconds",
 )
+#: An earlier release lacks the last two.
+WORKER_FIELDS = ("worker_count", "thread_count", "assigned_worker_count", "assigned_thread_count")
 PLAN_FIELDS = ("true_cost", "total_violation", "change_count")
 ROUTES = {
     "submit": ("POST", "/v1/jobs"),
@@ -61,6 +63,7 @@ def read_credentials(directory: Path) -> Credentials:
 
 def summarize_status(status: JsonObject) -> JsonObject:
     summary = {name: status[name] for name in STATUS_FIELDS}
+    summary |= {name: status.get(name, 0) for name in WORKER_FIELDS}
     summary["request_id"] = status["options"]["request_id"]
     summary["time_limit"] = status["options"]["time_limit"]
     summary["options"] = status["options"]

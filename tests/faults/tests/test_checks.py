@@ -301,10 +301,20 @@ DOCTORED_HISTORIES = {
         "P5",
         [create_submit(outcome="no_quorum"), create_operation("list", 1, create_status())],
     ),
-    "two running jobs": (
-        "check_queue",
+    "one worker in two jobs": (
+        "check_allocation",
         "status",
-        [SUBMIT, create_operation("list", 1, create_status(), create_status(job_id="2"))],
+        [
+            SUBMIT,
+            create_operation(
+                "list",
+                1,
+                *(
+                    create_status(job_id=job_id, worker_count=1, assigned_worker_count=1)
+                    for job_id in "12"
+                ),
+            ),
+        ],
     ),
     "queue out of order": (
         "check_queue",

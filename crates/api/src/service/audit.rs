@@ -91,7 +91,8 @@ impl Service {
             let message = format!("job {job_id} kept no refinements; submit it with --audit");
             return Err(ApiError::bad_input(message));
         }
-        let (job, mut writers) = (self.complete_status(&record)?, Vec::new());
+        let (job, mut writers) =
+            (self.complete_status(&record, &self.coordinator.get_summary())?, Vec::new());
         for mut snapshot in snapshots {
             snapshot.record.restore_earlier_result();
             writers.push(self.load_section(job.clone(), snapshot).await?);

@@ -50,7 +50,9 @@ impl Service {
         request_id: Option<&str>,
     ) -> Result<JobStatus, ApiError> {
         if update == JobUpdate::default() {
-            return Err(ApiError::bad_input("nothing to update; give a gap, a limit or a start"));
+            return Err(ApiError::bad_input(
+                "nothing to update; give a gap, a limit, a priority or a start",
+            ));
         }
         self.change_job(job_id, ChangeKind::Update, update, request_id).await
     }
@@ -82,9 +84,11 @@ impl Service {
         request_id: Option<&str>,
     ) -> Result<JobStatus, ApiError> {
         let mut id = parse_job_id(job_id)?;
-        validate_limits(update.gap, update.time_limit)?;
+        validate_limits(update.gap, update.time_limit, update.max_threads)?;
         let change = JobChange {
             gap: update.gap,
+            priority: update.priority,
+            max_thread_count: merge_limit(update.max_threads, update.remove_max_threads)?,
             time_limit_seconds: merge_limit(update.time_limit, update.remove_time_limit)?,
             deadline_unix_ms: merge_limit(
                 update.deadline.map(convert_deadline),
@@ -151,7 +155,14 @@ fn merge_limit<T>(new_limit: Option<T>, is_removed: bool) -> Result<LimitChange<
     }
 }
 
-pub fn validate_limits(gap: Option<f64>, time_limit: Option<f64>) -> Result<(), ApiError> {
+pub fn validate_limits(
+    gap: Option<f64>,
+    time_limit: Option<f64>,
+    max_threads: Option<u32>,
+) -> Result<(), ApiError> {
+    if max_threads == Some(0) {
+        return Err(ApiError::bad_input("max_threads is 0; expected at least 1"));
+    }
     for (option, value) in [("gap", gap), ("time_limit", time_limit)] {
         if let Some(value) = value.filter(|value| !(0.0..=1e15).contains(value)) {
             return Err(ApiError::bad_input(format!("{option} is {value}; expected 0 to 1e15")));

@@ -71,8 +71,9 @@ impl Service {
 
     pub async fn get_cluster(&self) -> Result<ClusterStatus, ApiError> {
         let read_queue = self.coordinator.read(|ledger| {
-            let running_job_id = ledger.get_running_job().map(|job| job.record.id.to_string());
-            (running_job_id, ledger.iter_queue().len().saturating_sub(1))
+            let running_job_id =
+                ledger.iter_running_jobs().next().map(|job| job.record.id.to_string());
+            (running_job_id, ledger.iter_queue().len() - ledger.iter_running_jobs().count())
         });
         let (running_job_id, queued_job_count) = read_queue.await.map_err(convert_error)?;
         let (health, summary) =
@@ -115,7 +116,7 @@ impl Service {
             worker_count: summary.worker_count,
             thread_count: summary.thread_count as usize,
             busy_thread_count: summary.busy_thread_count as usize,
-            pool_leaf_count: summary.job.as_ref().map_or(0, |job| job.pool_size),
+            pool_leaf_count: summary.count_pooled_bundles(),
             running_job_id,
             queued_job_count,
             machines: machines.into_values().collect(),

@@ -1,8 +1,10 @@
 //! The Prometheus metrics of one replica. They are local readings, not linearizable answers.
 
+use std::sync::atomic::AtomicU64;
+
 use prometheus_client::{
     metrics::{
-        counter::ConstCounter,
+        counter::{ConstCounter, Counter},
         family::Family,
         gauge::{ConstGauge, Gauge},
     },
@@ -29,16 +31,20 @@ impl Service {
         registry.register("sent_blob_bytes", "Models and other blobs sent to workers", sent_bytes);
         if replica.watch_leadership().borrow().is_leader {
             register_scheduler(&mut registry, &self.coordinator.get_summary());
-            let (record, job_count) = replica.with_state(|LedgerMachine(ledger)| {
-                (ledger.get_running_job().map(|job| job.record.clone()), ledger.iter_queue().len())
+            let (records, job_count) = replica.with_state(|LedgerMachine(ledger)| {
+                (
+                    Vec::from_iter(ledger.iter_running_jobs().map(|job| job.record.clone())),
+                    ledger.iter_queue().len(),
+                )
             });
             register_gauges(
                 &mut registry,
                 [("active_jobs", "Running and queued jobs", job_count as f64)],
             );
-            if let Some(record) = record {
-                register_job(&mut registry, &self.complete_status(&record)?);
-            }
+            let jobs = records
+                .iter()
+                .map(|record| self.complete_status(record, &self.coordinator.get_summary()));
+            register_jobs(&mut registry, &jobs.collect::<Result<Vec<_>, _>>()?);
         }
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &registry)
@@ -78,7 +84,7 @@ fn register_replica(registry: &mut Registry, health: &Health) {
 
 fn register_scheduler(registry: &mut Registry, summary: &ClusterSummary) {
     let metrics = &summary.metrics;
-    let pool_size = summary.job.as_ref().map_or(0, |job| job.pool_size);
+    let pool_size = summary.count_pooled_bundles();
     let gauges = [
         ("workers", "Connected worker processes", summary.worker_count as f64),
         ("threads", "Connected search threads", summary.thread_count as f64),
@@ -102,6 +108,7 @@ fn register_scheduler(registry: &mut Registry, summary: &ClusterSummary) {
         ("worker_messages", "Messages from workers", metrics.message_count),
         ("checkpoints", "Checkpoints from workers", metrics.checkpoint_count),
         ("checkpoint_bytes", "Estimated size of the checkpoints", metrics.checkpoint_bytes),
+        ("preemptions", "Workers that left a running job for another", metrics.preemption_count),
         ("lost_workers", "Workers that disconnected or timed out", metrics.lost_worker_count),
         ("relayed_task_bytes", "Task messages that the leader relayed", metrics.relayed_task_bytes),
         (
@@ -133,24 +140,47 @@ fn register_failing_workers(registry: &mut Registry, summary: &ClusterSummary) {
     registry.register("machine_failing_workers", "The failing workers of one name", counts);
 }
 
-fn register_job(registry: &mut Registry, job: &JobStatus) {
+type JobFamily<Metric> = Family<[(&'static str, String); 1], Metric>;
+type JobReader = fn(&JobStatus) -> Option<f64>;
+
+fn register_jobs(registry: &mut Registry, jobs: &[JobStatus]) {
+    let Some(first_job) = jobs.first() else { return };
     // The id is a decimal number, so the label needs no escaping.
-    let registry = registry.sub_registry_with_label(("job_id".into(), job.job_id.clone().into()));
-    let gauges = [
-        ("job_objective", "Objective of the best solution", job.objective),
-        ("job_bound", "Proven bound", job.bound),
-        ("job_gap", "Relative gap", job.gap),
-        ("job_open_nodes", "Committed open nodes", Some(job.open_node_count as f64)),
-        ("job_quarantined_leaves", "Unsolvable leaves", Some(job.quarantined_leaf_count as f64)),
-        ("job_elapsed_seconds", "Running time", Some(job.elapsed_seconds)),
+    let create_label = |job: &JobStatus| [("job_id", job.job_id.clone())];
+    let gauges: [(_, _, JobReader); 7] = [
+        ("job_objective", "Objective of the best solution", |job| job.objective),
+        ("job_bound", "Proven bound", |job| job.bound),
+        ("job_gap", "Relative gap", |job| job.gap),
+        ("job_open_nodes", "Committed open nodes", |job| Some(job.open_node_count as f64)),
+        ("job_quarantined_leaves", "Unsolvable leaves", |job| {
+            Some(job.quarantined_leaf_count as f64)
+        }),
+        ("job_elapsed_seconds", "Running time", |job| Some(job.elapsed_seconds)),
+        ("job_threads", "Threads of the job", |job| Some(job.assigned_thread_count as f64)),
     ];
-    register_gauges(
-        registry,
-        gauges.into_iter().filter_map(|(name, help, value)| Some((name, help, value?))),
-    );
-    registry.register("job_nodes", "Committed nodes", ConstCounter::new(job.node_count));
-    for (state, seconds) in job.thread_seconds.list_states() {
-        let (name, help) = (format!("job_{state}_thread_seconds"), "Thread time in this state");
-        registry.register(name, help, ConstCounter::new(seconds));
+    for (name, help, read_value) in gauges {
+        let family = JobFamily::<Gauge<f64, AtomicU64>>::default();
+        for job in jobs {
+            read_value(job).map(|value| family.get_or_create(&create_label(job)).set(value));
+        }
+        registry.register(name, help, family);
+    }
+    let nodes = JobFamily::<Counter>::default();
+    for job in jobs {
+        nodes.get_or_create(&create_label(job)).inc_by(job.node_count);
+    }
+    registry.register("job_nodes", "Committed nodes", nodes);
+    for (index, (state, _)) in first_job.thread_seconds.list_states().into_iter().enumerate() {
+        let family = JobFamily::<Counter<f64, AtomicU64>>::default();
+        for job in jobs {
+            family
+                .get_or_create(&create_label(job))
+                .inc_by(job.thread_seconds.list_states()[index].1);
+        }
+        registry.register(
+            format!("job_{state}_thread_seconds"),
+            "Thread time in this state",
+            family,
+        );
     }
 }

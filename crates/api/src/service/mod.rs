@@ -38,7 +38,7 @@ use bytes::Bytes;
 pub use converted_jobs::judge_converted_job;
 use parking_lot::Mutex;
 use shunter_client::{ApiError, JobHistory, JobList, JobState, JobStatus};
-use shunter_coordinator::Coordinator;
+use shunter_coordinator::{ClusterSummary, Coordinator};
 use shunter_ledger::{BlobHash, Job, JobId, JobRecord, Ledger};
 use shunter_transport::Member;
 pub use solution::{PlanChanges, format_solution};
@@ -204,12 +204,13 @@ impl Service {
             Vec::from_iter(select(ledger).into_iter().map(|job| job.record.clone()))
         };
         let records = self.coordinator.read(clone_records).await.map_err(convert_error)?;
-        let mut jobs = Vec::with_capacity(records.len());
+        let (mut jobs, summary) =
+            (Vec::with_capacity(records.len()), self.coordinator.get_summary());
         for mut record in records {
             if record.is_unchecked() {
                 record = self.read_record(record.id).await?;
             }
-            jobs.push(self.complete_status(&record)?);
+            jobs.push(self.complete_status(&record, &summary)?);
         }
         Ok(jobs)
     }
@@ -237,27 +238,28 @@ impl Service {
     }
 
     /// Adds the leader's soft state to the committed status.
-    fn complete_status(&self, record: &JobRecord) -> Result<JobStatus, ApiError> {
-        let (mut job, summary) = (describe_job(record)?, self.coordinator.get_summary());
+    fn complete_status(
+        &self,
+        record: &JobRecord,
+        summary: &ClusterSummary,
+    ) -> Result<JobStatus, ApiError> {
+        let mut job = describe_job(record)?;
         (job.worker_count, job.thread_count) =
             (summary.worker_count, summary.thread_count as usize);
-        let live_job = summary.job.as_ref();
-        match (job.status, live_job) {
-            (JobState::Running, Some(live)) if live.job_id == record.id => {
-                job.phase = serde_plain::to_string(&live.phase).map_err(ApiError::failed)?;
-                job.waiting_reason = live.waiting_reason.clone();
-                job.elapsed_seconds = job.elapsed_seconds.max(live.elapsed_seconds);
-            }
-            (JobState::Queued, _) => {
-                let running_id = (self.coordinator.get_replica())
-                    .with_state(|state| state.0.get_running_job().map(|job| job.record.id));
-                let predecessor = running_id.filter(|&id| id != record.id);
-                job.waiting_reason = Some(match predecessor {
-                    Some(id) => format!("queued behind job {id}"),
-                    None => "queued".to_owned(),
-                });
-            }
-            _ => {}
+        if let Some(live) = summary.find_job(record.id).filter(|_| job.status == JobState::Running)
+        {
+            job.phase = serde_plain::to_string(&live.phase).map_err(ApiError::failed)?;
+            job.waiting_reason = live.waiting_reason.clone();
+            job.elapsed_seconds = job.elapsed_seconds.max(live.elapsed_seconds);
+            (job.assigned_worker_count, job.assigned_thread_count) =
+                (live.worker_count, live.thread_count as usize);
+        }
+        if !job.status.is_finished()
+            && job.assigned_worker_count == 0
+            && job.waiting_reason.is_none()
+        {
+            job.waiting_reason = (self.coordinator.get_replica())
+                .with_state(|state| status::explain_lack_of_workers(record, &state.0, summary));
         }
         if job.status == JobState::Running && job.worker_count == 0 {
             let reason = match self.coordinator.get_replica().is_out_of_space() {

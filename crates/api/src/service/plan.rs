@@ -44,7 +44,7 @@ fn summarize_plan(model: &JobModel, values: &[f64], has_reference: bool) -> Plan
 impl Service {
     /// As [`Self::complete_status`], with the field `plan`.
     pub(super) async fn build_status(&self, record: &JobRecord) -> Result<JobStatus, ApiError> {
-        let mut job = self.complete_status(record)?;
+        let mut job = self.complete_status(record, &self.coordinator.get_summary())?;
         let has_reference = job.options.change_penalty.is_some();
         let has_penalties = has_reference || !job.options.relax_rows.is_empty();
         let Some(solution) = record.get_best_solution().filter(|_| has_penalties) else {

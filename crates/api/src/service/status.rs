@@ -6,7 +6,8 @@ use shunter_client::{
     ApiError, EarlierResult, JobHistory, JobOptions, JobState, JobStatus, ModelSummary, Outage,
     ProgressPoint, StartMatch, StartOutcome, StartReport, UtilizationPoint,
 };
-use shunter_ledger::{self as ledger, History, Incumbent, JobRecord, Level};
+use shunter_coordinator::ClusterSummary;
+use shunter_ledger::{self as ledger, History, Incumbent, JobRecord, Ledger, Level};
 use shunter_model::Sense;
 
 use super::{
@@ -110,6 +111,8 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         gap: record.spec.options.gap,
         time_limit: record.spec.options.time_limit_seconds,
         deadline: record.spec.options.deadline_unix_ms.map(convert_time),
+        priority: record.spec.options.priority,
+        max_threads: record.spec.options.max_thread_count,
         ..metadata.options
     };
     let earlier_result = record.get_retirement().map(|earlier| EarlierResult {
@@ -139,6 +142,8 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         elapsed_seconds: record.running_seconds,
         worker_count: 0,
         thread_count: 0,
+        assigned_worker_count: 0,
+        assigned_thread_count: 0,
         busy_fraction: if total_seconds > 0.0 {
             thread_seconds.search / total_seconds
         } else {
@@ -158,6 +163,30 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         levels,
         warnings: metadata.warnings,
         revision: get_revision(record),
+    })
+}
+
+/// Returns why the active job of `record` has no worker.
+pub fn explain_lack_of_workers(
+    record: &JobRecord,
+    ledger: &Ledger,
+    summary: &ClusterSummary,
+) -> Option<String> {
+    let others =
+        summary.jobs.iter().filter(|other| other.job_id != record.id && other.thread_count > 0);
+    let largest_id = others.rev().max_by_key(|other| other.thread_count).map(|other| other.job_id);
+    if record.status == ledger::JobStatus::Running {
+        // A job that has just started gets its workers with the scheduler's next step.
+        summary.find_job(record.id)?;
+        return Some(match largest_id {
+            Some(id) => format!("waiting for workers, which job {id} has"),
+            None => "waiting for workers".to_owned(),
+        });
+    }
+    let mut running_ids = ledger.iter_running_jobs().map(|job| job.record.id);
+    Some(match largest_id.or_else(|| running_ids.find(|&id| id != record.id)) {
+        Some(id) => format!("queued behind job {id}"),
+        None => "queued".to_owned(),
     })
 }
 

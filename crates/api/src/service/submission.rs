@@ -71,7 +71,7 @@ pub(super) fn get_content(upload: &Option<Upload>) -> &[u8] {
 }
 
 pub(super) fn validate_options(options: &JobOptions) -> Result<(), ApiError> {
-    validate_limits(Some(options.gap), options.time_limit)?;
+    validate_limits(Some(options.gap), options.time_limit, options.max_threads)?;
     options.name.iter().try_for_each(|name| validate_label("name", name))?;
     options.request_id.iter().try_for_each(|request_id| validate_request_id(request_id))?;
     let mut pattern_lengths = options.relax_rows.iter().map(String::len);

@@ -261,6 +261,8 @@ pub(super) fn build_spec(model: BlobHash, metadata: &JobMetadata) -> Result<JobS
             is_counting: options.count,
             is_audited: options.audit,
             seed: options.seed,
+            priority: options.priority,
+            max_thread_count: options.max_threads,
         },
         metadata: serde_json::to_vec(metadata).map_err(ApiError::failed)?.into(),
     })

@@ -125,7 +125,7 @@ async fn write_statuses(
         let status = LeaderStatus {
             replica_id,
             worker_count: summary.worker_count,
-            pool_size: summary.job.as_ref().map_or(0, |job| job.pool_size),
+            pool_size: summary.count_pooled_bundles(),
             metrics: summary.metrics,
             cpu_seconds,
             peak_resident_bytes,

@@ -86,7 +86,7 @@ async fn deadline_ends_a_job_that_has_no_workers() {
     let options = JobOptions { deadline_unix_ms: Some(20_500), ..JobOptions::default() };
     let (job_id, _) = cluster.submit_tree(create_parameters(4, 20), options).await;
     sleep_seconds(1.0).await;
-    let live_job = cluster.get_summary().await.job.clone().unwrap();
+    let live_job = cluster.get_summary().await.jobs[0].clone();
     assert_eq!(live_job.waiting_reason.as_deref(), Some("no workers"));
     let record = cluster.wait_for_end(job_id).await;
     assert_eq!(record.status, JobStatus::TimeLimit);

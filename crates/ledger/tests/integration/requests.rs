@@ -304,7 +304,7 @@ fn replacement_applies_only_with_the_last_objective_of_the_replaced_job() {
     for outdated_objective in [None, Some(200.0)] {
         assert_eq!(fixture.apply(create_replacement(outdated_objective)), Ok(Reply::Ignored));
         assert_eq!(fixture.ledger.iter_jobs().count(), 1);
-        assert_eq!(fixture.ledger.get_running_job().unwrap().record.id, JOB);
+        assert_eq!(fixture.ledger.iter_running_jobs().next().unwrap().record.id, JOB);
     }
     for objective in [Some(150.0), Some(200.0)] {
         assert_eq!(fixture.apply(create_replacement(objective)), Ok(Reply::Submitted(JobId(2))));

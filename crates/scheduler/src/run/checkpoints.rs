@@ -113,6 +113,10 @@ impl Run {
         }
     }
 
+    pub fn count_uncommitted_checkpoints(&self) -> usize {
+        self.commits.unproposed.len() + self.commits.proposed.iter().map(Vec::len).sum::<usize>()
+    }
+
     /// Handles the reply to the oldest proposal of checkpoints.
     pub fn handle_outcomes(&mut self, outcomes: Vec<RefinementOutcome>, context: &mut Context) {
         let checkpoints = self.commits.proposed.pop_front().expect("each reply has a proposal");

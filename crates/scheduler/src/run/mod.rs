@@ -18,7 +18,8 @@ use shunter_tree::LeafId;
 
 use crate::{
     ConnectionId, Departure, Phase, SchedulerConfig, SchedulerMetrics, WorkerSummary,
-    exposure::Exposure, failures::FailureEvidence, outbox::Outbox, relay::Relay, workers::Workers,
+    exposure::Exposure, failures::FailureEvidence, members::JobWorkers, outbox::Outbox,
+    relay::Relay,
 };
 use checkpoints::CommitQueue;
 use collecting::Collector;
@@ -35,7 +36,7 @@ const ORPHAN_BUNDLE_SIZE: usize = 8;
 /// What the methods of a [`Run`] read and write besides the run.
 pub(crate) struct Context<'a> {
     pub config: &'a SchedulerConfig,
-    pub workers: &'a Workers,
+    pub workers: JobWorkers<'a>,
     pub job: &'a Job,
     pub tree: &'a OpenTree,
     pub now: Duration,
@@ -202,7 +203,7 @@ impl Run {
 
     /// The work that may scan all workers, and so runs only at the maintenance interval.
     pub fn maintain_run(&mut self, interval: Duration, context: &mut Context) {
-        context.metrics.assignments_per_second = self.collector.update_rate(interval);
+        context.metrics.assignments_per_second += self.collector.update_rate(interval);
         self.assign_backups(context);
         self.assign_root_backup(context);
     }

@@ -1,7 +1,7 @@
 //! Routes the arrival, the messages and the departure of a worker to the parts of the scheduler.
 
-use shunter_ledger::{Action, Ledger, Preparation};
-use shunter_protocol::{Registration, RunId, ToCoordinator, ToWorker, WorkerDescription};
+use shunter_ledger::{Action, Ledger};
+use shunter_protocol::{JobShare, Registration, RunId, ToCoordinator, ToWorker, WorkerDescription};
 
 use super::Scheduler;
 use crate::{
@@ -23,6 +23,7 @@ impl Scheduler {
             description,
             pacing,
             stored_blobs,
+            job,
             presolving_run,
             resumption,
             memory_shortage,
@@ -39,44 +40,40 @@ impl Scheduler {
             resumption.is_some(),
             self.now,
         );
-        let is_excluded = self.workers.is_excluded(connection);
+        self.is_allocation_outdated = true;
+        let is_excluded = self
+            .workers
+            .get_worker(connection)
+            .is_some_and(|worker| worker.reliability.is_excluded);
         for hash in stored_blobs.into_iter().filter(|_| !is_excluded) {
             self.blobs.handle_stored(hash, connection, &description, &mut self.outbox);
         }
-        if let Some((active, job)) = self.job.as_mut().zip(ledger.get_running_job()) {
-            active.description.objective = job.record.get_objective();
-            active.description.bound = job.record.bound;
-            active.presolve.withdraw_crash(process_id);
-            active.run.iter_mut().for_each(|run| run.withdraw_crash(process_id));
-            let mut shortage =
-                memory_shortage.filter(|shortage| shortage.run_id == active.description.run_id);
-            // A job with a result does not fail, so it depends on the retries of its workers.
-            if active.run.is_none() && !super::maintenance::has_result(&job.record) {
-                shortage = active.presolve.merge_shortage(process_id, shortage);
+        self.update_jobs(ledger, |job, context| {
+            job.handle_registration(process_id, memory_shortage, context)
+        });
+        // The worker keeps its job until the next allocation.
+        let Some(JobShare { run_id, thread_limit }) =
+            job.filter(|job| !is_excluded && self.jobs.contains_key(&job.run_id.job_id))
+        else {
+            return;
+        };
+        self.assign_worker(connection, run_id.job_id, thread_limit.unwrap_or(thread_count), ledger);
+        self.update_current_run(run_id, ledger, |job, context| {
+            if presolving_run == Some(run_id) {
+                job.presolve.assignee.get_or_insert((connection, context.now));
             }
-            if let Some(shortage) = shortage {
-                self.workers.record_memory_shortage(connection, shortage);
+            if let Some(resumption) = resumption {
+                job.handle_resumption(connection, resumption, context);
             }
-            if presolving_run == Some(active.description.run_id) && !is_excluded {
-                active.presolve.assignee.get_or_insert((connection, self.now));
-            }
-        }
-        self.send_job(connection);
-        if let Some(resumption) = resumption.filter(|_| !is_excluded) {
-            self.update_run(Some(resumption.run_id), ledger, |run, context| {
-                run.add_searcher(connection, thread_count, context.now);
-                run.handle_resumption(connection, resumption, context);
-            });
-        }
+        });
     }
 
     pub fn handle_message(
         &mut self,
         connection: ConnectionId,
-        message: ToCoordinator,
+        mut message: ToCoordinator,
         ledger: &Ledger,
     ) {
-        self.workers.last_message_at = self.now;
         let Some(worker) = self.workers.get_worker_mut(connection) else { return };
         self.metrics.message_count += 1;
         worker.last_message_at = self.now;
@@ -89,49 +86,37 @@ impl Scheduler {
         {
             return;
         }
+        let run_id = worker.job_id.and_then(|id| self.jobs.get_mut(&id)).map(|job| {
+            job.members.last_message_at = self.now;
+            job.get_run_id()
+        });
+        if let ToCoordinator::OfferSolution { values, .. } = &mut message {
+            *values = values.take().map(|last_part| worker.complete_solution(last_part));
+        }
         let description = &worker.description;
-        let thread_count = description.thread_count;
-        let run_id = self.job.as_ref().map(|active| active.description.run_id);
         match message {
             ToCoordinator::Heartbeat => self.outbox.send_message(connection, ToWorker::Heartbeat),
-            ToCoordinator::Load(id, load) => self.update_run(Some(id), ledger, |run, context| {
-                run.add_searcher(connection, thread_count, context.now);
-                run.handle_load(connection, load, context);
-            }),
-            ToCoordinator::Checkpoint(id, report, load) => {
-                if report.batch.statistics.node_count > 0 {
-                    self.workers.record_progress(connection, self.now);
+            ToCoordinator::Load(id, _)
+            | ToCoordinator::Checkpoint(id, ..)
+            | ToCoordinator::Hints(id, _)
+            | ToCoordinator::OfferSolution { run_id: id, .. }
+            | ToCoordinator::Sharing(id, _)
+            | ToCoordinator::UnboundedRay(id)
+            | ToCoordinator::PresolveInfeasible { run_id: id, .. } => {
+                if matches!(&message, ToCoordinator::Checkpoint(_, report, _) if report.batch.statistics.node_count > 0)
+                {
+                    let process_id = description.process_id;
+                    self.workers.failures.record_progress(process_id, self.now);
                 }
-                self.update_run(Some(id), ledger, |run, context| {
-                    run.add_searcher(connection, thread_count, context.now);
-                    run.handle_checkpoint(connection, report, load, context);
-                    run.relay.update_worker(connection, context.now, context.outbox);
+                self.update_current_run(id, ledger, |job, context| {
+                    job.handle_message(connection, message, context)
                 });
             }
-            ToCoordinator::Hints(id, hints) => {
-                self.update_run(Some(id), ledger, |run, _| run.relay.set_hints(connection, hints));
-            }
+            ToCoordinator::JobLeft => self.handle_job_left(connection, ledger),
             ToCoordinator::SolutionPart(part) => {
                 worker.solution_prefix.extend_from_slice(&part);
                 if worker.solution_prefix.len() > MAX_SOLUTION_BYTES {
                     self.close_connection(connection, ledger);
-                }
-            }
-            ToCoordinator::OfferSolution { run_id: id, objective, values } => {
-                let values = values.map(|last_part| worker.complete_solution(last_part));
-                if Some(id) == run_id {
-                    let offer = (connection, id, objective);
-                    self.solutions.handle_offer(offer, values, self.now, &mut self.outbox);
-                }
-            }
-            ToCoordinator::Sharing(id, report) => {
-                if let Some(active) = self.job.as_mut().filter(|_| Some(id) == run_id) {
-                    active.sharing.handle_report(
-                        (connection, description),
-                        report,
-                        self.now,
-                        (&mut self.outbox, &mut self.metrics),
-                    );
                 }
             }
             ToCoordinator::StartProcessed { run_id, .. } if ledger.has_switched_level(run_id) => {}
@@ -139,17 +124,8 @@ impl Scheduler {
                 let message = String::new();
                 self.outbox.propose_action(Action::ReportStart { job, blob, outcome, message });
             }
-            ToCoordinator::UnboundedRay(id) if Some(id) == run_id => {
-                if ledger.get_running_job().is_some_and(|job| !job.record.has_unbounded_ray) {
-                    self.outbox.propose_action(Action::ReportUnboundedRay(id.job_id));
-                }
-            }
             ToCoordinator::PresolveFailed { run_id: id, message } if Some(id) == run_id => {
                 self.handle_presolve_failure(connection, message, ledger);
-            }
-            ToCoordinator::PresolveInfeasible { run_id: id, conflict } if Some(id) == run_id => {
-                let preparation = Preparation::Infeasible(conflict);
-                self.outbox.propose_action(Action::Prepare(id.job_id, preparation));
             }
             ToCoordinator::SearchFailed { run_id: id, message } if Some(id) == run_id => {
                 self.handle_search_failure(connection, &message, ledger);
@@ -171,9 +147,7 @@ impl Scheduler {
                 }
                 self.close_connection(connection, ledger);
             }
-            ToCoordinator::UnboundedRay(_)
-            | ToCoordinator::PresolveFailed { .. }
-            | ToCoordinator::PresolveInfeasible { .. } => {}
+            ToCoordinator::PresolveFailed { .. } => {}
         }
     }
 
@@ -190,16 +164,20 @@ impl Scheduler {
         self.remove_worker(connection, departure, ledger);
     }
 
-    /// Passes the leaves and the roles of a worker to the others.
+    /// Returns what the departure means for the job of the worker, if it had one.
     pub(super) fn remove_worker(
         &mut self,
         connection: ConnectionId,
         departure: Departure,
         ledger: &Ledger,
     ) -> Option<FailureEvidence> {
-        let worker = self.workers.remove_worker(connection, self.now)?;
-        let evidence =
-            self.workers.collect_evidence(&worker, self.config.failure_timeout, self.now);
+        let worker = self.workers.remove_worker(connection)?;
+        self.is_allocation_outdated = true;
+        for job in self.jobs.values_mut() {
+            if job.view_workers(&self.workers).is_healthy(&worker) {
+                job.members.last_healthy_at = self.now;
+            }
+        }
         let description = &worker.description;
         tracing::debug!(name = description.name, ?departure, "a worker left");
         self.metrics.lost_worker_count += 1;
@@ -207,18 +185,8 @@ impl Scheduler {
             self.workers.record_loss(description, self.now);
         }
         self.blobs.remove_worker(connection, description.cache_id);
-        // It had no job, so its departure says nothing about the tasks that wait for a worker.
-        if worker.reliability.is_excluded {
-            return None;
-        }
-        if let Some(active) = &mut self.job {
-            active.presolve.handle_departure(connection, (departure, &evidence), &worker, self.now);
-            active.sharing.remove_worker(connection, self.now);
-            active.start_assignees.retain(|_, assignee| *assignee != connection);
-        }
-        self.update_run(None, ledger, |run, context| {
-            run.remove_worker(connection, (departure, description.process_id), &evidence, context)
-        });
-        Some(evidence)
+        self.update_job(worker.job_id?, ledger, |job, context| {
+            job.remove_worker((connection, &worker), departure, context)
+        })
     }
 }

@@ -6,6 +6,7 @@ use super::Scheduler;
 use crate::{
     ConnectionId, Departure, Output,
     failures::{FailureEvidence, FailureKind, REPEATED_FAILURE_COUNT},
+    job::JobScheduler,
 };
 
 /// Every summary repeats the reason of each failing worker.
@@ -18,7 +19,9 @@ impl Scheduler {
         message: &str,
         ledger: &Ledger,
     ) {
-        let holds_leaves = self.get_run().is_some_and(|run| run.holds_leaves(connection));
+        let Some(job) = self.find_worker_job(connection) else { return };
+        let run_id = job.get_run_id();
+        let holds_leaves = job.run.as_ref().is_some_and(|run| run.holds_leaves(connection));
         self.record_failure(
             connection,
             FailureKind::Error,
@@ -27,14 +30,15 @@ impl Scheduler {
         let evidence = self.remove_worker(connection, Departure::Failure, ledger);
         self.outbox.push_output(Output::Close(connection));
         // Quarantine ends a job whose leaves fail. This ends one that fails without any leaf.
-        if let Some(active) = &mut self.job
-            && evidence.is_some_and(|evidence| evidence.is_universal && !holds_leaves)
-        {
-            active.failure_count += 1;
-            if active.failure_count == REPEATED_FAILURE_COUNT {
-                let message = format!("the search failed repeatedly on every worker: {message}");
-                self.outbox.propose_action(Action::Fail(active.description.run_id.job_id, message));
-            }
+        if evidence.is_some_and(|evidence| evidence.is_universal && !holds_leaves) {
+            self.update_current_run(run_id, ledger, |job, _| {
+                job.failure_count += 1;
+                if job.failure_count == REPEATED_FAILURE_COUNT {
+                    let message =
+                        format!("the search failed repeatedly on every worker: {message}");
+                    job.outbox.propose_action(Action::Fail(run_id.job_id, message));
+                }
+            });
         }
     }
 
@@ -44,10 +48,13 @@ impl Scheduler {
         message: String,
         ledger: &Ledger,
     ) {
+        let Some(run_id) = self.find_worker_job(connection).map(JobScheduler::get_run_id) else {
+            return;
+        };
         let reason = format!("presolve failed: {message}");
         let evidence = self.exclude_worker(connection, FailureKind::Error, reason, ledger);
-        if let Some((active, evidence)) = self.job.as_mut().zip(evidence) {
-            active.presolve.handle_error(message, &evidence);
+        if let Some((job, evidence)) = self.jobs.get_mut(&run_id.job_id).zip(evidence) {
+            job.presolve.handle_error(message, &evidence);
         }
     }
 
@@ -58,9 +65,9 @@ impl Scheduler {
         hash: BlobHash,
         ledger: &Ledger,
     ) {
-        if let Some((active, worker)) = self.job.as_ref().zip(self.workers.get_worker(connection))
-            && (active.description.model_blob == hash
-                || active.description.presolved_blob == Some(hash))
+        if let Some((job, worker)) =
+            self.find_worker_job(connection).zip(self.workers.get_worker(connection))
+            && (job.description.model_blob == hash || job.description.presolved_blob == Some(hash))
             && self.blobs.take_repeated_failure(hash, connection, worker.description.cache_id)
         {
             let reason = format!("the downloads of the model, blob {hash}, failed repeatedly");
@@ -87,11 +94,21 @@ impl Scheduler {
         kind: FailureKind,
         mut reason: String,
     ) {
-        let worker = self.workers.get_worker(connection);
-        if self.job.is_some() && worker.is_some_and(|worker| !worker.reliability.is_excluded) {
+        if let Some((job, worker)) =
+            self.find_worker_job(connection).zip(self.workers.get_worker(connection))
+        {
             reason.truncate(reason.floor_char_boundary(MAX_REASON_BYTES));
+            let has_healthy_peer =
+                job.view_workers(&self.workers).has_healthy_worker(Some(connection));
+            let (job_id, identity, description) =
+                (job.members.job_id, worker.identity, worker.description.clone());
             self.metrics.worker_failure_count += 1;
-            self.workers.record_failure(connection, (kind, reason), self.now);
+            self.workers.failures.record_failure(
+                (identity, &description),
+                (kind, reason),
+                (job_id, has_healthy_peer),
+                self.now,
+            );
         }
     }
 }

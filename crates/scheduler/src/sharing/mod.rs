@@ -125,6 +125,16 @@ impl Sharing {
         self.team.announcements.values().filter_map(|announcement| Some(announcement.part?.blob))
     }
 
+    pub fn estimate_useful_thread_count(&self) -> usize {
+        self.team.policy.estimate_useful_thread_count()
+    }
+
+    /// Returns the number of task kinds whose combiner the worker is.
+    pub fn count_roles(&self, connection: ConnectionId) -> u32 {
+        let kinds = self.team.announcements.iter().map(|(kind, _)| kind);
+        kinds.filter(|&kind| self.team.policy.get_combiner(kind) == Some(connection)).count() as u32
+    }
+
     /// Returns the threads of a member that work without a node.
     pub fn get_busy_thread_count(&self, connection: ConnectionId) -> u32 {
         self.team.get_busy_thread_count(connection)

@@ -69,7 +69,7 @@ fn state_of_another_history_is_invalid() {
 #[test]
 fn state_is_invalid_for_another_run_with_its_job_id_and_epoch() {
     let (fixture, assumed) = create_job();
-    let own_spec = fixture.ledger.get_running_job().unwrap().record.spec.clone();
+    let own_spec = fixture.ledger.iter_running_jobs().next().unwrap().record.spec.clone();
     let (own_blob, other_blob) = (get_model_hash(), BlobHash::hash_bytes(b"other"));
     let other_gap = JobOptions { gap: 0.5, ..own_spec.options };
     for (spec, blob, expected) in [

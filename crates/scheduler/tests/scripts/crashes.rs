@@ -40,7 +40,7 @@ fn workers_that_are_killed_one_after_another_do_not_fail_the_job() {
     }
     fixture.add_idle_worker(100, 100);
     fixture.advance_time(30, &[100]);
-    assert_eq!(fixture.ledger.get_running_job().unwrap().record.quarantined_leaf_count, 0);
+    assert_eq!(fixture.ledger.iter_running_jobs().next().unwrap().record.quarantined_leaf_count, 0);
     assert!(fixture.has_assignment(100));
 }
 
@@ -140,7 +140,7 @@ fn short_lived_workers_get_a_task_that_waits_for_a_longer_uptime() {
             fixture.crash_worker(connection);
             connection += 1;
         }
-        let job = fixture.scheduler.build_summary(&fixture.ledger).job.unwrap();
+        let job = fixture.scheduler.build_summary(&fixture.ledger).jobs.remove(0);
         assert!(job.waiting_reason.unwrap().contains("uptime"));
         fixture.send_message(connection, ToCoordinator::Goodbye);
         fixture.add_idle_worker(100, 100);

@@ -7,8 +7,8 @@ use shunter_ledger::{
     RefinementBatch, Reply, WorkerId,
 };
 use shunter_protocol::{
-    CheckpointReport, Load, Pacing, Registration, Resumption, RunId, ToCoordinator, ToWorker,
-    WorkerDescription,
+    CheckpointReport, JobShare, Load, Pacing, Registration, Resumption, RunId, ToCoordinator,
+    ToWorker, WorkerDescription,
 };
 use shunter_scheduler::{ConnectionId, Departure, Output, Scheduler, SchedulerConfig, Time};
 use shunter_tree::{Branch, LeafId, Refinement, Subtree, SubtreeNode};
@@ -86,7 +86,7 @@ impl Fixture {
         let mut fixture = Self::submit_job(options);
         let preparation = Preparation::Presolved { blob: get_model_hash(), lattice: None };
         apply_action(&mut fixture.ledger, Action::Prepare(RUN.job_id, preparation));
-        fixture.root = fixture.ledger.get_running_job().unwrap().get_root_id().unwrap();
+        fixture.root = fixture.ledger.iter_running_jobs().next().unwrap().get_root_id().unwrap();
         fixture.run_scheduler();
         fixture
     }
@@ -127,13 +127,12 @@ impl Fixture {
                     self.inboxes.entry(connection.0).or_default().push(message)
                 }
                 Output::Close(connection) => self.closed.push(connection.0),
-                Output::Propose(_) if self.is_disk_stalled => {}
-                Output::Propose(action) => {
-                    let clock = self.scheduler.get_job_clock();
+                Output::Propose(..) if self.is_disk_stalled => {}
+                Output::Propose(_, action) => {
                     _ = self.ledger.apply(Command {
                         unix_ms: 0,
                         run_id: None,
-                        clocks: Vec::from_iter(clock),
+                        clocks: self.scheduler.iter_job_clocks().collect(),
                         action,
                     });
                 }
@@ -180,6 +179,9 @@ impl Fixture {
             description,
             pacing,
             stored_blobs: Vec::new(),
+            job: resumption
+                .as_ref()
+                .map(|state| JobShare { run_id: state.run_id, thread_limit: None }),
             presolving_run: None,
             memory_shortage: self.memory_shortage,
             resumption,

@@ -29,7 +29,7 @@ fn paused_worker_loses_its_leaf_and_its_late_result_counts_once() {
         Some(Resumption { run_id: RUN, checkpoints, held_leaves: Vec::new(), conflict: None }),
     );
     assert!(fixture.inboxes[&3].contains(&ToWorker::Acknowledge { sequence: 0 }));
-    let record = &fixture.ledger.get_running_job().unwrap().record;
+    let record = &fixture.ledger.iter_running_jobs().next().unwrap().record;
     assert_eq!((record.solution_count, record.open_node_count), (0, 2));
 }
 
@@ -107,7 +107,7 @@ fn tree_that_exceeds_the_pool_is_assigned_once_in_order_of_bound() {
         let batch = create_report(9, 0, fixture.root, subtree).batch;
         apply_action(&mut fixture.ledger, Action::Refine(RUN.job_id, vec![batch]));
         fixture.advance_time(12, &[]);
-        let pool_size = fixture.scheduler.build_summary(&fixture.ledger).job.unwrap().pool_size;
+        let pool_size = fixture.scheduler.build_summary(&fixture.ledger).jobs.remove(0).pool_size;
         assert!((1..1 << (DEPTH - 1)).contains(&pool_size), "pool_size is {pool_size}");
         let mut assigned = Vec::new();
         // A further worker would get backups, because these workers answer no release.
@@ -121,7 +121,7 @@ fn tree_that_exceeds_the_pool_is_assigned_once_in_order_of_bound() {
             fixture.advance_time(1, &Vec::from_iter(1..=connection));
             assigned.extend(fixture.list_assigned_leaves(connection));
         }
-        let tree = fixture.ledger.get_running_job().unwrap().tree.as_ref().unwrap();
+        let tree = fixture.ledger.iter_running_jobs().next().unwrap().tree.as_ref().unwrap();
         let is_low = |&id: &LeafId| tree.get_leaf_bound(id).unwrap() < 1009.0 / 7.0;
         assert!(assigned[..1 << (DEPTH - 3)].iter().all(is_low));
         assert_eq!(

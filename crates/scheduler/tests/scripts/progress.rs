@@ -21,7 +21,7 @@ fn add_member(fixture: &mut Fixture, connection: u32) {
 /// Returns whether the leader grants the request.
 fn request_restart(fixture: &mut Fixture, connection: u32) -> bool {
     fixture.send_message(connection, ToCoordinator::Sharing(RUN, SharingReport::RestartTree));
-    fixture.ledger.get_running_job().unwrap().root.tree_epoch > 0
+    fixture.ledger.iter_running_jobs().next().unwrap().root.tree_epoch > 0
 }
 
 fn create_searched_tree() -> Fixture {
@@ -150,7 +150,7 @@ fn searched_job_waits_for_memory_without_running_time() {
     fixture.advance_time(100, &[2]);
     let record = get_record(&fixture);
     assert!(record.status == JobStatus::Running && record.running_seconds < 101.0);
-    let job = fixture.scheduler.build_summary(&fixture.ledger).job.unwrap();
+    let job = fixture.scheduler.build_summary(&fixture.ledger).jobs.remove(0);
     assert!(job.waiting_reason.unwrap().contains("--memory-limit is 100 MiB"));
 }
 

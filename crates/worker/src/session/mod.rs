@@ -30,7 +30,6 @@ use sharing::SharingState;
 const FIRST_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a requested checkpoint waits for threads that are inside a node.
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(30);
-const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// A full frontier searches depth-first, and would never branch the best leaves of the cluster that
 /// the leader pushes to it. Each push therefore makes room for this many nodes per thread.
 const OPEN_NODES_PER_PUSH: u64 = 128;
@@ -103,7 +102,8 @@ impl<S: Search> Session<S> {
     ) -> Self {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let mut statistics = Statistics::default();
-        statistics.thread_seconds.waiting = loading_time.as_secs_f64() * config.thread_count as f64;
+        let thread_count = job.limit_thread_count(config.thread_count);
+        statistics.thread_seconds.waiting = loading_time.as_secs_f64() * thread_count as f64;
         // A large cluster starts at longer intervals.
         let stretch =
             pacing.checkpoint_interval.saturating_sub(Pacing::default().checkpoint_interval);
@@ -113,7 +113,7 @@ impl<S: Search> Session<S> {
             search,
             job,
             worker_id: WorkerId(random.random()),
-            thread_count: config.thread_count as u32,
+            thread_count: thread_count as u32,
             extra_open_node_count: 0,
             pacing,
             random,
@@ -203,8 +203,8 @@ impl<S: Search> Session<S> {
     }
 
     /// Starts to commit the whole frontier.
-    pub fn start_shutdown(&mut self, now: Instant) {
-        self.shutdown_flush_limit = Some(now + SHUTDOWN_FLUSH_TIMEOUT);
+    pub fn start_shutdown(&mut self, flush_timeout: Duration, now: Instant) {
+        self.shutdown_flush_limit = Some(now + flush_timeout);
         self.raced_leaf = None;
         self.search.set_suspended(true);
         self.search.request_flush();

@@ -71,6 +71,7 @@ impl<B: SearchBackend> Shell<B> {
         }
         match (message, &mut self.job) {
             (ToWorker::SetJob(description), _) => self.set_job(description.map(|boxed| *boxed)),
+            (ToWorker::LeaveJob, _) => self.start_leaving(),
             (ToWorker::SetMembers(addresses), _) => self.members.add_addresses(addresses),
             (ToWorker::BlobSource(hash, source), _) => self.blobs.handle_source(hash, source),
             (ToWorker::Presolve { is_minimal }, Some(job)) if job.presolve_task.is_none() => {
@@ -163,6 +164,7 @@ impl<B: SearchBackend> Shell<B> {
                 .map_or(self.config.thread_count, |guard| {
                     guard.get_thread_count(description.run_id.job_id)
                 });
+            let thread_count = description.limit_thread_count(thread_count);
             let job = (description.clone(), presolved_blob);
             tasks.spawn(job_tasks::start_search(
                 backend,

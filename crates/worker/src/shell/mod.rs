@@ -1,6 +1,7 @@
 //! The event loop of a worker: it connects the link, the job's tasks and the session.
 
 mod job;
+mod preemption;
 mod resumption;
 
 use std::{io, time::Duration};
@@ -11,7 +12,9 @@ use futures::{
 };
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_protocol::{Pacing, Registration, ToCoordinator, ToWorker, WorkerDescription};
+use shunter_protocol::{
+    JobShare, Pacing, Registration, ToCoordinator, ToWorker, WorkerDescription,
+};
 use shunter_transport::{Endpoint, split_address};
 use tokio::{
     sync::mpsc,
@@ -33,6 +36,7 @@ use job::{JobEvent, JobState};
 
 /// Preemptible machines get about 30 s of notice.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 const GOODBYE_TIMEOUT: Duration = Duration::from_millis(500);
 
 struct Shell<B: SearchBackend> {
@@ -58,6 +62,8 @@ struct Shell<B: SearchBackend> {
     suspend_at: Option<Instant>,
     idle_since: Option<Instant>,
     shutdown_limit: Option<Instant>,
+    /// Set while the worker leaves its job for another one.
+    leave_limit: Option<Instant>,
 }
 
 /// Works for the cluster until `shutdown` is cancelled, then commits the frontier and returns.
@@ -126,6 +132,7 @@ pub async fn run_worker(
         suspend_at: None,
         idle_since: Some(Instant::now()),
         shutdown_limit: None,
+        leave_limit: None,
     };
     shell.run_loop(messages, incoming_links, shutdown).await
 }
@@ -198,6 +205,7 @@ impl<B: SearchBackend> Shell<B> {
             self.send_message(&message);
         }
         self.job.iter_mut().for_each(|job| job.send_peer_messages(now));
+        self.finish_leaving(now);
         let link_timeout = self.maintain_link(now);
         if self.suspend_at.take_if(|suspend_at| now >= *suspend_at).is_some() {
             self.idle_since.get_or_insert(now);
@@ -219,10 +227,17 @@ impl<B: SearchBackend> Shell<B> {
         let offer_at = self.job.as_mut().and_then(|job| job.submit_due_offer(now));
         let memory_check_at = self.memory_guard.as_ref().map(|guard| guard.check_at);
         Some(
-            [session_timeout, offer_at, memory_check_at, self.suspend_at, exit_at]
-                .into_iter()
-                .flatten()
-                .fold(link_timeout, Instant::min),
+            [
+                session_timeout,
+                offer_at,
+                memory_check_at,
+                self.suspend_at,
+                self.leave_limit,
+                exit_at,
+            ]
+            .into_iter()
+            .flatten()
+            .fold(link_timeout, Instant::min),
         )
     }
 
@@ -274,6 +289,9 @@ impl<B: SearchBackend> Shell<B> {
             tracing::info!(reason, "discarding the state of the job");
             self.job = None;
         }
+        if self.leave_limit.take().is_some() {
+            self.job = None;
+        }
         if self.history_id != link.leader_identity.history_id {
             // The leader would remember the shortage for another job with the same run id.
             self.memory_guard.iter_mut().for_each(MemoryGuard::clear_shortage);
@@ -290,6 +308,10 @@ impl<B: SearchBackend> Shell<B> {
             description: self.description.clone(),
             pacing: self.pacing,
             stored_blobs: self.blobs.list_stored_blobs(),
+            job: self.job.as_ref().map(|JobState { description, .. }| JobShare {
+                run_id: description.run_id,
+                thread_limit: description.thread_limit,
+            }),
             presolving_run: presolving.map(|job| job.description.run_id),
             memory_shortage: self.get_memory_shortage(),
             resumption: self.get_session().map(|session| session.handle_connection(Instant::now())),
@@ -334,7 +356,9 @@ impl<B: SearchBackend> Shell<B> {
     fn start_shutdown(&mut self) {
         let now = Instant::now();
         self.shutdown_limit = Some(now + SHUTDOWN_TIMEOUT);
-        self.get_session().into_iter().for_each(|session| session.start_shutdown(now));
+        self.get_session()
+            .into_iter()
+            .for_each(|session| session.start_shutdown(SHUTDOWN_FLUSH_TIMEOUT, now));
     }
 }
 

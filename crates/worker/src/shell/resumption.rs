@@ -42,6 +42,7 @@ mod tests {
             },
             pacing: Default::default(),
             stored_blobs: Vec::new(),
+            job: None,
             presolving_run: None,
             memory_shortage: None,
             resumption: Some(Resumption {

@@ -15,6 +15,7 @@ CHECKS = (
     ordering.check_register,
     requests.check_request_ids,
     requests.check_queue,
+    requests.check_allocation,
     requests.check_outcomes,
     quorum.check_silence,
     quorum.check_reply_times,

@@ -3,7 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise, takewhile
+from itertools import combinations, pairwise
 
 from ..history import COMMAND_LINE, INDETERMINATE_OUTCOMES, REFUSAL_OUTCOMES
 from .index import HistoryIndex, Job, Violation
@@ -47,18 +47,45 @@ def check_request_ids(index: HistoryIndex) -> Iterator[Violation]:
 
 
 def check_queue(index: HistoryIndex) -> Iterator[Violation]:
-    """Checks that one job runs at a time, and that it overtakes only jobs that were resumed."""
+    """Checks that no job has started before an older one, without a documented reason.
+
+    The reasons are a deadline, a replacement, another priority, and a `resume` of the older job.
+    A higher priority of the older job is no reason, unless an update may have set it later.
+    """
+    moved_ids = {
+        job.job_id
+        for job in index.jobs
+        if any("priority" in write.request for write in job.list_writes("update"))
+    }
     resumed_ids = {job.job_id for job in index.jobs if job.list_writes("resume")}
-    own_ids = {job.job_id for job in index.jobs}
+    ordered_ids = {job.job_id for job in index.jobs} - resumed_ids - moved_ids
+    exempt_ids = moved_ids | {
+        job["job_id"]
+        for operation in index.operations
+        for job in operation.jobs
+        if job.get("options", {}).get("deadline") or job.get("options", {}).get("replace")
+    }
     for operation in index.operations:
-        running_ids = [job["job_id"] for job in operation.jobs if job["status"] == "running"]
-        if len(running_ids) > 1:
-            yield Violation("status", f"jobs {running_ids} all run in {operation.describe()}")
-        older_jobs = takewhile(lambda job: job["status"] != "running", operation.jobs)
-        queued_ids = {job["job_id"] for job in older_jobs if job["status"] == "queued"}
-        if running_ids and (overtaken_ids := (queued_ids & own_ids) - resumed_ids):
-            message = f"job {running_ids[0]} overtook {overtaken_ids} in {operation.describe()}"
-            yield Violation("status", message)
+        for older, newer in combinations(operation.jobs, 2):
+            if (
+                (older["status"], newer["status"]) == ("queued", "running")
+                and older["job_id"] in ordered_ids
+                and newer["job_id"] not in exempt_ids
+                and older.get("options", {}).get("priority", 0)
+                >= newer.get("options", {}).get("priority", 0)
+            ):
+                message = f"job {newer['job_id']} overtook job {older['job_id']}"
+                yield Violation("status", f"{message} in {operation.describe()}")
+
+
+def check_allocation(index: HistoryIndex) -> Iterator[Violation]:
+    """Checks that the jobs of one answer have no more workers and threads than the cluster."""
+    for operation in index.operations:
+        for field in ("worker_count", "thread_count"):
+            assigned_count = sum(job.get(f"assigned_{field}", 0) for job in operation.jobs)
+            if assigned_count > max((job.get(field, 0) for job in operation.jobs), default=0):
+                message = f"the jobs have a total assigned_{field} of {assigned_count}"
+                yield Violation("status", f"{message} in {operation.describe()}")
 
 
 def check_outcomes(index: HistoryIndex) -> Iterator[Violation]:

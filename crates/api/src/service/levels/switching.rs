@@ -1,14 +1,15 @@
 //! Moves the running job between its objective levels. It keeps no state, so a new leader just continues.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::OptionFuture;
+use futures::{StreamExt, stream::FuturesUnordered};
 use jiff::Timestamp;
 use shunter_acceptance::accept_solution;
 use shunter_client::ApiError;
 use shunter_coordinator::{CoordinatorError, LedgerMachine};
 use shunter_ledger::{
-    Action, BlobHash, Incumbent, JobRecord, Level, LevelSetup, LevelSwitch, RunId,
+    Action, BlobHash, Incumbent, JobId, JobRecord, Level, LevelSetup, LevelSwitch, RunId,
 };
 use shunter_model::{Array, Problem, decode_row_blocks, decode_solution, encode_solution};
 use shunter_reformulate::JobModel;
@@ -29,25 +30,43 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 impl Service {
-    /// Never returns.
+    /// Runs one task for each running job with several levels, while this replica leads. Never returns.
     pub(in crate::service) async fn switch_levels(self) {
-        let (mut changes, mut published) = (self.coordinator.subscribe_changes(), None);
-        let find_job = |state: &LedgerMachine| {
-            let record = &state.0.get_running_job()?.record;
-            (!record.levels.is_empty()).then(|| record.clone())
+        let mut changes = self.coordinator.subscribe_changes();
+        let (mut followed_ids, mut tasks) = (BTreeSet::new(), FuturesUnordered::new());
+        let list_ids = |state: &LedgerMachine| {
+            let jobs = state.0.iter_running_jobs().filter(|job| !job.record.levels.is_empty());
+            Vec::from_iter(jobs.map(|job| job.record.id))
         };
         loop {
-            let record = self.coordinator.get_replica().with_state(find_job);
-            let Some(record) = record.filter(|_| self.is_leader()) else {
-                changes.changed().await.expect("the coordinator holds the sender");
-                continue;
-            };
+            for id in self.coordinator.get_replica().with_state(list_ids) {
+                if self.is_leader() && followed_ids.insert(id) {
+                    tasks.push(self.switch_job_levels(id));
+                }
+            }
+            tokio::select! {
+                biased;
+                Some(id) = tasks.next() => { followed_ids.remove(&id); }
+                result = changes.changed() => result.expect("the coordinator holds the sender"),
+            }
+        }
+    }
+
+    /// Returns `id` when that job or this replica's leadership ends.
+    async fn switch_job_levels(&self, id: JobId) -> JobId {
+        let (mut changes, mut published) = (self.coordinator.subscribe_changes(), None);
+        let find_record =
+            |state: &LedgerMachine| Some(state.0.find_running_job(id)?.record.clone());
+        while let Some(record) = self.coordinator.get_replica().with_state(find_record)
+            && self.is_leader()
+        {
             if let Err(error) = self.update_level(&record, &mut published).await {
-                tracing::warn!(job = record.id.0, %error, "cannot switch the objective level; retrying");
+                tracing::warn!(job = id.0, %error, "cannot switch the objective level; retrying");
                 sleep(RETRY_DELAY).await;
             }
             _ = timeout(POLL_INTERVAL, changes.changed()).await;
         }
+        id
     }
 
     /// `published` is the last solution of a guide that its level has got.
@@ -99,7 +118,7 @@ impl Service {
     /// Returns the level that the job should switch to, and whether to its guide.
     fn select_search(&self, record: &JobRecord) -> Result<Option<(usize, bool)>, ApiError> {
         let metadata = JobMetadata::decode(record)?;
-        let clock = self.coordinator.read_job_clock().filter(|clock| clock.job_id == record.id);
+        let clock = self.coordinator.read_job_clock(record.id);
         let seconds = clock.map_or(0.0, |clock| clock.running_seconds).max(record.running_seconds);
         let (mut levels, current_index) = (record.list_levels(), record.levels.current_index);
         levels[current_index].running_seconds += seconds - record.running_seconds;

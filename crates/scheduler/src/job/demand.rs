@@ -1,0 +1,33 @@
+//! The threads that a job claims before later jobs get any.
+
+/// A job that ends within this running time gains nothing from a second worker.
+const SINGLE_WORKER_SECONDS: f64 = 0.5;
+/// A move costs a worker the loading of two models, so a lower estimate has to last this long.
+const WINDOW_SECONDS: f64 = 10.0;
+
+/// The maximum of the policy's recent estimates. All times are running times of the job.
+pub(super) struct Demand {
+    /// Of the previous window and the current one.
+    maxima: [u64; 2],
+    window_end_seconds: f64,
+}
+
+impl Demand {
+    pub fn new(running_seconds: f64) -> Self {
+        Self { maxima: [u64::MAX, 0], window_end_seconds: running_seconds + WINDOW_SECONDS }
+    }
+
+    /// A `thread_count` of 0 means that no worker has reported.
+    pub fn record_estimate(&mut self, thread_count: usize, running_seconds: f64) {
+        if running_seconds >= self.window_end_seconds {
+            self.maxima = [self.maxima[1], 0];
+            self.window_end_seconds = running_seconds + WINDOW_SECONDS;
+        }
+        let estimate = if thread_count == 0 { u64::MAX } else { thread_count as u64 };
+        self.maxima[1] = self.maxima[1].max(estimate);
+    }
+
+    pub fn get_thread_count(&self, running_seconds: f64) -> u64 {
+        if running_seconds < SINGLE_WORKER_SECONDS { 1 } else { self.maxima[0].max(self.maxima[1]) }
+    }
+}
