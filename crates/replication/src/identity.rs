@@ -42,8 +42,12 @@ pub(crate) async fn may_admit_sender(
     address: &str,
 ) -> bool {
     let Hello { sender_id, sender_boot_id, .. } = *hello;
-    node.storage.log.get_admissions().get_boot_id(history_id, sender_id) == Some(sender_boot_id)
+    let get_admitted_id = || node.storage.log.get_admissions().get_boot_id(history_id, sender_id);
+    let admitted_id = get_admitted_id();
+    admitted_id == Some(sender_boot_id)
         || fetch_boot_id(node, sender_id, address).await.is_ok_and(|id| id == sender_boot_id)
+            // A delayed answer can arrive after the sender's successor was admitted.
+            && [admitted_id, Some(sender_boot_id)].contains(&get_admitted_id())
 }
 
 pub(crate) fn restart_replaced_boot(node: &Node) {

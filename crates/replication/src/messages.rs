@@ -104,7 +104,8 @@ pub(crate) enum Reply {
     CheckCandidacy(bool),
     TransferLeader(TransferLeaderResponse<Types>),
     Poll(Box<Report>),
-    BarrierCommitted(History, LogId),
+    /// Without the admissions, the new boot could know only that of its predecessor, and restart.
+    BarrierCommitted(History, LogId, Admissions),
     /// `image` has no entries: `entry_count` frames follow, with the entries after `common_log_id`
     /// or, without that, after the snapshot.
     CopyLog {

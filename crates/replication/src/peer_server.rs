@@ -319,5 +319,5 @@ async fn commit_barrier(
     admissions.admit_boot_as_leader(history.get_id(), hello.sender_id, hello.sender_boot_id, term);
     node.storage.log.merge_admissions(&admissions);
     let response = timeout(MAX_DATA_TIMEOUT, raft.write_blank()).await;
-    Some(Reply::BarrierCommitted(history, response.ok()?.ok()?.log_id))
+    Some(Reply::BarrierCommitted(history, response.ok()?.ok()?.log_id, admissions))
 }

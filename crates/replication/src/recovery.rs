@@ -256,7 +256,8 @@ async fn request_barrier(node: &Arc<Node>, source: ReplicaId, address: String) -
         let reply = client.call_peer(&request, reply_timeout).await;
         // The entry waits for the fsync of a quorum, which may be slow.
         reply_timeout = (2 * start.elapsed()).clamp(2 * CONTROL_TIMEOUT, MAX_DATA_TIMEOUT);
-        if let Ok(Reply::BarrierCommitted(history, log_id)) = reply {
+        if let Ok(Reply::BarrierCommitted(history, log_id, admissions)) = reply {
+            node.storage.log.merge_admissions(&admissions);
             let leader = log_id.leader_id;
             let min_vote = Some(Vote::new_committed(leader.term, leader.node_id));
             return Plan {
