@@ -171,7 +171,7 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted: &mut PollRound) -> 
             continue;
         }
         add_reported_contacts(node, &round);
-        round.values().for_each(|report| node.storage.log.merge_admissions(&report.admissions));
+        merge_member_admissions(node, &round);
         let current = match decide_from_polls(node.id, &previous_round, &round) {
             Ok(plan) => {
                 // The only member has no peer that would report its admission.
@@ -198,6 +198,14 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted: &mut PollRound) -> 
         if !has_new_answer {
             timeout(RETRY_DELAY, contacts.changed()).await.ok();
         }
+    }
+}
+
+/// The barrier waits for no former member, whose admission could thus replace a boot that has passed.
+fn merge_member_admissions(node: &Node, round: &PollRound) {
+    let Ok((_, newest)) = select_newest_log(node.id, round) else { return };
+    for report in newest.members.keys().filter_map(|id| round.get(id)) {
+        node.storage.log.merge_admissions(&report.admissions);
     }
 }
 
