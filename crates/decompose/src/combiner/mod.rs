@@ -57,6 +57,8 @@ pub(crate) struct Combiner {
     budget: Budget,
     /// Whether a bound has exceeded that of the other kinds of tasks.
     has_raised_bound: bool,
+    /// The job's bound at a takeover. The previous combiner may have reached it after its last state.
+    inherited_bound: f64,
     is_waiting_for_root: bool,
     /// The latest round of root cuts, and when it was first seen.
     cut_round: (usize, Instant),
@@ -122,7 +124,8 @@ impl Combiner {
         for (block, points) in points.iter().enumerate() {
             points.iter().for_each(|bytes| _ = bundle.add_encoded_point(block, bytes));
         }
-        Some(Self { certificate, ..Self::from_parts(job, bundle, pricing, bounding, budget, seed) })
+        let combiner = Self::from_parts(job, bundle, pricing, bounding, budget, seed);
+        Some(Self { certificate, inherited_bound: combiner.get_job_bound(), ..combiner })
     }
 
     fn from_parts(
@@ -150,6 +153,7 @@ impl Combiner {
             lp_values: None,
             estimates: Estimates::default(),
             budget,
+            inherited_bound: f64::NEG_INFINITY,
             is_waiting_for_root: false,
             cut_round: (0, now),
             sequence_number: seed,

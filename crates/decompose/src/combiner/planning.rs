@@ -78,9 +78,8 @@ impl Combiner {
         let (gap, job_bound) = (self.get_gap(), self.get_job_bound());
         let tree_gain = if self.estimates.is_tractable { TREE_GAIN_FRACTION * gap } else { 0.0 };
         let forecast = self.estimates.bound + self.forecast_multiplier_gain() + tree_gain;
-        if self.has_raised_bound
-            && self.bounding.best_bound.get_value() >= job_bound - SIGNIFICANT_FRACTION * gap
-        {
+        let own_bound = self.bounding.best_bound.get_value().max(self.inherited_bound);
+        if self.has_raised_bound && own_bound >= job_bound - SIGNIFICANT_FRACTION * gap {
             Rating::Strongest
         } else if self.is_sample_above(job_bound) || self.is_renewal_above(job_bound) {
             Rating::SampleStronger
@@ -302,7 +301,7 @@ impl Combiner {
             self.sequence_number,
         );
         let previous = std::mem::replace(self, successor);
-        self.cut_round = previous.cut_round;
+        (self.cut_round, self.inherited_bound) = (previous.cut_round, previous.inherited_bound);
         self.improvement.inherit_methods(previous.improvement);
         (self.certificate, self.is_certificate_offered) =
             (previous.certificate, previous.is_certificate_offered);
