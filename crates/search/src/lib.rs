@@ -47,5 +47,6 @@ pub use settings::Settings;
 use shunter_propagate as domain;
 pub use solve::{SolveOptions, SolveResult, SolveStatus, solve};
 pub use sub_mip::presolve_proof;
+pub use sum_columns::append_named_sums;
 pub use task_context::run_with_task_context;
 pub use witness::Witness;

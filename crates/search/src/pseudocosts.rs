@@ -12,6 +12,7 @@ use shunter_tree::Side;
 const MAX_SAMPLE_COUNT: u32 = 256;
 /// Bounds the size of an exported hint to about 200 kB.
 const MAX_EXPORTED_COUNT: usize = 20_000;
+const MAX_SUM_COUNT: usize = 30_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Mean {
@@ -73,8 +74,9 @@ impl SideRecord {
 
 /// See the module documentation.
 pub(crate) struct Pseudocosts {
-    /// Indexed by `2 * column + side`.
+    /// Indexed by `2 * column + side`. The records of sums follow those of the columns.
     records: Box<[SideRecord]>,
+    column_count: usize,
     overall: SideRecord,
     /// The gain of all branches, not divided by their distance.
     gain: AtomicMean,
@@ -82,8 +84,16 @@ pub(crate) struct Pseudocosts {
 
 impl Pseudocosts {
     pub fn new(column_count: usize) -> Self {
-        let records = (0..2 * column_count).map(|_| SideRecord::default()).collect();
-        Self { records, overall: SideRecord::default(), gain: AtomicMean::default() }
+        let sum_count = (4 * column_count).clamp(1, MAX_SUM_COUNT);
+        let records = (0..2 * (column_count + sum_count)).map(|_| SideRecord::default()).collect();
+        Self { records, column_count, overall: SideRecord::default(), gain: AtomicMean::default() }
+    }
+
+    /// Returns the column under which sum `id` is recorded. Two sums may share one.
+    #[inline]
+    pub fn get_sum_column(&self, id: u32) -> usize {
+        let hash = u64::from(id).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        self.column_count + hash as usize % (self.records.len() / 2 - self.column_count)
     }
 
     #[inline]
@@ -169,9 +179,9 @@ mod tests {
 
     #[test]
     fn merging_is_idempotent_and_ignores_foreign_data() {
-        let (source, target) = (Pseudocosts::new(9), Pseudocosts::new(2));
+        let (source, target) = (Pseudocosts::new(99), Pseudocosts::new(2));
         assert_eq!(source.encode(), None);
-        for (column, gain) in [(1, 2.0), (1, 4.0), (8, 1.0)] {
+        for (column, gain) in [(1, 2.0), (1, 4.0), (98, 1.0)] {
             source.record_gain(column, Side::Up, gain, 1.0);
         }
         for bytes in [source.encode().unwrap(), source.encode().unwrap(), vec![255; 7]] {

@@ -180,6 +180,15 @@ impl Relaxation {
         self.lp.solve(&Limits { should_stop: Some(&should_stop), ..limits })
     }
 
+    /// See [`Simplex::sample_directions`].
+    pub fn sample_directions<const N: usize>(
+        &mut self,
+        objective_step: f64,
+    ) -> Vec<(u32, [f32; N])> {
+        self.add_work((2 + N / 4) as f64 * self.get_iteration_work());
+        self.lp.sample_directions(objective_step)
+    }
+
     /// Returns the bound that the duals of the last solve prove.
     pub fn certify_bound(&mut self, context: &mut dyn SearchContext) -> CertifiedBound {
         self.lp.certify(context.get_threshold().next_up()).bound

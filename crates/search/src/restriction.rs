@@ -1,7 +1,7 @@
 //! The removal of fixed columns, and the maps between the two column spaces.
 //!
 //! A kept column denotes the same variable in both spaces, so a branch carries over unchanged. That
-//! is what lets one process search a leaf of the job's tree on a smaller problem.
+//! is what lets one process search a leaf of the job's tree on a smaller problem. A sum has one id in both.
 
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_presolve::Presolved;
@@ -47,6 +47,16 @@ impl Restriction {
         let get_full = |&column: &u32| self.full_columns[column as usize];
         let full_columns = inner.full_columns.iter().map(get_full).collect();
         Self::new(full_columns, self.expand_values(&inner.fixed_values))
+    }
+
+    /// Returns the column count of the restricted problem.
+    pub fn get_column_count(&self) -> usize {
+        self.full_columns.len()
+    }
+
+    /// `full_column` has to be a removed column.
+    pub fn get_fixed_value(&self, full_column: u32) -> f64 {
+        self.fixed_values[full_column as usize]
     }
 
     #[inline]
@@ -106,6 +116,10 @@ impl Restriction {
         let mut restricted = Vec::with_capacity(path.len());
         for &decision in path {
             let full = decision.branch.column as usize;
+            if decision.branch.is_on_sum() {
+                restricted.push(decision);
+                continue;
+            }
             let column = self.restricted_columns[full];
             if column != REMOVED {
                 restricted
@@ -146,9 +160,9 @@ impl Restriction {
     }
 
     pub fn expand_branches(&self, exploration: &mut Exploration) {
-        exploration.subtree.map_branches(|branch| Branch {
-            column: self.full_columns[branch.column as usize],
-            ..branch
+        exploration.subtree.map_branches(|branch| match branch.is_on_sum() {
+            true => branch,
+            false => Branch { column: self.full_columns[branch.column as usize], ..branch },
         });
     }
 }

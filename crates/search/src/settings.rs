@@ -32,6 +32,8 @@ pub struct Settings {
     pub uses_restarts: bool,
     /// A subtree gets its own presolve and cuts after this multiple of their cost was spent in it.
     pub local_root_work_factor: Option<f64>,
+    /// Whether the general engine selects sums of columns to branch on.
+    pub branches_on_sums: bool,
     /// Whether passes under an artificial cutoff raise the bound of a full frontier.
     pub uses_passes: bool,
     /// Whether the duals of pruned nodes propagate at other nodes.
@@ -86,6 +88,7 @@ impl Default for Settings {
             uses_special_engines: true,
             uses_restarts: true,
             local_root_work_factor: Some(6.0),
+            branches_on_sums: true,
             uses_passes: true,
             uses_dual_proofs: true,
             learns_conflicts: true,
@@ -110,6 +113,7 @@ impl Settings {
     pub(crate) fn restrict_to_sub_mip(self) -> Self {
         Self {
             deep_plunge_share: 1.0,
+            branches_on_sums: false,
             uses_conflict_search: false,
             uses_auxiliary_searches: false,
             strong_branching_share: 1.0 / 21.0,

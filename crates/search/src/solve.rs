@@ -108,6 +108,7 @@ pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
     let time_limit = options.time_limit.unwrap_or(Duration::MAX);
     let (mut policy, mut report_at) = (Policy::new(Duration::ZERO), get_report_interval(1));
     policy.record_objective_limit(rule.objective_limit);
+    let mut committed_objective = None;
     while start.elapsed() < time_limit {
         let now = start.elapsed();
         if now >= report_at {
@@ -133,6 +134,11 @@ pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
                 || !result.apply_event(event))
         {
             break;
+        }
+        // Without a ledger, a reported solution counts as committed.
+        if result.objective != committed_objective {
+            committed_objective =
+                result.objective.inspect(|&objective| pool.set_incumbent(objective, None));
         }
     }
     pool.stop();

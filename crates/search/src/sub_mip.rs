@@ -132,7 +132,9 @@ impl<'a> SubMipSearch<'a> {
         context.shared.signals.add_sub_mip(&shared.signals);
         if let Some((columns, presolved)) = self.pool_columns.zip(shared.prepared.get_presolved()) {
             for column in 0..presolved.problem.column_count() {
-                if let Some(source) = presolved.postsolve.get_original_column(column) {
+                if let Some(source) = presolved.postsolve.get_original_column(column)
+                    && source < columns.get_column_count()
+                {
                     shared.pseudocosts.inherit_gains(
                         column,
                         &context.shared.pseudocosts,

@@ -1,11 +1,14 @@
 //! Adds integer columns for sums of other columns to a presolved problem, so that a search can branch on them.
 
+mod catalog;
 mod implied;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use shunter_model::{Problem, ProblemBuilder, SparseVector};
 use shunter_presolve::{CliqueTable, Presolved, find_integral_scale, is_integer};
 
+pub use self::catalog::append_named_sums;
+pub(crate) use self::catalog::{Attribute, SumCatalog, insert_sum_columns};
 use crate::sources::relax_cost_totals;
 
 /// A branch on a shorter sum is hardly stronger than one on its columns.
@@ -170,7 +173,9 @@ pub(crate) fn append_sum_values(problem: &Problem, mut values: Vec<f64>) -> Vec<
     let sum_count = problem.column_count() - values.len();
     for row in problem.row_count() - sum_count..problem.row_count() {
         let terms = problem.get_row(row).iter();
-        values.push(terms.filter_map(|(column, value)| Some(value * values.get(column)?)).sum());
+        let activity: f64 =
+            terms.filter_map(|(column, value)| Some(value * values.get(column)?)).sum();
+        values.push(activity - problem.row_lower[row]);
     }
     values
 }

@@ -13,6 +13,7 @@ use shunter_tree::{Decision, Exploration, SubtreeNode, get_optimality_tolerance}
 use crate::{
     domain::{Conflict, Domain},
     restriction::Restriction,
+    sum_columns::{SumCatalog, append_sum_values},
 };
 
 /// A feasible point, ideally an optimal one, in the columns of the presolved problem.
@@ -20,13 +21,15 @@ use crate::{
 pub struct Witness {
     values: Arc<[f64]>,
     objective: f64,
+    /// Defines the sums of branches.
+    presolved: Problem,
 }
 
 impl Witness {
     /// Returns `None` unless `values` is feasible in `presolved`, the problem of a `Prepared`.
     pub fn new(presolved: &Problem, mut values: Vec<f64>) -> Option<Self> {
         let objective = accept_candidate(presolved, &mut values)?;
-        Some(Self { values: values.into(), objective })
+        Some(Self { values: values.into(), objective, presolved: presolved.clone() })
     }
 
     /// Panics if presolve wrongly excludes `values`, a feasible point of `original`. Dual reductions
@@ -65,7 +68,12 @@ impl Witness {
     }
 
     pub(crate) fn restrict_columns(&self, columns: &Restriction) -> Self {
-        Self { values: columns.restrict_values(&self.values).into(), ..*self }
+        Self { values: columns.restrict_values(&self.values).into(), ..self.clone() }
+    }
+
+    /// Returns the point with the values of the sum columns of `problem`, whose last rows define them.
+    pub(crate) fn append_sums(&self, problem: &Problem) -> Self {
+        Self { values: append_sum_values(problem, self.values.to_vec()).into(), ..self.clone() }
     }
 
     /// Returns whether the point has the fixed value in each column that `columns` removes.
@@ -153,7 +161,11 @@ impl Witness {
     }
 
     fn satisfies_decision(&self, decision: Decision) -> bool {
-        let value = self.values[decision.branch.column as usize];
+        let members = match decision.branch.is_on_sum() {
+            true => SumCatalog::new(&self.presolved).list_members(decision.branch.column),
+            false => vec![decision.branch.column],
+        };
+        let value = members.into_iter().map(|column| self.values[column as usize]).sum();
         let (mut lower, mut upper) = (value, value);
         decision.tighten_bounds(&mut lower, &mut upper);
         lower <= upper

@@ -5,11 +5,21 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-/// The disjunction `x[column] <= value | x[column] >= value + 1` on an integer column.
+/// The disjunction `x[column] <= value | x[column] >= value + 1` on an integer column, or on a sum of such columns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Branch {
     pub column: u32,
     pub value: i64,
+}
+
+impl Branch {
+    /// A column from here on is the id of a sum, whose members follow from the id and the presolved problem.
+    pub const FIRST_SUM_COLUMN: u32 = 1 << 31;
+
+    #[inline]
+    pub fn is_on_sum(self) -> bool {
+        self.column >= Self::FIRST_SUM_COLUMN
+    }
 }
 
 /// One child of a [`Branch`]. As an index, `Down` is 0 and `Up` is 1.

@@ -198,7 +198,7 @@ impl Search for SolverSearch {
     fn choose_split(&self, path: &[Decision]) -> Option<Branch> {
         let problem = self.config.prepared.get_problem();
         let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
-        for decision in path {
+        for decision in path.iter().filter(|decision| !decision.branch.is_on_sum()) {
             let column = decision.branch.column as usize;
             decision.tighten_bounds(&mut lower[column], &mut upper[column]);
         }

@@ -1,5 +1,7 @@
 //! The audit export: JSON Lines that a checker can replay without the cluster. See `docs/audit.md`.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use futures::Stream;
 use serde::Serialize;
@@ -7,7 +9,7 @@ use serde_json::{Value, json};
 use shunter_client::{ApiError, JobStatus};
 use shunter_ledger::{AuditLog, BlobHash, Job, JobRecord};
 use shunter_model::{Array, Model, Problem, Sense, list_mps_column_names, write_solution};
-use shunter_search::Prepared;
+use shunter_search::{Prepared, append_named_sums};
 use shunter_tree::{LeafId, Refinement, SubtreeNode};
 use tokio::{runtime::Handle, sync::Semaphore};
 
@@ -129,7 +131,16 @@ impl Service {
         Ok(move |output: &mut dyn std::io::Write| {
             let certificate = (certificate.zip(prepared.as_ref()))
                 .map_or(Ok(None), |(payload, prepared)| convert_certificate(&payload, prepared))?;
-            let presolved = prepared.map(|prepared| prepared.get_problem().clone());
+            let load_archive = |hash| Handle::current().block_on(service.get_blob(hash));
+            let iter_archives = || snapshot.refinements.iter_blobs().map(load_archive);
+            let mut sums = SumColumns::default();
+            for archive in iter_archives() {
+                sums.add_refinements(
+                    &AuditLog::decode_archive(&archive?).map_err(ApiError::failed)?,
+                );
+            }
+            sums.add_refinements(snapshot.refinements.iter_refinements());
+            let presolved = prepared.map(|prepared| sums.extend_problem(prepared.get_problem()));
             // The solution needs the names of `original_mps`.
             let column_names = list_mps_column_names(&model.linear).into_iter().collect();
             let original = Model { column_names, ..model.linear.clone() };
@@ -154,9 +165,7 @@ impl Service {
                     .transpose()?,
                 original_mps: MpsText(original.into()),
             };
-            let load_archive = |hash| Handle::current().block_on(service.get_blob(hash));
-            let archives = snapshot.refinements.iter_blobs().map(load_archive);
-            encode_lines(header, archives, &snapshot, certificate, output)
+            encode_lines(header, iter_archives(), &snapshot, &sums, certificate, output)
         })
     }
 }
@@ -185,6 +194,7 @@ fn encode_lines(
     header: AuditLine,
     archives: impl Iterator<Item = Result<Bytes, ApiError>>,
     snapshot: &AuditSnapshot,
+    sums: &SumColumns,
     certificate: Option<AuditLine>,
     output: &mut dyn std::io::Write,
 ) -> Result<(), ApiError> {
@@ -195,7 +205,8 @@ fn encode_lines(
         refinement_count: snapshot.refinements.refinement_count(),
         open_leaf_count: snapshot.open_leaves.len(),
     };
-    let refinements = snapshot.refinements.iter_refinements().map(convert_refinement);
+    let convert = |refinement: &Refinement| convert_refinement(refinement, sums);
+    let refinements = snapshot.refinements.iter_refinements().map(convert);
     let mut write_line = |line: AuditLine| {
         serde_json::to_writer(&mut *output, &line).map_err(ApiError::failed)?;
         writeln!(output).map_err(ApiError::failed)
@@ -203,7 +214,7 @@ fn encode_lines(
     write_line(header)?;
     for archive in archives {
         let archived = AuditLog::decode_archive(&archive?).map_err(ApiError::failed)?;
-        archived.iter().map(convert_refinement).try_for_each(&mut write_line)?;
+        archived.iter().map(convert).try_for_each(&mut write_line)?;
     }
     let lines = refinements.chain(open_leaves).chain(certificate);
     lines.chain([end]).try_for_each(write_line)
@@ -213,11 +224,37 @@ pub(super) fn convert_open_leaf(&(id, bound): &(LeafId, f64)) -> AuditLine {
     AuditLine::OpenLeaf { leaf_id: id.to_string(), bound: encode_number(bound) }
 }
 
-pub(super) fn convert_refinement(refinement: &Refinement) -> AuditLine {
+/// The sums that a tree branches on, which the export appends to its presolved problem.
+#[derive(Default)]
+pub(super) struct SumColumns {
+    /// By id. [`Self::extend_problem`] assigns them.
+    columns: BTreeMap<u32, u32>,
+}
+
+impl SumColumns {
+    pub fn add_refinements<'a>(&mut self, refinements: impl IntoIterator<Item = &'a Refinement>) {
+        for node in refinements.into_iter().flat_map(|refinement| refinement.subtree.nodes()) {
+            if let SubtreeNode::Branch(branch) = node
+                && branch.is_on_sum()
+            {
+                self.columns.insert(branch.column, 0);
+            }
+        }
+    }
+
+    pub fn extend_problem(&mut self, presolved: &Problem) -> Problem {
+        let columns = self.columns.values_mut().zip(presolved.column_count() as u32..);
+        columns.for_each(|(column, index)| *column = index);
+        append_named_sums(presolved, &Vec::from_iter(self.columns.keys().copied()))
+    }
+}
+
+pub(super) fn convert_refinement(refinement: &Refinement, sums: &SumColumns) -> AuditLine {
     let mut open_leaves = refinement.subtree.list_open_leaves(refinement.leaf_id).into_iter();
     let nodes = refinement.subtree.nodes().iter().map(|node| match *node {
         SubtreeNode::Branch(branch) => {
-            AuditNode::Branch { column: branch.column, value: branch.value }
+            let column = *sums.columns.get(&branch.column).unwrap_or(&branch.column);
+            AuditNode::Branch { column, value: branch.value }
         }
         SubtreeNode::Closed { solution_count } => AuditNode::Closed { solution_count },
         SubtreeNode::Open { .. } => {

@@ -6,7 +6,8 @@ use shunter_decompose::{BlockRecord, Certificate, CutRecord, TreeRecord, read_ce
 use shunter_search::{Prepared, presolve_proof};
 
 use super::audit::{
-    AuditLine, convert_open_leaf, convert_refinement, encode_number, format_presolved_mps,
+    AuditLine, SumColumns, convert_open_leaf, convert_refinement, encode_number,
+    format_presolved_mps,
 };
 
 /// Returns `None` for a root state without a certificate.
@@ -103,12 +104,17 @@ fn convert_block(block: BlockRecord) -> Result<Value, ApiError> {
 }
 
 fn convert_tree(tree: TreeRecord) -> Result<Value, ApiError> {
+    let mut sums = SumColumns::default();
+    sums.add_refinements(&tree.refinements);
+    let presolved = sums.extend_problem(&tree.presolved);
+    let refinements =
+        tree.refinements.iter().map(|refinement| convert_refinement(refinement, &sums));
     Ok(json!({
         "factor": tree.factor,
         "offset": tree.offset,
-        "presolved_mps": format_presolved_mps(tree.presolved),
+        "presolved_mps": format_presolved_mps(presolved),
         "root_leaf_id": tree.root_id.to_string(),
-        "refinements": Vec::from_iter(tree.refinements.iter().map(convert_refinement)),
+        "refinements": Vec::from_iter(refinements),
         "open_leaves": Vec::from_iter(tree.open_leaves.iter().map(convert_open_leaf)),
     }))
 }

@@ -17,7 +17,10 @@ use std::sync::{Arc, OnceLock};
 use self::elimination::{Elimination, Factors};
 pub(crate) use self::interruption::is_factorization_stopped;
 pub use self::interruption::set_factorization_stop;
-use self::solves::{solve_column_at, solve_columns, solve_dense_column, solve_row, solve_unit_row};
+use self::solves::{
+    solve_column_at, solve_column_batch, solve_columns, solve_dense_column, solve_row,
+    solve_unit_row,
+};
 use self::sweep::{MARK_GROUP_SIZE, Sweep};
 pub use self::vector_list::VectorList;
 use crate::work_vector::WorkVector;
@@ -201,6 +204,11 @@ impl BasisSolver {
     /// Solves `B result = right_side`, without lists of nonzeros.
     pub fn solve_dense_column(&mut self, right_side: &[f64], result: &mut [f64]) {
         solve_dense_column(self, right_side, result);
+    }
+
+    /// Solves `B x = vectors` in place, for `N` dense right-hand sides.
+    pub fn solve_column_batch<const N: usize>(&self, vectors: &mut [[f64; N]]) {
+        solve_column_batch(&self.factorization, vectors);
     }
 
     /// Returns the `nonzero_limit` of a sweep whose recent results had the mean `density`.

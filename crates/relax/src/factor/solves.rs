@@ -114,6 +114,23 @@ vectorized! {
 }
 
 vectorized! {
+    pub(super) fn solve_column_batch<const N: usize>(factorization: &Factorization, vectors: &mut [[f64; N]]) {
+        let pivot_rows = factorization.triangles.factors.pivot_rows.iter();
+        let mut values = Vec::with_capacity(factorization.inverse_pivots.len());
+        values.extend(pivot_rows.map(|&row| vectors[row as usize]));
+        values.resize(factorization.inverse_pivots.len(), [0.0; N]);
+        let mut sweep = Sweep::<N>::new(values.as_flattened_mut(), &mut [], 0);
+        factorization.solve_lower(&mut sweep, &[]);
+        factorization.solve_upper(&mut sweep, &factorization.triangles.upper_columns);
+        vectors.copy_from_slice(&values[..vectors.len()]);
+        // A later update of one position overwrites the 0 of its retired pivot.
+        for (update, &value) in factorization.updates.iter().zip(&values[vectors.len()..]) {
+            vectors[update.position as usize] = value;
+        }
+    }
+}
+
+vectorized! {
     /// An FTRAN whose result is correct only at the nonzeros of `pattern`.
     pub(super) fn solve_column_at(solver: &mut BasisSolver, vector: &mut WorkVector, pattern: &WorkVector, nonzero_limit: usize) {
         let (factorization, triangles) = (&solver.factorization, &*solver.factorization.triangles);

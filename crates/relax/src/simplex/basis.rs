@@ -85,7 +85,29 @@ impl Basis {
         basis
     }
 
-    pub(crate) fn is_basic(&self, variable: usize) -> bool {
+    /// As [`Self::select_variables`], for a matrix with the same scales, in which the weights stay useful.
+    pub fn select_weighted_variables(&self, sources: &[Option<usize>]) -> Self {
+        let (basis, unknown) = (self.select_variables(sources), encode_weight(1.0));
+        let weights = self.weights.as_ref().map(|weights| {
+            let mut codes = vec![unknown; self.variable_count];
+            self.is_basic
+                .iter()
+                .zip(weights.iter())
+                .for_each(|(variable, &code)| codes[variable] = code);
+            basis
+                .is_basic
+                .iter()
+                .map(|variable| sources[variable].map_or(unknown, |source| codes[source]))
+                .collect()
+        });
+        Self { weights, ..basis }
+    }
+
+    pub fn get_variable_count(&self) -> usize {
+        self.variable_count
+    }
+
+    pub fn is_basic(&self, variable: usize) -> bool {
         self.is_basic.contains(variable)
     }
 

@@ -60,6 +60,12 @@ vectorized! {
     }
 }
 
+/// Only the upper half of the result is random enough to use.
+#[inline]
+pub(super) fn advance_random_state(state: u64) -> u64 {
+    state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407)
+}
+
 impl Simplex {
     pub(super) fn perform_dual_iteration(&mut self) -> DualOutcome {
         let Some(position) = self.basic.select_leaving_position() else {
@@ -268,7 +274,7 @@ impl Simplex {
         self.move_to_bound(leaving);
         self.solver.replace_column(position, pivot_value);
         self.has_row_duals = false;
-        self.iteration_count += 1;
+        self.count_iteration();
         self.cycle_count += self.estimate_pivot_cycles();
     }
 
@@ -280,8 +286,7 @@ impl Simplex {
 
     /// Returns a pseudorandom number in `1.0..2.0`.
     pub(super) fn draw_random_factor(&mut self) -> f64 {
-        self.random_state =
-            self.random_state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        self.random_state = advance_random_state(self.random_state);
         f64::from_bits(1.0f64.to_bits() | self.random_state >> 12)
     }
 

@@ -7,6 +7,7 @@ mod basic_values;
 mod basis;
 mod certification;
 mod crossover;
+mod directions;
 mod driver;
 mod dual;
 mod enclosure;
@@ -299,6 +300,15 @@ impl Simplex {
     #[inline]
     fn column_count(&self) -> usize {
         self.column_lower.len()
+    }
+
+    #[inline]
+    fn count_iteration(&mut self) {
+        let problem = &self.scaled.problem;
+        let size =
+            10 * problem.row_count() + 2 * problem.column_count() + problem.nonzero_count() / 2;
+        shunter_clock::count_work(500 + size);
+        self.iteration_count += 1;
     }
 
     fn invalidate_result(&mut self) {

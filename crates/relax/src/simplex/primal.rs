@@ -82,7 +82,7 @@ impl Simplex {
             _ if range.is_finite() => {
                 self.move_basic_values(direction * range);
                 self.flip_slot(slot);
-                self.iteration_count += 1;
+                self.count_iteration();
                 return None;
             }
             _ if self.solver.has_updates() => {

@@ -139,6 +139,18 @@ impl Simplex {
         self.is_factorized = state.is_factorized;
     }
 
+    /// Returns an unsolved copy for `problem`, which has further columns after the current ones, and any rows.
+    pub fn create_extension(&self, problem: &Problem) -> Self {
+        let mut scales = self.scaled.scales[..self.column_count()].to_vec();
+        scales.resize(problem.column_count(), 1.0);
+        let mut new = Self::from_scaled(ScaledProblem::new(problem, &scales));
+        (new.iteration_count, new.accounted_iteration_count) =
+            (self.iteration_count, self.iteration_count);
+        (new.objective, new.random_state) = (self.objective, self.random_state);
+        (new.race, new.approximation_cycles) = (self.race, self.approximation_cycles);
+        new
+    }
+
     /// Appends rows `(lower, upper, entries)` with basic logicals, in time linear in the matrix.
     pub fn add_rows<'a>(&mut self, rows: impl IntoIterator<Item = (f64, f64, SparseVector<'a>)>) {
         let rows: Vec<_> = rows.into_iter().collect();
@@ -168,8 +180,7 @@ impl Simplex {
         let rows =
             kept_rows.clone().map(|row| (old.row_lower[row], old.row_upper[row], old.get_row(row)));
         let problem = build_problem(old, rows.chain(added_rows.iter().copied()));
-        let mut new =
-            Self::from_scaled(ScaledProblem::new(&problem, &self.scaled.scales[..column_count]));
+        let mut new = self.create_extension(&problem);
         for column in 0..column_count {
             new.set_column_bounds(column, self.column_lower[column], self.column_upper[column]);
         }
@@ -188,10 +199,6 @@ impl Simplex {
         for (&variable, weight) in new.basic_variables.iter().zip(&mut new.basic.weights) {
             *weight = old_variables.get(variable as usize).map_or(1.0, |&old| old_weights[old]);
         }
-        (new.iteration_count, new.accounted_iteration_count) =
-            (self.iteration_count, self.iteration_count);
-        (new.objective, new.random_state) = (self.objective, self.random_state);
-        (new.race, new.approximation_cycles) = (self.race, self.approximation_cycles);
         new.column_values = std::mem::take(&mut self.column_values);
         *self = new;
     }

@@ -10,6 +10,7 @@ use shunter_tree::Side;
 use super::{
     history::{Forecast, History, ScoreWeights},
     lockstep::GroupProber,
+    mobility::estimate_unit_gains,
     probing::{Child, Outcome, Prober, SharedProbes, WarmStart},
 };
 use crate::{
@@ -40,7 +41,7 @@ const FULL_PROBING_DENSITY: f64 = 0.2;
 const MIN_SHARED_WORK: f64 = 1000.0;
 /// Beyond this fraction of zero reduced costs, branches rarely change the objective. Strong branching
 /// is then skipped, and the other scores get the factor below.
-const MAX_DUAL_DEGENERACY: f64 = 0.96;
+pub(super) const MAX_DUAL_DEGENERACY: f64 = 0.96;
 const DEGENERATE_SECONDARY_FACTOR: f64 = 100.0;
 /// The branches above this depth shape the whole tree, so they ignore pseudocosts and look further
 /// ahead. Each node iteration earns the credit for that, so a restarted tree begins with plenty.
@@ -153,6 +154,9 @@ impl Brancher {
             }
         }
         if !self.ranking.is_empty() {
+            if self.ranking.len() > LOOKAHEAD {
+                self.rank_by_mobility(relaxation, activity, context.get_threshold());
+            }
             self.ranking.sort_unstable_by(|first, second| second.0.total_cmp(&first.0));
             let work = relaxation.get_work();
             let is_tightened = self.branch_strongly(
@@ -179,6 +183,29 @@ impl Brancher {
             child_starts.map(|start| start.map(|start| self.adopt_warm_start(start)));
         let first_side = self.history.get_forecast(fractional, overall).choose_first_side();
         Ok(Some(Choice { fractional, first_side, child_bounds, child_starts }))
+    }
+
+    /// Replaces the scores of `ranking` with those from the pseudocosts and the mobilities together.
+    fn rank_by_mobility(
+        &mut self,
+        relaxation: &mut Relaxation,
+        activity: &ConflictActivity,
+        threshold: f64,
+    ) {
+        let (mut ranking, overall) =
+            (std::mem::take(&mut self.ranking), self.history.get_overall_estimate());
+        let step = self.history.choose_objective_step(relaxation, threshold);
+        let factors =
+            estimate_unit_gains(relaxation, ranking.iter().map(|entry| entry.1.column), step);
+        // The mean pseudocost comes from the candidates that were good enough to probe.
+        let reference =
+            factors.iter().map(|factor| factor * factor).sum::<f64>() / factors.iter().sum::<f64>();
+        for ((score, fractional), factor) in ranking.iter_mut().zip(factors) {
+            let mut forecast = self.history.get_forecast(*fractional, overall);
+            forecast.blend_gains(*fractional, factor / reference);
+            *score = self.compute_score(*fractional, &forecast, activity);
+        }
+        self.ranking = ranking;
     }
 
     /// Counts the saved pivots toward the mean, which measures how hard a node is.

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use shunter_engine::{Request, SearchContext, Submission, explore_task};
 use shunter_relax::CertifiedBound;
-use shunter_tree::{Decision, Exploration, Hint, Statistics, Subtree};
+use shunter_tree::{Branch, Decision, Exploration, Hint, Statistics, Subtree};
 
 use super::{
     GeneralEngine,
     regions::{Region, RegionTable},
+    sums::{SumLayout, SumSet},
 };
 use crate::{
     Witness,
@@ -25,6 +26,7 @@ use crate::{
 pub(super) struct Workspace {
     pub root: Arc<LocalRoot>,
     pub relaxation: Relaxation,
+    pub sums: SumSet,
     pub learner: Learner,
     pub witness: Option<Witness>,
 }
@@ -38,7 +40,7 @@ impl Workspace {
             .get_witness()
             .filter(|witness| witness.has_fixed_values(&root.model.columns))
             .map(|witness| witness.restrict_columns(&root.model.columns));
-        Self { root: root.clone(), relaxation, learner, witness }
+        Self { root: root.clone(), relaxation, sums: SumSet::empty(&root.model), learner, witness }
     }
 
     fn swap_with_engine(&mut self, engine: &mut GeneralEngine) {
@@ -46,6 +48,8 @@ impl Workspace {
         std::mem::swap(&mut self.relaxation, &mut engine.relaxation);
         std::mem::swap(&mut self.learner, &mut engine.learner);
         std::mem::swap(&mut self.witness, &mut engine.witness);
+        std::mem::swap(&mut self.sums, &mut engine.sums);
+        engine.brancher.history.sums = engine.sums.layout.clone();
         engine.brancher.history.columns = engine.root.model.columns.clone();
     }
 }
@@ -64,13 +68,16 @@ impl Dispatcher {
     /// Creates the engine of one thread, for the nodes that another engine cannot solve.
     pub fn without_restarts(root: Arc<RootModel>, context: &mut ThreadContext) -> Self {
         let mut dispatcher = Self::new(Arc::new(RegionTable::new(LocalRoot::new(root))), context);
-        dispatcher.engine.may_restart = false;
+        (dispatcher.engine.may_restart, dispatcher.engine.may_select_sums) = (false, false);
         dispatcher
     }
 
     pub(super) fn new(regions: Arc<RegionTable>, context: &mut ThreadContext) -> Self {
-        let engine =
-            GeneralEngine::new(Workspace::new(context.shared, &regions.top, true), context);
+        let engine = GeneralEngine::new(
+            Workspace::new(context.shared, &regions.top, true),
+            regions.sum_schedule.clone(),
+            context,
+        );
         Self { engine, regions, local: None, due_path: None }
     }
 
@@ -111,8 +118,11 @@ impl Dispatcher {
         let region = self.regions.find_region(path);
         let derivation =
             self.run_in_region(context, region.as_ref(), path, |engine, context, path| {
+                let Ok(path) = engine.prepare_sums(context, (path, None), false) else {
+                    return Derivation::Closed;
+                };
                 engine.relaxation.domain.backtrack_to_global_bounds();
-                engine.root.derive_root(context, &mut engine.relaxation, path)
+                engine.root.derive_root(context, &mut engine.relaxation, &path)
             });
         context.columns = columns;
         let is_rejected = matches!(derivation, Ok(Derivation::Rejected));
@@ -170,10 +180,14 @@ impl GeneralEngine {
         path: &[Decision],
         hint: Option<&Hint>,
     ) -> Exploration {
-        let root = self.root.clone();
-        let mut exploration =
-            explore_task(self, &mut RootContext { context, columns: &root.columns }, path, hint);
-        root.columns.expand_branches(&mut exploration);
+        let Ok(path) = self.prepare_sums(context, (path, hint), self.may_select_sums) else {
+            return Subtree::closed(0).into();
+        };
+        let (root, sums) = (self.root.clone(), self.sums.layout.clone());
+        let mut root_context = RootContext { context, columns: &root.columns, sums: &sums };
+        let mut exploration = explore_task(self, &mut root_context, &path, hint);
+        root_context.export_branches(&mut exploration);
+        self.sum_schedule.record_task(self.relaxation.get_work(), &exploration, &self.sums);
         if std::mem::take(&mut self.has_ended_plunge) {
             context.retract_node();
         }
@@ -188,6 +202,16 @@ impl GeneralEngine {
 struct RootContext<'a, 'b> {
     context: &'a mut ThreadContext<'b>,
     columns: &'a Restriction,
+    sums: &'a SumLayout,
+}
+
+impl RootContext<'_, '_> {
+    fn export_branches(&self, exploration: &mut Exploration) {
+        let export_branch =
+            |branch: Branch| Branch { column: self.sums.export_column(branch.column), ..branch };
+        exploration.subtree.map_branches(export_branch);
+        self.columns.expand_branches(exploration);
+    }
 }
 
 impl SearchContext for RootContext<'_, '_> {
@@ -212,7 +236,7 @@ impl SearchContext for RootContext<'_, '_> {
     }
 
     fn share_work(&mut self, mut exploration: Exploration, retained_index: usize) {
-        self.columns.expand_branches(&mut exploration);
+        self.export_branches(&mut exploration);
         self.context.share_work(exploration, retained_index);
     }
 

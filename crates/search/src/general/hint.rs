@@ -3,7 +3,9 @@
 use std::sync::{Arc, Weak};
 
 use shunter_relax::Basis;
+use shunter_tree::Branch;
 
+use super::sums::SumLayout;
 use crate::{
     domain::BoundChange, relaxation::Fractional, restriction::Restriction, root::LocalRoot,
 };
@@ -44,15 +46,25 @@ pub(crate) struct NodeHint {
     pub(super) root: Weak<LocalRoot>,
     /// Maps the columns of `root` to those of the job's tree.
     pub(super) columns: Arc<Restriction>,
+    /// The sum columns of `basis`.
+    pub(super) sums: Arc<SumLayout>,
     pub(super) basis: Basis,
+    /// They name a sum by its id.
     pub(super) changes: Arc<ChangeChain>,
     pub(super) point: Option<BranchingPoint>,
 }
 
 impl NodeHint {
+    pub(super) fn belongs_to(&self, root: &Arc<LocalRoot>) -> bool {
+        self.root.as_ptr() == Arc::as_ptr(root)
+    }
+
     /// Returns the changes in `columns`, those of another root.
     pub(super) fn convert_changes(&self, columns: &Restriction) -> Arc<ChangeChain> {
         let convert_change = |change: BoundChange| {
+            if change.column >= Branch::FIRST_SUM_COLUMN {
+                return Some(change);
+            }
             let full_column = self.columns.get_full_column(change.column as usize) as u32;
             Some(BoundChange { column: columns.get_restricted_column(full_column)?, ..change })
         };

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use shunter_tree::Side;
 
+use super::sums::{SumLayout, SumSet};
 use crate::{
     pseudocosts::{Estimate, Pseudocosts},
-    relaxation::Fractional,
+    relaxation::{Fractional, Relaxation},
     restriction::Restriction,
+    root::RootModel,
 };
 
 /// Under a big-M row a tiny move gains as much as a large one, which would inflate the unit gain.
@@ -17,6 +19,7 @@ const MIN_DISTANCE: f64 = 0.05;
 pub(super) struct History {
     pseudocosts: Arc<Pseudocosts>,
     pub columns: Arc<Restriction>,
+    pub sums: Arc<SumLayout>,
 }
 
 /// What the statistics say about branching on one fractional column.
@@ -39,12 +42,28 @@ pub(super) struct ScoreWeights {
 }
 
 impl History {
-    pub fn new(pseudocosts: Arc<Pseudocosts>, columns: Arc<Restriction>) -> Self {
-        Self { pseudocosts, columns }
+    pub fn new(pseudocosts: Arc<Pseudocosts>, root: &RootModel) -> Self {
+        Self { pseudocosts, columns: root.columns.clone(), sums: SumSet::empty(root).layout }
+    }
+
+    #[inline]
+    fn get_record_column(&self, column: usize) -> usize {
+        match column.checked_sub(self.sums.root_column_count) {
+            Some(index) => self.pseudocosts.get_sum_column(self.sums.ids[index]),
+            None => self.columns.get_full_column(column),
+        }
+    }
+
+    /// Returns the change of the objective for which mobilities are estimated: that of a few branches.
+    pub fn choose_objective_step(&self, relaxation: &Relaxation, threshold: f64) -> f64 {
+        let objective = relaxation.lp.get_objective_value();
+        let gap = (threshold - objective).min(0.01 * (1.0 + objective.abs()));
+        let gain = self.pseudocosts.get_mean_gain();
+        if gain > 0.0 { gain } else { 0.1 * gap.max(1e-9) }
     }
 
     pub fn record_gain(&self, fractional: Fractional, side: Side, gain: f64) {
-        let column = self.columns.get_full_column(fractional.column);
+        let column = self.get_record_column(fractional.column);
         self.pseudocosts.record_gain(
             column,
             side,
@@ -54,15 +73,11 @@ impl History {
     }
 
     pub fn record_inferences(&self, column: usize, side: Side, inference_count: usize) {
-        self.pseudocosts.record_inferences(
-            self.columns.get_full_column(column),
-            side,
-            inference_count,
-        );
+        self.pseudocosts.record_inferences(self.get_record_column(column), side, inference_count);
     }
 
     pub fn record_outcome(&self, column: usize, side: Side, is_pruned: bool) {
-        self.pseudocosts.record_outcome(self.columns.get_full_column(column), side, is_pruned);
+        self.pseudocosts.record_outcome(self.get_record_column(column), side, is_pruned);
     }
 
     pub fn get_overall_estimate(&self) -> Estimate {
@@ -71,7 +86,7 @@ impl History {
 
     #[inline]
     pub fn get_forecast(&self, fractional: Fractional, overall: Estimate) -> Forecast {
-        let column = self.columns.get_full_column(fractional.column);
+        let column = self.get_record_column(fractional.column);
         let estimates = Side::BOTH.map(|side| self.pseudocosts.get_estimate(column, side));
         let gains = Side::BOTH.map(|side| {
             let own = estimates[side as usize].unit_gain;
@@ -86,6 +101,20 @@ impl Forecast {
     #[inline]
     pub fn get_sample_count(&self) -> u32 {
         self.estimates[0].unit_gain.sample_count.min(self.estimates[1].unit_gain.sample_count)
+    }
+
+    /// Averages the gains with those of a column whose unit gain is `factor` times the mean one.
+    pub fn blend_gains(&mut self, fractional: Fractional, factor: f64) {
+        if self.mean_gain == 0.0 {
+            (self.mean_gain, self.overall.unit_gain.value) = (1.0, 1.0);
+        }
+        for side in Side::BOTH {
+            let distance = fractional.get_distance(side).max(MIN_DISTANCE);
+            let estimate = factor * f64::from(self.overall.unit_gain.value) * distance;
+            let (gain, own) =
+                (&mut self.gains[side as usize], self.estimates[side as usize].unit_gain);
+            *gain = if own.sample_count > 0 { (*gain * estimate).sqrt() } else { estimate };
+        }
     }
 
     /// The product of the gains decides. Conflicts, inferences and prune rates order the columns of a

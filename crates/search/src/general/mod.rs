@@ -8,17 +8,19 @@ mod hint;
 mod history;
 mod kernel;
 mod lockstep;
+mod mobility;
 mod node;
 mod plunge;
 mod probing;
 mod regions;
 mod root_probing;
 mod stack;
+mod sums;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use shunter_engine::{NodeEngine, NodeResult, SearchContext};
-use shunter_relax::CertifiedBound;
+use shunter_relax::{Basis, CertifiedBound};
 use shunter_tree::{Decision, Hint, Side};
 
 pub(crate) use self::{
@@ -27,6 +29,7 @@ pub(crate) use self::{
     hint::NodeHint,
     kernel::KernelSchedule,
     root_probing::{Shard, probe_root},
+    sums::{SumLayout, SumTable},
 };
 use self::{
     basis_cache::{NodeKey, compute_node_key},
@@ -37,10 +40,11 @@ use self::{
     plunge::PlungeLimit,
     regions::RegionTable,
     stack::NodeStack,
+    sums::{SumSchedule, SumSet},
 };
 use crate::{
     Witness,
-    domain::Infeasible,
+    domain::{BoundChange, Infeasible},
     formulation::{Formulation, TaskEngine},
     learning::Learner,
     pool::{Shared, ThreadContext},
@@ -79,6 +83,12 @@ struct GeneralEngine {
     root: Arc<LocalRoot>,
     shared: Arc<Shared>,
     relaxation: Relaxation,
+    /// The columns that `relaxation` adds to `root`.
+    sums: SumSet,
+    sum_schedule: Arc<SumSchedule>,
+    /// The basis of the next task and its pivots, if a selection of sums has solved its first node.
+    solved_basis: Option<Basis>,
+    advance_iteration_count: u64,
     brancher: Brancher,
     learner: Learner,
     stack: NodeStack,
@@ -89,27 +99,33 @@ struct GeneralEngine {
     fractionals: Vec<Fractional>,
     /// The trail below this length holds in every task.
     root_trail_length: usize,
-    /// Whether the region of the task is the whole problem.
-    is_root_task: bool,
+    /// The trail length before the task, if its region is the whole problem.
+    root_task_start: Option<usize>,
     task_depth: usize,
     plunge: PlungeLimit,
     has_ended_plunge: bool,
     may_restart: bool,
+    may_select_sums: bool,
     is_restart_due: bool,
     witness: Option<Witness>,
 }
 
 impl GeneralEngine {
     fn new(
-        Workspace { root, relaxation, learner, witness }: Workspace,
+        Workspace { root, relaxation, sums, learner, witness }: Workspace,
+        sum_schedule: Arc<SumSchedule>,
         context: &mut ThreadContext,
     ) -> Self {
         Self {
             shared: context.shared.clone(),
             brancher: Brancher::new(
-                History::new(context.shared.pseudocosts.clone(), root.model.columns.clone()),
+                History::new(context.shared.pseudocosts.clone(), &root.model),
                 context,
             ),
+            sums,
+            sum_schedule,
+            solved_basis: None,
+            advance_iteration_count: 0,
             learner,
             stack: NodeStack::new(&relaxation),
             entry: NodeEntry::UNKNOWN,
@@ -117,11 +133,12 @@ impl GeneralEngine {
             uncached_key: None,
             fractionals: Vec::new(),
             root_trail_length: 0,
-            is_root_task: false,
+            root_task_start: None,
             task_depth: 0,
             plunge: PlungeLimit::new(&context.shared.settings),
             has_ended_plunge: false,
             may_restart: context.shared.settings.uses_restarts,
+            may_select_sums: context.shared.settings.branches_on_sums,
             is_restart_due: false,
             witness,
             relaxation,
@@ -159,7 +176,9 @@ impl GeneralEngine {
             self.witness.as_ref().and_then(|witness| witness.filter_by_threshold(threshold))
         {
             witness.check_bound(self.entry.bound.get_value(), "a node LP");
-            witness.check_domain(&self.relaxation.domain, "a node");
+            witness
+                .append_sums(&self.relaxation.problem)
+                .check_domain(&self.relaxation.domain, "a node");
             assert!(!matches!(result, NodeResult::Closed { .. }), "propagation pruned the witness");
         }
     }
@@ -171,7 +190,7 @@ impl GeneralEngine {
                 depth,
                 self.entry.origin.map(|(_, side)| side),
                 &self.relaxation,
-                &self.root,
+                (&self.root, &self.sums.layout),
             ) as Hint),
             None => self.task_hint.clone(),
         };
@@ -184,14 +203,19 @@ impl NodeEngine for GeneralEngine {
         (self.task_hint, self.task_depth) = (hint.cloned(), path.len());
         self.plunge.start_plunge();
         let hint = hint.and_then(|hint| hint.downcast_ref::<NodeHint>());
-        let own_hint = hint.filter(|hint| hint.root.as_ptr() == Arc::as_ptr(&self.root));
+        let own_hint = hint.filter(|hint| hint.belongs_to(&self.root));
         let changes = (own_hint.map(|hint| hint.changes.clone()))
             .or_else(|| Some(hint?.convert_changes(&self.root.model.columns)));
         let Relaxation { domain, lp, .. } = &mut self.relaxation;
-        self.is_root_task = path.is_empty() && self.learner.is_global;
+        self.root_task_start =
+            (path.is_empty() && self.learner.is_global).then(|| domain.get_trail_length());
         // Propagating the path gives reasons to the inherited changes, which shortens conflicts.
         let (ancestors, last) = path.split_at(path.len().saturating_sub(1));
-        let mut inherited = changes.iter().flat_map(|changes| changes.iter_changes());
+        let layout = &self.sums.layout;
+        let mut inherited =
+            (changes.iter().flat_map(|changes| changes.iter_changes())).filter_map(|change| {
+                Some(BoundChange { column: layout.import_column(change.column)?, ..change })
+            });
         let is_feasible =
             ancestors.iter().all(|&decision| domain.tighten_bound(decision.into()).is_ok())
                 && domain.propagate().is_ok()
@@ -202,11 +226,25 @@ impl NodeEngine for GeneralEngine {
             && last.iter().all(|&decision| domain.tighten_bound(decision.into()).is_ok());
         self.uncached_key = own_hint.is_none().then(|| compute_node_key(path));
         let cached = self.uncached_key.as_ref().and_then(|key| self.root.bases.find_basis(key));
-        match own_hint.map(|hint| &hint.basis).or(cached.as_ref()) {
-            Some(basis) => lp.set_basis(basis),
-            None => lp.restore_state(&self.root.model.lp_state),
+        let start = (own_hint.map(|hint| (&hint.sums, &hint.basis)))
+            .or(cached.as_ref().map(|(sums, basis)| (sums, basis)));
+        let model = &self.root.model;
+        match (self.solved_basis.take(), start) {
+            (Some(basis), _) => lp.set_basis(&basis),
+            (None, Some((sums, basis))) => lp.set_basis(&sums.convert_basis(basis, &layout.ids)),
+            (None, None) if layout.ids.is_empty() => lp.restore_state(&model.lp_state),
+            (None, None) => lp.set_basis(
+                &SumSet::empty(model)
+                    .layout
+                    .convert_basis(&model.lp_state.get_basis(), &layout.ids),
+            ),
         }
-        let origin = own_hint.and_then(|hint| hint.point).zip(path.last().map(|last| last.side));
+        let origin =
+            own_hint.and_then(|hint| hint.point).zip(path.last()).map(|(mut point, last)| {
+                // The column of a sum changes with the layout.
+                point.fractional.column = last.branch.column as usize;
+                (point, last.side)
+            });
         self.entry = NodeEntry { is_infeasible: !is_feasible, origin, ..NodeEntry::UNKNOWN };
     }
 
@@ -216,7 +254,8 @@ impl NodeEngine for GeneralEngine {
             return self.postpone_node();
         }
         let holds_witness = (self.witness.as_ref()).is_some_and(|witness| {
-            !self.entry.is_infeasible && witness.is_inside(&self.relaxation.domain)
+            !self.entry.is_infeasible
+                && witness.append_sums(&self.relaxation.problem).is_inside(&self.relaxation.domain)
         });
         let result = self.process_node(context).unwrap_or(NodeResult::PRUNED);
         self.learner.collect_conflicts(&mut self.relaxation.domain);
@@ -249,7 +288,7 @@ impl NodeEngine for GeneralEngine {
             parent_depth,
             Some(decision.side),
             &self.relaxation,
-            &self.root,
+            (&self.root, &self.sums.layout),
         ))
     }
 }

@@ -78,7 +78,8 @@ impl GeneralEngine {
     ) -> Result<LpStatus, Infeasible> {
         let iteration_count = self.relaxation.lp.get_iteration_count();
         let status = self.relaxation.solve_lp(context);
-        let iteration_count = self.relaxation.lp.get_iteration_count() - iteration_count;
+        let iteration_count = self.relaxation.lp.get_iteration_count() - iteration_count
+            + std::mem::take(&mut self.advance_iteration_count);
         self.brancher.record_node_lp(iteration_count);
         self.plunge.record_iterations(iteration_count);
         if let Some((point, side)) = origin
@@ -91,7 +92,9 @@ impl GeneralEngine {
             return Ok(status);
         }
         if let Some(key) = self.uncached_key.take() {
-            self.root.bases.insert_basis(key, self.relaxation.lp.get_basis());
+            self.root
+                .bases
+                .insert_basis(key, (self.sums.layout.clone(), self.relaxation.lp.get_basis()));
         }
         self.certify_node(context).inspect_err(|_| {
             self.relaxation.learn_from_pruned_node(status, context.get_threshold());
@@ -124,7 +127,7 @@ impl GeneralEngine {
         context: &mut dyn SearchContext,
     ) -> Result<Option<NodeResult>, Infeasible> {
         if self.stack.get_depth() == 0 {
-            self.root.model.publish_node_sample(&self.relaxation);
+            self.root.model.publish_node_sample(&self.relaxation, &self.sums.layout);
             schedule_kernel(&self.shared, &self.relaxation, &self.root.model.columns);
             if self.relaxation.get_iteration_work() > SLOW_ITERATION_WORK {
                 context.raise_task_bound(self.entry.bound.get_value());
@@ -199,9 +202,11 @@ impl GeneralEngine {
         child_starts: [Option<Arc<State>>; 2],
     ) -> NodeResult {
         branching.child_bounds = branching.child_bounds.map(|bound| bound.max(self.entry.bound));
-        if self.is_root_task && self.stack.get_depth() == 0 {
+        if let Some(start) = self.root_task_start
+            && self.stack.get_depth() == 0
+        {
             let (domain, problem) = (&self.relaxation.domain, &self.relaxation.problem);
-            (domain.iter_changes(self.root_trail_length..domain.get_trail_length()))
+            (domain.iter_changes(start..domain.get_trail_length()))
                 .filter(|change| problem.is_integer[change.column as usize])
                 .for_each(|change| self.learner.record_global_bound(change));
         }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHasher};
 use shunter_tree::Decision;
 
-use super::dispatch::Workspace;
+use super::{dispatch::Workspace, sums::SumSchedule};
 use crate::{pool::Shared, root::LocalRoot};
 
 /// Only nodes at a multiple of this depth are candidates.
@@ -40,8 +40,8 @@ impl Region {
             + 10_000
             + problem.map_or(0, |problem| {
                 200_000
-                    + 150 * problem.nonzero_count()
-                    + 700 * (problem.column_count() + problem.row_count())
+                    + 220 * problem.nonzero_count()
+                    + 900 * (problem.column_count() + problem.row_count())
             })
     }
 }
@@ -61,6 +61,7 @@ struct Table {
 
 pub(super) struct RegionTable {
     pub top: Arc<LocalRoot>,
+    pub sum_schedule: Arc<SumSchedule>,
     table: Mutex<Table>,
 }
 
@@ -83,6 +84,7 @@ impl RegionTable {
         let mean_build_work = 10_000.0 + 500.0 * relaxation.get_iteration_work();
         Self {
             top: Arc::new(top),
+            sum_schedule: Arc::default(),
             table: Mutex::new(Table { mean_build_work, ..Table::default() }),
         }
     }

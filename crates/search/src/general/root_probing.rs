@@ -45,7 +45,7 @@ pub(crate) fn probe_root(
             && !relaxation.domain.is_fixed(column)
     };
     let prober = Prober {
-        history: History::new(Arc::clone(&context.shared.pseudocosts), root.columns.clone()),
+        history: History::new(Arc::clone(&context.shared.pseudocosts), root),
         objective: relaxation.lp.get_objective_value(),
         iteration_limit: ITERATION_LIMIT,
         uses_lockstep: false,

@@ -6,7 +6,8 @@ use shunter_relax::{Basis, CertifiedBound, State};
 use shunter_tree::Side;
 
 use super::hint::{BranchingPoint, ChangeChain, NodeHint};
-use crate::{relaxation::Relaxation, root::LocalRoot};
+use super::sums::SumLayout;
+use crate::{domain::BoundChange, relaxation::Relaxation, root::LocalRoot};
 
 /// The memory for saved factorizations. Shallower frames fall back on their basis.
 const STATE_BUDGET_BYTES: usize = 32 << 20;
@@ -108,7 +109,7 @@ impl NodeStack {
         depth: usize,
         side: Option<Side>,
         relaxation: &Relaxation,
-        root: &Arc<LocalRoot>,
+        (root, sums): (&Arc<LocalRoot>, &Arc<SumLayout>),
     ) -> Arc<NodeHint> {
         let linked_count = self.frames[..=depth].partition_point(|frame| frame.changes.is_some());
         for index in linked_count..=depth {
@@ -118,6 +119,7 @@ impl NodeStack {
             };
             let changes = (relaxation.domain.iter_changes(start..self.frames[index].trail_length))
                 .filter(|change| relaxation.problem.is_integer[change.column as usize])
+                .map(|change| BoundChange { column: sums.export_column(change.column), ..change })
                 .collect();
             self.frames[index].changes = Some(Arc::new(ChangeChain { changes, parent }));
         }
@@ -129,6 +131,7 @@ impl NodeStack {
         Arc::new(NodeHint {
             root: Arc::downgrade(root),
             columns: root.model.columns.clone(),
+            sums: sums.clone(),
             basis,
             changes,
             point: *point,

@@ -21,6 +21,12 @@ impl ConflictActivity {
         Self { scores: vec![[0.0; 2]; column_count], weight: 1.0 }
     }
 
+    /// Forgets the columns from `kept_count` on, and then has `column_count` columns.
+    pub fn replace_columns(&mut self, kept_count: usize, column_count: usize) {
+        self.scores.truncate(kept_count);
+        self.scores.resize(column_count, [0.0; 2]);
+    }
+
     pub fn record_conflict(&mut self, bounds: &[BoundChange]) {
         if bounds.is_empty() {
             return;

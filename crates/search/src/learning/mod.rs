@@ -60,17 +60,7 @@ impl Learner {
         root: &Arc<RootModel>,
         limits: ConflictLimits,
     ) -> (Self, Relaxation) {
-        let mut relaxation = root.relaxation.clone();
-        let mean_row_length =
-            relaxation.problem.nonzero_count() / relaxation.problem.row_count().max(1);
-        let are_rows_short = mean_row_length / MAX_ROW_LENGTH_FACTOR <= limits.max_length;
-        relaxation.domain.enable_learning(if shared.settings.learns_conflicts && are_rows_short {
-            limits.max_length
-        } else {
-            0
-        });
-        relaxation.proofs =
-            shared.settings.uses_dual_proofs.then(|| Box::new(ProofPool::new(&relaxation.domain)));
+        let relaxation = create_learning_copy(shared, &root.relaxation, limits);
         let learner = Self {
             activity: ConflictActivity::new(relaxation.problem.column_count()),
             limits,
@@ -81,6 +71,20 @@ impl Learner {
             threshold: f64::MAX,
         };
         (learner, relaxation)
+    }
+
+    /// Returns a copy of `source`, the relaxation of the root with any sum columns. It gets the known
+    /// conflicts with the next [`Self::synchronize_root`].
+    pub fn replace_relaxation(
+        &mut self,
+        context: &ThreadContext,
+        source: &Relaxation,
+    ) -> Relaxation {
+        self.publish_conflicts(context);
+        (self.cursor, self.threshold) = (context.shared.conflicts.create_cursor(), f64::MAX);
+        self.activity
+            .replace_columns(self.root.columns.get_column_count(), source.problem.column_count());
+        create_learning_copy(context.shared, source, self.limits)
     }
 
     /// Records what `domain` has learned, and returns it.
@@ -105,6 +109,9 @@ impl Learner {
         if !self.is_global || context.is_in_pass() || self.unpublished.is_empty() {
             return self.unpublished.clear();
         }
+        let is_on_sum =
+            |literal: &BoundChange| literal.column as usize >= self.root.columns.get_column_count();
+        self.unpublished.retain(|conflict| !conflict.literals.iter().any(is_on_sum));
         let conflicts = self.unpublished.drain(..).map(|conflict| {
             let conflict = self.root.columns.expand_conflict(conflict);
             context.shared.get_witness().inspect(|witness| witness.check_conflict(&conflict));
@@ -143,4 +150,23 @@ impl Learner {
         }
         Ok(())
     }
+}
+
+fn create_learning_copy(
+    shared: &Shared,
+    source: &Relaxation,
+    limits: ConflictLimits,
+) -> Relaxation {
+    let mut relaxation = source.clone();
+    let mean_row_length =
+        relaxation.problem.nonzero_count() / relaxation.problem.row_count().max(1);
+    let are_rows_short = mean_row_length / MAX_ROW_LENGTH_FACTOR <= limits.max_length;
+    relaxation.domain.enable_learning(if shared.settings.learns_conflicts && are_rows_short {
+        limits.max_length
+    } else {
+        0
+    });
+    relaxation.proofs =
+        shared.settings.uses_dual_proofs.then(|| Box::new(ProofPool::new(&relaxation.domain)));
+    relaxation
 }

@@ -148,6 +148,7 @@ impl Heuristic for CoreHeuristic {
             return;
         }
         let regions: Vec<_> = (frontier.list_best_regions(REGION_LIMIT).into_iter())
+            .filter(|(_, path)| !path.iter().any(|decision| decision.branch.is_on_sum()))
             .filter_map(|(bound, path)| Some((bound, self.columns.restrict_path(&path).ok()?)))
             .collect();
         if !regions.is_empty() {

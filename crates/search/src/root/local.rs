@@ -3,12 +3,17 @@
 use std::sync::Arc;
 
 use shunter_engine::SearchContext;
+use shunter_model::SparseVector;
 use shunter_relax::LpStatus;
 use shunter_tree::Decision;
 
 use super::{RootEnd, RootInput, RootModel, cuts, race::LOG_TREE_SIZE};
 use crate::{
-    general::BasisCache, pool::ThreadContext, relaxation::Relaxation, restriction::Restriction,
+    domain::Infeasible,
+    general::{BasisCache, SumTable},
+    pool::ThreadContext,
+    relaxation::Relaxation,
+    restriction::Restriction,
 };
 
 /// A subtree with a larger fraction of zero reduced costs gets no root.
@@ -26,6 +31,7 @@ pub(crate) struct LocalRoot {
     /// Maps the columns to those of the formulation.
     pub columns: Arc<Restriction>,
     pub bases: BasisCache,
+    pub sums: SumTable,
 }
 
 pub(crate) enum Derivation {
@@ -43,6 +49,7 @@ impl LocalRoot {
             columns: Arc::new(Restriction::identity(model.relaxation.problem.column_count())),
             model,
             bases: BasisCache::default(),
+            sums: SumTable::default(),
         }
     }
 
@@ -60,6 +67,35 @@ impl LocalRoot {
         }
     }
 
+    /// Returns the node at `path` of `extended` without its sum columns. Those of `path` become cuts.
+    fn project_sums(
+        &self,
+        extended: &Relaxation,
+        path: &[Decision],
+    ) -> Result<Relaxation, Infeasible> {
+        let (mut relaxation, Relaxation { problem, domain, .. }) =
+            (self.model.relaxation.clone(), extended);
+        let (column_count, row_count) =
+            (relaxation.problem.column_count(), relaxation.problem.row_count());
+        for change in domain.iter_changes(0..domain.get_trail_length()) {
+            if relaxation.problem.is_integer.get(change.column as usize) == Some(&true) {
+                relaxation.domain.tighten_bound(change)?;
+            }
+        }
+        relaxation.domain.propagate()?;
+        relaxation.lp.add_rows(path.iter().filter_map(|decision| {
+            let column = decision.branch.column as usize;
+            let row = row_count + column.checked_sub(column_count)?;
+            // The last entry is that of the sum column.
+            let (SparseVector { indices, values }, side) =
+                (problem.get_row(row), problem.row_lower[row]);
+            let members =
+                SparseVector { indices: indices.split_last()?.1, values: values.split_last()?.1 };
+            Some((domain.get_lower()[column] + side, domain.get_upper()[column] + side, members))
+        }));
+        Ok(relaxation)
+    }
+
     fn build_root(
         &self,
         context: &mut ThreadContext,
@@ -68,6 +104,9 @@ impl LocalRoot {
     ) -> Result<Self, RootEnd> {
         context.columns = Some(self.model.columns.clone());
         path.iter().try_for_each(|&decision| parent.domain.apply_change(decision.into()))?;
+        let has_sums = parent.problem.column_count() > self.columns.get_column_count();
+        let mut projection = has_sums.then(|| self.project_sums(parent, path)).transpose()?;
+        let parent = projection.as_mut().unwrap_or(parent);
         parent.lp.restore_state(&self.model.lp_state);
         solve_and_fix(context, parent)?;
         // Such a search depends on its conflicts and its bases, and would lose both.
@@ -101,6 +140,7 @@ impl LocalRoot {
             model: Arc::new(RootModel::new(&input, &mut relaxation)),
             columns,
             bases: BasisCache::default(),
+            sums: SumTable::default(),
         })
     }
 }

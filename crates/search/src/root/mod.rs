@@ -212,7 +212,7 @@ fn strengthen_root(context: &mut ThreadContext, input: &RootInput) -> Result<Roo
         race.root.is_superseded.store(false, Relaxed);
     }
     let is_tree_kept = race.finish(
-        !matches!(&with_cuts, Ok(Some(root)) if race.is_restart_worthwhile(&root.relaxation.lp)),
+        !matches!(&with_cuts, Ok(Some(root)) if race.is_restart_worthwhile(&root.relaxation.lp) || race.is_tree_overtaken(&root.relaxation.lp)),
     );
     match with_cuts? {
         Some(root) => improve_incumbent(context, root, start_work),

@@ -14,6 +14,7 @@ use shunter_relax::{Basis, ReducedCosts, State};
 
 use crate::{
     domain::{BoundChange, Domain, Infeasible},
+    general::SumLayout,
     relaxation::{Relaxation, compute_reduced_costs},
     restriction::Restriction,
 };
@@ -50,8 +51,10 @@ impl RootInput {
     ) -> Result<Self, Infeasible> {
         let ((lower, upper), options) =
             (domain.get_integer_bounds(), Options::new(Mode::ColumnPreserving));
+        // The domain of an engine also has sum columns.
+        let [lower, upper] = [&lower, &upper].map(|bounds| &bounds[..problem.column_count()]);
         let presolved =
-            presolve_with_bounds(problem, &lower, &upper, &options, stop).or(Err(Infeasible))?;
+            presolve_with_bounds(problem, lower, upper, &options, stop).or(Err(Infeasible))?;
         let columns = Arc::new(Restriction::from_presolved(&presolved));
         Ok(Self {
             presolved: Arc::new(presolved),
@@ -165,12 +168,18 @@ impl RootModel {
     }
 
     /// Offers the solved node in `relaxation` to the heuristics.
-    pub fn publish_node_sample(&self, Relaxation { problem, lp, domain, .. }: &Relaxation) {
+    pub fn publish_node_sample(
+        &self,
+        Relaxation { problem, lp, domain, .. }: &Relaxation,
+        sums: &SumLayout,
+    ) {
         if self.is_sample_used.load(Relaxed) && self.is_sample_used.swap(false, Relaxed) {
             let changes = (domain.iter_changes(0..domain.get_trail_length()))
+                .filter(|change| (change.column as usize) < sums.root_column_count)
                 .filter(|change| problem.is_integer[change.column as usize])
                 .collect();
-            let (values, basis) = (lp.get_column_values().to_vec(), lp.get_basis());
+            let values = lp.get_column_values()[..sums.root_column_count].to_vec();
+            let basis = sums.convert_basis(&lp.get_basis(), &[]);
             *self.node_sample.lock() = Some(Arc::new(NodeSample { values, changes, basis }));
         }
     }

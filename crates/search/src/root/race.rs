@@ -24,6 +24,8 @@ const MIN_GAP_FRACTION: f64 = 0.7;
 const MAX_INFORMATIVE_RELATIVE_GAP: f64 = 10.0;
 /// A tree that has closed this fraction of the gap that the cuts leave is not given up.
 const DECISIVE_GAP_FRACTION: f64 = 0.5;
+/// A tree starts again if it is behind cuts that close this fraction of its gap.
+const OVERTAKING_GAP_FRACTION: f64 = 0.2;
 /// A provisional tree may be discarded, so heuristics get this multiple of their share.
 const HEURISTIC_SHARE_FACTOR: f64 = 2.0;
 const FIRST_STAGE_ROUND_COUNT: usize = 3;
@@ -108,6 +110,15 @@ impl<'a> CutRace<'a> {
     /// Returns whether a new tree on `lp` is expected to overtake the provisional one.
     pub fn is_restart_worthwhile(&self, lp: &Simplex) -> bool {
         self.is_restart_due || self.estimate_log_speedup(lp) > RESTART_LOG_SPEEDUP
+    }
+
+    /// Returns whether the cuts of `lp` have gained far more than the tree, whose branches then mean little.
+    pub fn is_tree_overtaken(&self, lp: &Simplex) -> bool {
+        let (gain, gap) = self.measure_progress(lp);
+        let state = self.shared.lock_state();
+        gain > OVERTAKING_GAP_FRACTION * gap
+            && state.frontier.get_lowest_bound()
+                <= state.cutoff_rule.round_bound(state.root_bound.get_value())
     }
 
     /// Ends the race. Returns whether a tree was kept, whose formulation is then published.

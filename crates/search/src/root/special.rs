@@ -63,7 +63,9 @@ impl<Engine: NodeEngine> TaskEngine for EngineWithFallback<Engine> {
         path: &[Decision],
         hint: Option<&Hint>,
     ) -> Exploration {
-        if hint.is_some_and(|hint| hint.is::<NeedsDispatcher>() || hint.is::<NodeHint>()) {
+        if hint.is_some_and(|hint| hint.is::<NeedsDispatcher>() || hint.is::<NodeHint>())
+            || path.iter().any(|decision| decision.branch.is_on_sum())
+        {
             let create_engine = || Dispatcher::without_restarts(self.fallback.get_root(), context);
             return self
                 .general

@@ -1,0 +1,177 @@
+//! Finds the fractional sums that the LP can hardly move, so that both sides of their branch are expensive.
+
+use ordered_float::OrderedFloat;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::{
+    general::mobility::{Direction, compute_mobility},
+    relaxation::{Fractional, Relaxation},
+    restriction::Restriction,
+    sum_columns::{Attribute, SumCatalog},
+};
+
+/// The best of thousands of estimates would be mostly noise with fewer directions.
+const DIRECTION_COUNT: usize = 32;
+const MIN_FRACTION: f64 = 0.01;
+/// The pairs of attributes that one selection may visit.
+const MAX_PAIR_COUNT: usize = 4_000_000;
+const MAX_CANDIDATE_COUNT: usize = 100_000;
+/// In estimated microseconds.
+const PAIR_WORK: f64 = 0.008;
+
+/// The part of a sum that the moving columns make up.
+#[derive(Clone, Copy, Default)]
+struct Candidate {
+    direction: Direction<DIRECTION_COUNT>,
+    fraction: f64,
+    /// Identifies the set of the fractional members.
+    signature: u64,
+    member_count: u32,
+}
+
+impl Candidate {
+    #[inline]
+    fn add_members(&mut self, other: &Self) {
+        (0..DIRECTION_COUNT).for_each(|lane| self.direction[lane] += other.direction[lane]);
+        self.fraction += other.fraction;
+        self.signature = self.signature.wrapping_add(other.signature);
+        self.member_count += other.member_count;
+    }
+
+    /// Returns a multiple of the expected product of both gains, or 0 for an integral sum.
+    fn compute_score(&self, min_mobility: f64) -> f64 {
+        let fraction = self.fraction.fract();
+        let balance = fraction * (1.0 - fraction);
+        let score = balance / (compute_mobility(&self.direction) + min_mobility);
+        if balance < MIN_FRACTION { 0.0 } else { score * f64::from(self.member_count).powf(0.1) }
+    }
+}
+
+/// Returns the ids of the sums among the `count` best sums and columns of the solved `relaxation`, the best
+/// first. `columns` maps those of its root to `catalog`.
+pub(super) fn select_sums(
+    catalog: SumCatalog,
+    columns: &Restriction,
+    (relaxation, fractionals): (&mut Relaxation, &[Fractional]),
+    objective_step: f64,
+    count: usize,
+) -> Vec<u32> {
+    let members = list_moving_columns(catalog, columns, (relaxation, fractionals), objective_step);
+    let (mut candidates, pair_count) = enumerate_pairs(catalog, &members);
+    candidates.extend(enumerate_cost_limits(catalog, &members));
+    let singles = members.iter().filter(|(_, single)| single.signature != 0);
+    let candidates = (candidates.iter().filter(|(_, sum)| sum.member_count > 1))
+        .map(|(attributes, sum)| (Some(*attributes), sum))
+        .chain(singles.map(|(_, single)| (None, single)));
+    let mut mobilities =
+        Vec::from_iter(candidates.clone().map(|(_, sum)| compute_mobility(&sum.direction)));
+    let Some(middle) = mobilities.len().checked_sub(1).map(|last| last / 2) else {
+        return Vec::new();
+    };
+    let min_mobility = 1e-9 + 0.02 * *mobilities.select_nth_unstable_by(middle, f64::total_cmp).1;
+    let rank = |(attributes, sum): (_, &Candidate)| {
+        (sum.compute_score(min_mobility), sum.signature, attributes)
+    };
+    let mut ranking = Vec::from_iter(candidates.map(rank).filter(|entry| entry.0 > 0.0));
+    ranking.sort_by(|first, second| second.0.total_cmp(&first.0));
+    relaxation.add_work(PAIR_WORK * (pair_count + 20 * (mobilities.len() + members.len())) as f64);
+    let mut signatures = FxHashSet::default();
+    let distinct = ranking.into_iter().filter(|entry| signatures.insert(entry.1)).take(count);
+    distinct.filter_map(|(_, _, attributes)| catalog.find_id(attributes?)).collect()
+}
+
+/// Returns each column of `catalog` that moves as a sum of its own, the fractional ones first.
+fn list_moving_columns(
+    catalog: SumCatalog,
+    columns: &Restriction,
+    (relaxation, fractionals): (&mut Relaxation, &[Fractional]),
+    objective_step: f64,
+) -> Vec<(usize, Candidate)> {
+    let fractions: FxHashMap<_, _> =
+        fractionals.iter().map(|entry| (entry.column as u32, entry.value - entry.floor)).collect();
+    let directions = relaxation.sample_directions::<DIRECTION_COUNT>(objective_step).into_iter();
+    let mut members = Vec::new();
+    for (column, direction) in
+        directions.filter(|entry| (entry.0 as usize) < columns.get_column_count())
+    {
+        let (full_column, fraction) =
+            (columns.get_full_column(column as usize), fractions.get(&column));
+        let signature = fraction.map_or(0, |_| xxhash_rust::xxh3::xxh3_64(&column.to_le_bytes()));
+        let single = Candidate {
+            direction,
+            fraction: *fraction.unwrap_or(&0.0),
+            signature,
+            member_count: 1,
+        };
+        if catalog.can_be_member(full_column)
+            && (signature != 0 || compute_mobility(&direction) > 1e-9)
+        {
+            members.push((full_column, single));
+        }
+    }
+    members.sort_by_key(|(_, single)| single.signature == 0);
+    members
+}
+
+/// Returns the sums of all pairs of attributes of a fractional column, and the count of the visited pairs.
+fn enumerate_pairs(
+    catalog: SumCatalog,
+    members: &[(usize, Candidate)],
+) -> (Vec<([Attribute; 2], Candidate)>, usize) {
+    let (mut attribute_indices, mut sum_indices) = (FxHashMap::default(), FxHashMap::default());
+    let (mut candidates, mut attributes, mut pair_count) = (Vec::new(), Vec::new(), 0);
+    for (column, single) in members {
+        let creates_sums = single.signature != 0 && candidates.len() < MAX_CANDIDATE_COUNT;
+        attributes.clear();
+        for attribute in catalog.iter_attributes(*column) {
+            let key = match attribute {
+                Attribute::Entry { row, value } => (row, value.to_bits()),
+                Attribute::Cost(cost) if cost != 0.0 => (u32::MAX, cost.to_bits()),
+                _ => continue,
+            };
+            let next_index = attribute_indices.len() as u32;
+            if creates_sums {
+                attribute_indices.entry(key).or_insert(next_index);
+            }
+            attributes.extend(attribute_indices.get(&key).map(|&index| (index, attribute)));
+        }
+        for (position, first) in attributes.iter().enumerate() {
+            for second in &attributes[position..] {
+                let key = u64::from(first.0) << 32 | u64::from(second.0);
+                if let Some(&index) = sum_indices.get(&key) {
+                    let (_, sum): &mut (_, Candidate) = &mut candidates[index];
+                    sum.add_members(single);
+                } else if creates_sums {
+                    sum_indices.insert(key, candidates.len());
+                    candidates.push(([first.1, second.1], *single));
+                }
+            }
+        }
+        pair_count += attributes.len() * (attributes.len() + 3) / 2;
+        if pair_count > MAX_PAIR_COUNT {
+            break;
+        }
+    }
+    (candidates, pair_count)
+}
+
+/// Returns the sums of the columns that cost at least as much as a moving one.
+fn enumerate_cost_limits(
+    catalog: SumCatalog,
+    members: &[(usize, Candidate)],
+) -> Vec<([Attribute; 2], Candidate)> {
+    let mut candidates = Vec::new();
+    for sign in [1.0, -1.0] {
+        let costs = members
+            .iter()
+            .map(|(column, single)| (sign * catalog.problem.objective[*column], single));
+        let mut costs = Vec::from_iter(costs.filter(|entry| entry.0 > 0.0));
+        costs.sort_by_key(|entry| OrderedFloat(-entry.0));
+        let mut sum = Candidate::default();
+        for class in costs.chunk_by(|first, second| first.0 == second.0) {
+            class.iter().for_each(|(_, single)| sum.add_members(single));
+            candidates.push(([Attribute::MinCost(sign * class[0].0); 2], sum));
+        }
+    }
+    candidates
+}
