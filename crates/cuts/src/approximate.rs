@@ -18,7 +18,7 @@ use crate::{
 
 const LENGTH_LIMIT: usize = 1000;
 pub(crate) const SELECTION: SelectionRule =
-    SelectionRule { parallelism_limit: 0.9, length_exponent: 0.25 };
+    SelectionRule { parallelism_limit: 0.9, length_exponent: 0.25, keeps_short_cuts: false };
 /// A first-order solve takes far longer than a simplex reoptimization, so it gets more separation.
 const WORK_FACTOR: u64 = 3;
 

@@ -6,7 +6,7 @@ use crate::{
     flow_cover::find_flow_cover,
     knapsack_cover::find_cover_cut,
     mir::find_mir_cut,
-    mixed_knapsack::MixedKnapsack,
+    mixed_knapsack::{MixedKnapsack, Substitution},
     point::Point,
     variable_bounds::{TightestBounds, VariableBound},
 };
@@ -101,7 +101,19 @@ impl<'a> Generator<'a> {
         for sign in [1.0, -1.0].into_iter().take(sign_count) {
             let base = aggregation.create_inequality(self.point, sign);
             self.work += 100 + 8 * base.terms.len() as u64;
-            for candidate in self.derive_cuts(&base, kind).into_iter().flatten() {
+            if Substitution::is_relaxing_distinct(&base, self.point, &self.bounds) {
+                // Its efficacy is often the lower one, but the LP cannot evade it with an unused column.
+                let candidates =
+                    self.derive_cuts(&base, kind, Substitution::Relaxing).into_iter().flatten();
+                self.cuts.extend(
+                    candidates
+                        .max_by(|first, second| first.0.total_cmp(&second.0))
+                        .map(|best| best.1),
+                );
+            }
+            for candidate in
+                self.derive_cuts(&base, kind, Substitution::Closest).into_iter().flatten()
+            {
                 if best.as_ref().is_none_or(|best| candidate.0 > best.0 * (1.0 + 1e-6)) {
                     best = Some(candidate);
                 }
@@ -110,19 +122,26 @@ impl<'a> Generator<'a> {
         best.map(|(_, cut)| self.cuts.push(cut)).is_some()
     }
 
-    fn derive_cuts(&mut self, base: &Inequality, kind: CutKind) -> [Option<(f64, Cut)>; 3] {
+    fn derive_cuts(
+        &mut self,
+        base: &Inequality,
+        kind: CutKind,
+        substitution: Substitution,
+    ) -> [Option<(f64, Cut)>; 3] {
         let mut cuts = [None, None, None];
         if base.upper.is_infinite() {
             return cuts;
         }
         let is_row = kind == CutKind::MixedIntegerRounding;
         if is_row
+            && substitution == Substitution::Closest
             && self.kinds.contains(CutKind::FlowCover)
             && find_flow_cover(base, self.point, &self.bounds, &mut self.sum).is_some()
         {
             cuts[2] = self.finish_cut(CutKind::FlowCover);
         }
-        let Some(mut knapsack) = MixedKnapsack::new(base, self.point, &self.bounds, &mut self.sum)
+        let Some(mut knapsack) =
+            MixedKnapsack::new(base, self.point, &self.bounds, substitution, &mut self.sum)
         else {
             return cuts;
         };

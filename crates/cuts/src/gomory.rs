@@ -42,6 +42,14 @@ impl Generator<'_> {
                 break;
             }
             let mut multipliers = get_multipliers(position);
+            // An integer multiple of an integral row changes no fraction, but lengthens the cut.
+            for (row, weight) in &mut multipliers {
+                *weight -= if self.point.get_row_variable(*row).is_integral {
+                    weight.round()
+                } else {
+                    0.0
+                };
+            }
             multipliers.retain(|entry| entry.1.abs() > 1e-11);
             self.work += 4 * multipliers.len() as u64;
             let length: usize =

@@ -31,6 +31,11 @@ impl<'a> Item<'a> {
         }
     }
 
+    fn with_variable_bound(self, point: &Point, bound: &'a VariableBound) -> Self {
+        let value = bound.get_slack(point).max(0.0);
+        Self { value, range: f64::INFINITY, variable_bound: Some(bound), ..self }
+    }
+
     fn get_constant(&self, point: &Point) -> f64 {
         let state = &point.variables[self.variable];
         let simple = if self.sign > 0.0 { state.upper } else { -state.lower };
@@ -55,6 +60,29 @@ pub struct MixedKnapsack<'a> {
     pub capacity: f64,
 }
 
+/// Which bound replaces a variable.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Substitution {
+    Closest,
+    /// Any variable bound that removes it from the row, however slack. With `cars <= 6 * trains`, that
+    /// turns a demand for cars into one for trains.
+    Relaxing,
+}
+
+impl Substitution {
+    /// Returns whether [`Self::Relaxing`] gives another knapsack for `base` than [`Self::Closest`].
+    pub fn is_relaxing_distinct(base: &Inequality, point: &Point, bounds: &TightestBounds) -> bool {
+        base.terms.iter().any(|&(variable, coefficient)| {
+            substitute_relaxing_bound(point, bounds, variable, coefficient).is_some_and(
+                |relaxing| {
+                    substitute_continuous(point, bounds, variable, coefficient)
+                        .is_none_or(|closest| closest.sign != relaxing.sign)
+                },
+            )
+        })
+    }
+}
+
 /// A cut in the items of a [`MixedKnapsack`]. Its continuous part is a multiple of the knapsack's.
 pub struct KnapsackCut {
     pub integer_coefficients: Vec<f64>,
@@ -63,18 +91,24 @@ pub struct KnapsackCut {
 }
 
 impl<'a> MixedKnapsack<'a> {
-    /// Substitutes the closest bound of each variable. Fails if a variable has no bound.
+    /// Fails if a variable has no bound.
     pub fn new(
         base: &Inequality,
         point: &Point,
         bounds: &TightestBounds<'a>,
+        substitution: Substitution,
         sum: &mut Accumulator,
     ) -> Option<Self> {
         let mut knapsack = Self::default();
         sum.clear();
         sum.add_constant(-base.upper);
         for &(variable, coefficient) in &base.terms {
-            let Some(item) = substitute_continuous(point, bounds, variable, coefficient) else {
+            let relaxing = (substitution == Substitution::Relaxing)
+                .then(|| substitute_relaxing_bound(point, bounds, variable, coefficient));
+            let Some(item) = relaxing
+                .flatten()
+                .or_else(|| substitute_continuous(point, bounds, variable, coefficient))
+            else {
                 sum.add_term(point, variable, coefficient);
                 continue;
             };
@@ -165,13 +199,22 @@ fn substitute_continuous<'a>(
         dropping_sign
     };
     let item = Item::new(point, variable, coefficient, sign);
-    Some(match bounds.get_bound(variable, sign) {
-        Some(bound) => Item {
-            value: bound.get_slack(point).max(0.0),
-            range: f64::INFINITY,
-            variable_bound: Some(bound),
-            ..item
-        },
-        None => item,
-    })
+    Some(
+        bounds
+            .get_bound(variable, sign)
+            .map_or(item, |bound| item.with_variable_bound(point, bound)),
+    )
+}
+
+/// Returns the item for a term that drops out of the cut, if its variable is not binary and has that bound.
+fn substitute_relaxing_bound<'a>(
+    point: &Point,
+    bounds: &TightestBounds<'a>,
+    variable: usize,
+    coefficient: f64,
+) -> Option<Item<'a>> {
+    let sign = -coefficient.signum();
+    let bound =
+        bounds.get_bound(variable, sign).filter(|_| !point.variables[variable].is_binary())?;
+    Some(Item::new(point, variable, coefficient, sign).with_variable_bound(point, bound))
 }

@@ -4,8 +4,10 @@ use rustc_hash::FxHashMap;
 
 use crate::{Cut, point::Point};
 
-/// A cut is dropped after this many rounds without being selected.
-const AGE_LIMIT: u32 = 8;
+/// A cut is dropped after this many rounds without being selected, and once it has cost this many
+/// visits of entries. A degenerate LP returns to the points that its short cuts had removed.
+const MIN_AGE_LIMIT: u32 = 8;
+const VISIT_LIMIT: u32 = 10_000;
 
 #[derive(Clone, Copy)]
 pub(crate) struct SelectionRule {
@@ -13,12 +15,21 @@ pub(crate) struct SelectionRule {
     pub parallelism_limit: f32,
     /// The score of a cut is its efficacy over this power of its length.
     pub length_exponent: f64,
+    /// Whether [`VISIT_LIMIT`] applies.
+    pub keeps_short_cuts: bool,
 }
 
 struct PooledCut {
     cut: Cut,
     hash: u64,
     age: u32,
+}
+
+impl PooledCut {
+    fn get_age_limit(&self, rule: SelectionRule) -> u32 {
+        let affordable_age = VISIT_LIMIT / (10 + self.cut.indices.len() as u32);
+        MIN_AGE_LIMIT + if rule.keeps_short_cuts { affordable_age } else { 0 }
+    }
 }
 
 #[derive(Default)]
@@ -67,12 +78,12 @@ impl CutPool {
             {
                 break;
             } else if selection.try_add_cut(&self.cuts[position].cut, rule.parallelism_limit) {
-                self.cuts[position].age = AGE_LIMIT;
+                self.cuts[position].age = self.cuts[position].get_age_limit(rule);
             }
         }
         self.cuts.retain_mut(|pooled| {
             pooled.age += 1;
-            pooled.age <= AGE_LIMIT
+            pooled.age <= pooled.get_age_limit(rule)
         });
         self.positions = self.cuts.iter().map(|pooled| pooled.hash).zip(0..).collect();
         selection.cuts

@@ -32,7 +32,7 @@ const NONZERO_SHARE: f64 = 0.25;
 
 /// Parallel rows make a basis ill-conditioned, and long rows make its factors and later cuts dense.
 pub(crate) const SIMPLEX_SELECTION: SelectionRule =
-    SelectionRule { parallelism_limit: 0.75, length_exponent: 1.25 };
+    SelectionRule { parallelism_limit: 0.75, length_exponent: 1.25, keeps_short_cuts: true };
 
 const MICROSECONDS_PER_WORK: f64 = 0.004;
 
@@ -144,8 +144,10 @@ impl<'a> Separator<'a> {
                 simplex.get_tableau_multipliers(position)
             });
         }
-        self.work += MICROSECONDS_PER_WORK
+        let work = MICROSECONDS_PER_WORK
             * (generator.get_work() + 2 * problem.nonzero_count() as u64) as f64;
+        shunter_clock::count_work((1e3 * work) as usize);
+        self.work += work;
         generator.cuts
     }
 

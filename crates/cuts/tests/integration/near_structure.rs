@@ -88,6 +88,35 @@ fn generate_near_choice(rng: &mut impl Rng) -> Problem {
     builder.build()
 }
 
+/// Returns lines whose further cars nearly need their train, and two demands for cars.
+fn generate_near_line_plan(rng: &mut impl Rng) -> Problem {
+    let (mut builder, mut demands) = (ProblemBuilder::default(), [vec![], vec![]]);
+    for _ in 0..3 {
+        let (lower, upper) =
+            (choose_value(rng, &[0.0, 0.0, 0.0, -1.0]), choose_value(rng, &[1.0, 1.0, 2.0]));
+        let train = builder.add_column(f64::from(rng.random_range(20..60)), lower, upper, true);
+        let (cost, lower) =
+            (f64::from(rng.random_range(-1..4)), choose_value(rng, &[0.0, 0.0, -1.0]));
+        let cars = builder.add_column(cost, lower, 3.0, rng.random_bool(0.7));
+        let entries = [
+            (train, choose_value(rng, &[-3.0, -3.0, -2.5])),
+            (cars, choose_value(rng, &[1.0, 1.0, 1.5])),
+        ];
+        builder.add_row(-INFINITY, choose_value(rng, &[0.0, 0.0, 1.0]), entries);
+        for demand in &mut demands {
+            demand.extend([(train, 2.0), (cars, choose_value(rng, &[1.0, 1.0, 0.0, -1.0, 0.5]))]);
+        }
+    }
+    for demand in demands {
+        builder.add_row(
+            choose_value(rng, &[2.5, 4.0, 6.0]),
+            choose_value(rng, &[9.0, INFINITY]),
+            demand,
+        );
+    }
+    builder.build()
+}
+
 /// Checks the cuts of `kind` and of `methods` at the LP optimum, and returns their number.
 fn check_cuts(
     generate_problem: fn(&mut Xoshiro256PlusPlus) -> Problem,
@@ -119,6 +148,38 @@ fn check_cuts(
 #[test]
 fn network_cuts_are_valid_on_near_networks() {
     assert!(check_cuts(generate_near_network, CutKind::Network, &[]) > 100);
+}
+
+#[test]
+fn rounding_cuts_are_valid_on_near_line_plans() {
+    for kind in [CutKind::MixedIntegerRounding, CutKind::Gomory] {
+        assert!(check_cuts(generate_near_line_plan, kind, &[SeparationMethod::Rows]) > 200);
+    }
+}
+
+/// Unused lines are at both bounds of their cars, and only the variable bound gives this cut.
+#[test]
+fn demand_for_cars_gives_a_demand_for_trains() {
+    let (mut builder, mut demand) = (ProblemBuilder::default(), Vec::new());
+    for line in 0..6 {
+        let train = builder.add_column(f64::from(50 + line), 0.0, 1.0, true);
+        let cars = builder.add_column(1.0, 0.0, 6.0, true);
+        builder.add_row(-INFINITY, 0.0, [(train, -6.0), (cars, 1.0)]);
+        demand.extend([(train, 4.0), (cars, 1.0)]);
+    }
+    builder.add_row(23.0, INFINITY, demand);
+    let (problem, cliques) = (builder.build(), CliqueTable::default());
+    let mut simplex = Simplex::new(&problem);
+    simplex.solve(&Limits::default());
+    let cuts = Separator::new(&problem, &cliques, &[], &[]).separate_cuts(
+        &mut simplex,
+        CutKinds::ALL,
+        &|| false,
+    );
+    assert!(
+        cuts.iter().any(|cut| cut.indices == [0, 2, 4, 6, 8, 10] && cut.upper == -3.0),
+        "{cuts:?}"
+    );
 }
 
 #[test]
