@@ -44,7 +44,11 @@ fn create_source(
             .clone()
     };
     match kind {
-        TaskKind::Tree | TaskKind::PassMessages | TaskKind::Satisfy => None,
+        TaskKind::Tree | TaskKind::Satisfy => None,
+
+        TaskKind::PassMessages => {
+            Some(Arc::new(shunter_passing::PassingSource::new(problem, job.clone())?))
+        }
 
         TaskKind::Relax => {
             // The relaxation omits the lower bound of a total.
@@ -103,6 +107,7 @@ pub(crate) fn create_sources(shared: &Shared, state: &State) -> Option<SourceTab
             && !state.cutoff_rule.is_counting
             && problem.is_integer.contains(&true)
     })?;
+    shunter_passing::PassingSource::claim_first_share(&job);
     let separation = Arc::new(OnceLock::new());
     let create_lazy_source = |kind| {
         let (problem, job, separation) = (problem.clone(), job.clone(), separation.clone());

@@ -1,0 +1,71 @@
+//! Turns one tuple of each table into a point of the problem.
+
+use shunter_model::Problem;
+
+use crate::{
+    Stocks,
+    structure::{ColumnRole, Groups, RowCost, Scopes, StockChain},
+};
+
+pub struct Decoder {
+    pub groups: Groups,
+    pub scopes: Scopes,
+}
+
+impl Decoder {
+    pub fn new(groups: Groups, scopes: Scopes) -> Self {
+        Self { groups, scopes }
+    }
+
+    /// `tuples` has an index for each scope. Where scopes disagree on a group, its first one decides.
+    pub fn decode_tuples(&self, problem: &Problem, stocks: &Stocks, tuples: &[u16]) -> Vec<f64> {
+        let mut values = self.groups.base_values.clone();
+        for ((scope, &tuple), index) in self.scopes.list.iter().zip(tuples).zip(0..) {
+            for &(position, pattern) in scope.tuples.get_list(tuple.into()) {
+                let group = scope.groups[usize::from(position)] as usize;
+                if self.scopes.by_group.get_list(group)[0] == index {
+                    let changes =
+                        self.groups.iterate_patterns(group).nth(pattern.into()).unwrap_or(&[]);
+                    for (&column, &change) in
+                        self.groups.columns.get_list(group).iter().zip(changes)
+                    {
+                        values[column as usize] += f64::from(change);
+                    }
+                }
+            }
+        }
+        stocks.chains.iter().for_each(|chain| set_stocks(problem, chain, &mut values));
+        let mut is_done = vec![false; problem.row_count()];
+        for &role in &stocks.roles {
+            if let ColumnRole::Slack(row) = role
+                && !std::mem::replace(&mut is_done[row as usize], true)
+            {
+                RowCost::new(problem, &stocks.roles, &values, row as usize)
+                    .set_slacks(0.0, &mut values);
+            }
+        }
+        for (column, value) in values.iter_mut().enumerate() {
+            let rounded =
+                if problem.is_integer[column] { (*value - 1e-6).ceil() + 0.0 } else { *value };
+            *value = rounded.max(problem.column_lower[column]).min(problem.column_upper[column]);
+        }
+        values
+    }
+}
+
+/// Expects the stocks of `chain` at 0. A cycle gets the lowest stocks that their bounds allow.
+fn set_stocks(problem: &Problem, chain: &StockChain, values: &mut [f64]) {
+    let (mut sums, mut sum, mut first_stock) = (Vec::with_capacity(chain.len()), 0.0, f64::MIN);
+    for node in chain {
+        let terms = problem.get_row(node.row).iter().map(|(column, value)| value * values[column]);
+        sum += (node.scale * (terms.sum::<f64>() - problem.row_lower[node.row])).round();
+        first_stock = match node.stock {
+            Some(column) => {
+                first_stock.max((problem.column_lower[column].max(-1e6) - 1e-4).ceil() - sum)
+            }
+            None => 0.0,
+        };
+        sums.extend(node.stock.map(|column| (column, sum)));
+    }
+    sums.into_iter().for_each(|(column, sum)| values[column] = first_stock + sum);
+}

@@ -1,0 +1,124 @@
+//! One run of belief propagation, whose reinforcement grows until the tables agree.
+
+use rand::Rng;
+use shunter_model::Problem;
+
+use crate::{FactorGraph, Stocks, Threads, factors::Sweep, messages::Messages};
+
+/// This share of the sweeps has no reinforcement.
+const WARM_UP_SHARE: f64 = 0.1;
+/// The sum of the reinforcement rates up to a progress of 1 is a third of this.
+const REINFORCEMENT: f64 = 3.0;
+const COUPLING: f32 = 1.0;
+const STEP: f32 = 0.7;
+const MAX_REINFORCED_BELIEF: f32 = 1.5;
+const DECAY: f64 = 0.0;
+const INTEGRAL_GAIN: f64 = 0.3;
+const PROPORTIONAL_GAIN: f64 = 1.4;
+const MARGIN: f64 = 0.1;
+/// Points are decoded from this progress on, at these intervals of progress and sweeps.
+const FIRST_DECODED_PROGRESS: f64 = 0.8;
+const DECODING_INTERVALS: (f64, usize) = (0.01, 10);
+/// A dive ends after this much progress without a better point.
+const STALL_PROGRESS: f64 = 0.4;
+const MAX_PROGRESS: f64 = 2.5;
+/// What the repair of a violated row is expected to cost, in typical costs.
+const VIOLATION_COST: f64 = 4.0;
+const TOLERANCE: f64 = 1e-5;
+
+#[derive(Clone, Copy, Debug)]
+pub struct DiveSettings {
+    /// In typical costs.
+    pub temperature: f64,
+    /// The sweeps up to a progress of 1, at which most tables are decided.
+    pub sweep_count: usize,
+}
+
+/// An integral point within the column bounds.
+pub struct DivePoint {
+    pub values: Vec<f64>,
+    pub violation_count: usize,
+    /// The objective that its repair is expected to have.
+    pub score: f64,
+}
+
+pub struct Dive {
+    pub settings: DiveSettings,
+    messages: Messages,
+    sweep_index: usize,
+    /// With the progress at which it was found.
+    best: Option<(DivePoint, f64)>,
+}
+
+impl Dive {
+    pub fn new(graph: &FactorGraph, settings: DiveSettings, random: &mut impl Rng) -> Self {
+        Self { settings, messages: Messages::new(graph, random), sweep_index: 0, best: None }
+    }
+
+    /// Returns `None` after a stop request. A later call continues the dive.
+    pub fn find_point(
+        &mut self,
+        problem: &Problem,
+        stocks: &Stocks,
+        graph: &FactorGraph,
+        threads: &mut Threads,
+    ) -> Option<DivePoint> {
+        let sweep_count = self.settings.sweep_count as f64;
+        let decoding_interval =
+            DECODING_INTERVALS.1.max((DECODING_INTERVALS.0 * sweep_count) as usize);
+        loop {
+            let progress = (self.sweep_index as f64 / sweep_count - WARM_UP_SHARE).max(0.0);
+            let is_final = |(point, found_at): &mut (DivePoint, f64)| {
+                point.violation_count == 0
+                    || progress > MAX_PROGRESS.min(*found_at + STALL_PROGRESS)
+            };
+            if let Some((point, _)) = self.best.take_if(is_final) {
+                return Some(point);
+            }
+            let sweep = Sweep {
+                temperature: (self.settings.temperature * graph.cost_scale) as f32,
+                coupling: COUPLING,
+                step: STEP,
+                reinforcement: (REINFORCEMENT * progress.powi(2) / sweep_count) as f32,
+                cap: MAX_REINFORCED_BELIEF,
+                decay: (DECAY / sweep_count) as f32,
+                gains: [INTEGRAL_GAIN, PROPORTIONAL_GAIN, MARGIN],
+                selects_tuples: progress >= FIRST_DECODED_PROGRESS
+                    && self.sweep_index.is_multiple_of(decoding_interval),
+            };
+            self.messages.run_sweep(graph, &sweep, threads.request_executor()?);
+            self.sweep_index += 1;
+            if sweep.selects_tuples {
+                let values = graph.decoder.decode_tuples(
+                    problem,
+                    stocks,
+                    &self.messages.list_best_tuples(graph),
+                );
+                let violation_count = count_violations(problem, &values);
+                let objective = problem.compute_objective(&values);
+                let score = objective + VIOLATION_COST * graph.cost_scale * violation_count as f64;
+                tracing::trace!(self.sweep_index, objective, violation_count, "decoded");
+                if violation_count == 0
+                    || self.best.as_ref().is_none_or(|best| score < best.0.score)
+                {
+                    self.best = Some((DivePoint { values, violation_count, score }, progress));
+                }
+            }
+        }
+    }
+}
+
+fn count_violations(problem: &Problem, values: &[f64]) -> usize {
+    let mut activities = vec![0.0; problem.row_count()];
+    for (column, &value) in values.iter().enumerate().filter(|entry| *entry.1 != 0.0) {
+        problem
+            .get_column(column)
+            .iter()
+            .for_each(|(row, coefficient)| activities[row] += coefficient * value);
+    }
+    let is_violated = |&(row, &activity): &(usize, &f64)| {
+        activity < problem.row_lower[row] - TOLERANCE
+            || activity > problem.row_upper[row] + TOLERANCE
+    };
+    activities.iter().enumerate().filter(is_violated).count()
+}

@@ -1,0 +1,81 @@
+//! A long row, such as a fleet limit, whose price follows its expected activity.
+
+use bytemuck::{cast_slice, cast_slice_mut};
+
+use super::{FactorState, Sweep, Term, Workspace};
+use crate::structure::{Lists, RowCost};
+
+/// Limits the error of the controller, in bits for a typical term.
+const MAX_ERROR: f64 = 0.25;
+
+pub struct Price {
+    /// By term and slot.
+    activities: Lists<f32>,
+    cost: RowCost,
+    /// The price that the costs of the tuples include.
+    pub initial_price: f64,
+    /// The activity of a typical term,
+    unit: f64,
+    /// and the square root of the number of such terms in the relaxation.
+    spread: f64,
+}
+
+impl Price {
+    pub fn new(terms: &[Term], cost: RowCost, dual: f64) -> Self {
+        let (mut activities, mut total, mut count) = (Lists::default(), 0.0, 0.0);
+        for term in terms {
+            activities.push_list(term.activities.iter().map(|&activity| activity as f32));
+            let unit =
+                term.activities.iter().map(|activity| activity.abs()).fold(f64::MAX, f64::min);
+            let usage = term.relaxed_activity.abs() / unit + 1e-6;
+            (total, count) = (total + usage * unit, count + usage);
+        }
+        Self {
+            activities,
+            cost,
+            initial_price: -dual,
+            unit: total / count,
+            spread: count.max(1.0).sqrt(),
+        }
+    }
+
+    pub fn estimate_work(&self) -> usize {
+        3 * self.activities.items.len()
+    }
+
+    /// Reads the marginals of the slots from the multipliers, and writes their costs to the marginals.
+    /// A fleet reacts through the whole week and so with a delay, which takes a proportional part.
+    #[inline(always)]
+    pub fn update_price(&self, sweep: &Sweep, state: &mut FactorState, workspace: &mut Workspace) {
+        let (mut mean, mut variance) = (0.0, 0.0);
+        let mut marginals = cast_slice::<_, f32>(&state.multipliers).iter();
+        for activities in self.activities.iterate_lists() {
+            let (mut first_moment, mut second_moment) = (0.0, 0.0);
+            for (activity, marginal) in activities.iter().zip(marginals.by_ref()) {
+                first_moment += marginal * activity;
+                second_moment += marginal * activity * activity;
+            }
+            mean += f64::from(first_moment);
+            variance += f64::from((second_moment - first_moment * first_moment).max(0.0));
+        }
+        let (temperature, [integral, _]) = (f64::from(sweep.temperature), state.price);
+        let step = temperature / (2.2 * self.spread * self.unit * self.unit).max(variance);
+        let margin = (sweep.gains[2] * self.spread * self.unit)
+            .min(0.5 * (self.cost.upper - self.cost.lower));
+        let limit = MAX_ERROR * temperature / self.unit;
+        let mut error = self.cost.update_price(integral, step, mean) - integral;
+        // A margin keeps the activity away from the sides, which the last conflicts would exceed.
+        error = error
+            .max(step * (mean + margin - self.cost.upper))
+            .min(step * (mean - margin - self.cost.lower));
+        let error = error.clamp(-limit, limit);
+        state.price = [integral + sweep.gains[0] * error, mean - self.cost.upper];
+        let price = ((integral + sweep.gains[1] * error - self.initial_price) / temperature) as f32;
+        for (cost, activity) in cast_slice_mut::<_, f32>(&mut workspace.marginals)
+            .iter_mut()
+            .zip(&self.activities.items)
+        {
+            *cost = price * activity;
+        }
+    }
+}

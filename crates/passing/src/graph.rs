@@ -1,0 +1,317 @@
+//! Assembles the factors of a problem, and connects their slots.
+
+use std::ops::Range;
+
+use shunter_model::Problem;
+use shunter_simd::{LANE_COUNT, Mask};
+
+use crate::{
+    Relaxation, Stocks, Threads,
+    decoding::Decoder,
+    factors::{Chain, ChainEnd, ChainNode, Factor, Price, Table, Term},
+    structure::{
+        ColumnRole, Groups, Lists, Peer, RowCost, Scopes, SlotTable, StockChain, Variables,
+    },
+};
+
+/// Values with a higher reduced cost, in typical costs, are left out.
+const MAX_REDUCED_COST: f64 = 3.0;
+/// A row whose terms have at most this many combinations is a table.
+const MAX_COMBINATION_COUNT: usize = 64;
+/// A row with more terms is priced.
+const MAX_SUMMED_TERM_COUNT: usize = 64;
+/// A row with fractional data is rounded to a grid if its mean term spans this many lanes.
+const MIN_LANES_PER_TERM: f64 = 4.0;
+
+pub struct FactorGraph {
+    /// Each with its blocks of slots. The tables of the scopes come first.
+    pub(crate) factors: Vec<(Factor, Range<usize>)>,
+    /// By slot, that of the same state in the other factor. Padding refers to slot 0, which is unused.
+    pub(crate) peers: Vec<u32>,
+    /// By block, the slots that exchange a marginal for a price, and the padding.
+    pub(crate) priced_masks: Vec<Mask>,
+    pub(crate) decoder: Decoder,
+    /// The cost of a typical decision.
+    pub cost_scale: f64,
+}
+
+struct GraphBuilder<'a> {
+    problem: &'a Problem,
+    stocks: &'a Stocks,
+    relaxation: &'a Relaxation,
+    groups: &'a Groups,
+    /// By row.
+    terms: Vec<Vec<Term>>,
+    factors: Vec<(Factor, Range<usize>)>,
+    peers: Vec<u32>,
+    priced_masks: Vec<Mask>,
+}
+
+impl FactorGraph {
+    /// Returns `None` after a stop request, or if a table is too large.
+    pub fn new(
+        problem: &Problem,
+        stocks: &Stocks,
+        relaxation: &Relaxation,
+        threads: &mut Threads,
+    ) -> Option<Self> {
+        let cost_scale = shunter_first_order::estimate_cost_scale(problem, &relaxation.values);
+        let groups =
+            Groups::new(problem, stocks, relaxation, MAX_REDUCED_COST * cost_scale, threads)?;
+        let scopes = Scopes::new(problem, &groups, relaxation, threads)?;
+        let variables = Variables::new(problem, &groups, &scopes, relaxation, threads)?;
+        let mut builder = GraphBuilder {
+            problem,
+            stocks,
+            relaxation,
+            groups: &groups,
+            terms: Vec::new(),
+            factors: Vec::new(),
+            peers: vec![0; LANE_COUNT],
+            priced_masks: vec![Mask::MAX],
+        };
+        if variables.tables.iter().any(|table| table.slots.len() > Table::MAX_SLOT_COUNT) {
+            return None;
+        }
+        let tables = threads.map_indices(scopes.list.len(), |index| {
+            builder.create_table(&scopes, index, &variables.tables[index])
+        })?;
+        builder.add_tables(tables, variables);
+        stocks.chains.iter().for_each(|chain| builder.add_stock_chain(chain));
+        (0..problem.row_count()).for_each(|row| builder.add_row(row));
+        let GraphBuilder { factors, peers, priced_masks, .. } = builder;
+        tracing::debug!(
+            cost_scale,
+            factor_count = factors.len(),
+            slot_count = peers.len(),
+            "factor graph"
+        );
+        let decoder = Decoder::new(groups, scopes);
+        Some(Self { factors, peers, priced_masks, decoder, cost_scale })
+    }
+}
+
+impl Factor {
+    pub fn estimate_work(&self) -> usize {
+        match self {
+            Self::Table(table) => table.estimate_work(),
+            Self::Chain(chain) => chain.estimate_work(),
+            Self::Price(price) => price.estimate_work(),
+        }
+    }
+}
+
+impl GraphBuilder<'_> {
+    /// The scopes of a column share its reduced cost, and those of a row its dual times its activity.
+    fn create_table(&self, scopes: &Scopes, index: usize, table: &SlotTable) -> Table {
+        let (scope, Relaxation { duals, reduced_costs, .. }) =
+            (&scopes.list[index], self.relaxation);
+        let mut pattern_costs = Lists::default();
+        for group in scope.groups.iter().map(|&group| group as usize) {
+            let compute_cost = |&column: &u32| {
+                let entries = self.problem.get_column(column as usize).iter();
+                let entries =
+                    entries.filter(|entry| scope.rows.binary_search(&(entry.0 as u32)).is_ok());
+                let prices = entries
+                    .map(|(row, value)| duals[row] * value / f64::from(scopes.row_counts[row]));
+                reduced_costs[column as usize] / scopes.by_group.get_list(group).len() as f64
+                    + prices.sum::<f64>()
+            };
+            let costs =
+                Vec::from_iter(self.groups.columns.get_list(group).iter().map(compute_cost));
+            pattern_costs.push_list(self.groups.iterate_patterns(group).map(|changes| {
+                costs
+                    .iter()
+                    .zip(changes)
+                    .map(|(cost, &change)| cost * f64::from(change))
+                    .sum::<f64>()
+            }));
+        }
+        Table::new(&table.tuples, table.iterate_variables().map(<[_]>::len), |tuple| {
+            let label = table.tuple_indices[tuple];
+            let members = scope.tuples.get_list(label as usize).iter();
+            let costs = members.map(|&(position, pattern)| {
+                pattern_costs.get_list(position.into())[usize::from(pattern)]
+            });
+            (label as u16, costs.sum())
+        })
+    }
+
+    /// Returns the first slot of `factor`.
+    fn add_factor(&mut self, factor: Factor, peers: impl IntoIterator<Item = Option<u32>>) -> u32 {
+        let (first_slot, first_block) = (self.peers.len(), self.priced_masks.len());
+        for (peer, slot) in peers.into_iter().zip(first_slot..) {
+            if slot == self.peers.len() {
+                self.peers.extend([0; LANE_COUNT]);
+                self.priced_masks.push(Mask::MAX);
+            }
+            for (own, other) in
+                peer.into_iter().flat_map(|peer| [(slot, peer as usize), (peer as usize, slot)])
+            {
+                self.peers[own] = other as u32;
+                if !matches!(factor, Factor::Price(_)) {
+                    self.priced_masks[own / LANE_COUNT] &= !(1 << (own % LANE_COUNT));
+                }
+            }
+        }
+        self.factors.push((factor, first_block..self.priced_masks.len()));
+        first_slot as u32
+    }
+
+    fn add_tables(&mut self, tables: Vec<Table>, variables: Variables) {
+        let (mut first_slots, mut peers) = (Vec::<u32>::new(), Vec::new());
+        for ((table, slot_table), index) in tables.into_iter().zip(&variables.tables).zip(0..) {
+            for slots in slot_table.iterate_variables() {
+                match slots[0].0 {
+                    Peer::Table(other) if other < index => {
+                        let slots = variables.tables[other as usize].find_slots(Peer::Table(index));
+                        peers.extend(
+                            slots.map(|slot| Some(first_slots[other as usize] + slot as u32)),
+                        );
+                    }
+                    _ => peers.extend(slots.iter().map(|_| None)),
+                }
+            }
+            first_slots.push(self.add_factor(Factor::Table(table), peers.drain(..)));
+        }
+        for (terms, row) in variables.terms.iterate_lists().zip(0..) {
+            let terms = terms.iter().map(|&(index, relaxed_activity)| {
+                let table = &variables.tables[index as usize];
+                let slots = table.find_slots(Peer::Row(row));
+                Term {
+                    first_slot: first_slots[index as usize] + slots.start as u32,
+                    activities: slots.map(|slot| table.get_activity(slot)).collect(),
+                    relaxed_activity,
+                }
+            });
+            self.terms.push(terms.filter(|term| !term.activities.is_empty()).collect());
+        }
+    }
+
+    fn add_chain(&mut self, nodes: &mut [ChainNode], end: ChainEnd) {
+        let layout = Chain::create_layout(nodes, end);
+        let first_slot = self.add_factor(Factor::Chain(layout.chain), layout.peers);
+        for (row, term) in layout.priced_terms {
+            self.terms[row].push(Term { first_slot: first_slot + term.first_slot, ..term });
+        }
+    }
+
+    fn add_stock_chain(&mut self, chain: &StockChain) {
+        let (problem, relaxation) = (self.problem, self.relaxation);
+        let mut nodes = Vec::from_iter(chain.iter().map(|node| {
+            let excess =
+                self.groups.compute_base_activity(problem, node.row) - problem.row_lower[node.row];
+            let get_value = |values: &[f64]| node.stock.map_or(0.0, |column| values[column]);
+            let entries = node.stock.iter().flat_map(|&column| problem.get_column(column).iter());
+            ChainNode {
+                terms: scale_terms(std::mem::take(&mut self.terms[node.row]), node.scale),
+                constant: (node.scale * excess).round(),
+                bounds: round_inward([
+                    get_value(&problem.column_lower),
+                    get_value(&problem.column_upper),
+                ]),
+                unit_cost: get_value(&relaxation.reduced_costs),
+                relaxed_sum: get_value(&relaxation.values),
+                priced_entries: entries.filter(|entry| !self.stocks.is_node[entry.0]).collect(),
+            }
+        }));
+        if chain.iter().any(|node| node.stock.is_none()) {
+            return self.add_chain(&mut nodes, ChainEnd::Cost(&|_| Some(0.0)));
+        }
+        // The ends of a cycle agree only in their marginals, which is exact where the stock is certain.
+        let compare_costs = |&first: &usize, &second: &usize| {
+            nodes[first].unit_cost.total_cmp(&nodes[second].unit_cost)
+        };
+        let last_index = (0..nodes.len()).max_by(compare_costs).unwrap_or(0);
+        nodes.rotate_left(last_index + 1);
+        self.add_chain(&mut nodes, ChainEnd::Cycle);
+    }
+
+    /// Adds the most exact factor that is affordable for a row that no table or stock chain holds.
+    fn add_row(&mut self, row: usize) {
+        let (terms, roles) = (std::mem::take(&mut self.terms[row]), &self.stocks.roles);
+        let mut row_roles = self.problem.get_row(row).iter().map(|entry| roles[entry.0]);
+        let is_foreign = |role| matches!(role, ColumnRole::Slack(other) if other as usize != row);
+        if terms.is_empty() || row_roles.clone().any(is_foreign) {
+            return;
+        }
+        let (cost, dual) = (
+            RowCost::new(self.problem, roles, &self.groups.base_values, row),
+            self.relaxation.duals[row],
+        );
+        let compute_cost = |activity: f64| Some(dual * activity + cost.compute_cost(activity)?);
+        let peers =
+            terms.iter().flat_map(|term| (term.first_slot..).take(term.activities.len())).map(Some);
+        let has_stock = row_roles.any(|role| role == ColumnRole::Stock);
+        let counts = terms.iter().map(|term| term.activities.len() + 1);
+        if !has_stock && counts.fold(1, usize::saturating_mul) <= MAX_COMBINATION_COUNT {
+            self.add_factor(Factor::Table(tabulate_terms(&terms, compute_cost)), peers);
+        } else if !has_stock && let Some(unit) = select_grid(&terms, &cost) {
+            let node = ChainNode {
+                constant: 0.0,
+                bounds: round_inward([cost.lower / unit, cost.upper / unit]),
+                unit_cost: 0.0,
+                relaxed_sum: terms.iter().map(|term| term.relaxed_activity / unit).sum(),
+                priced_entries: Vec::new(),
+                terms: scale_terms(terms.clone(), unit.recip()),
+            };
+            self.add_chain(&mut [node], ChainEnd::Cost(&|sum| compute_cost(sum * unit)));
+        } else {
+            self.add_factor(Factor::Price(Price::new(&terms, cost, dual)), peers);
+        }
+    }
+}
+
+fn round_inward([lower, upper]: [f64; 2]) -> [f64; 2] {
+    [(lower - 1e-4).ceil(), (upper + 1e-4).floor()]
+}
+
+fn scale_terms(mut terms: Vec<Term>, scale: f64) -> Vec<Term> {
+    for term in &mut terms {
+        term.activities.iter_mut().for_each(|activity| *activity = (*activity * scale).round());
+        term.relaxed_activity *= scale;
+    }
+    terms
+}
+
+fn tabulate_terms(terms: &[Term], compute_cost: impl Fn(f64) -> Option<f64>) -> Table {
+    let (mut tuples, mut costs) = (Lists::default(), Vec::new());
+    let slot_counts = terms.iter().map(|term| term.activities.len());
+    for mut combination in 0..slot_counts.clone().map(|count| count + 1).product::<usize>() {
+        let (mut slots, mut first_slot, mut activity) = (Vec::new(), 0, 0.0);
+        for Term { activities, .. } in terms {
+            let state = combination % (activities.len() + 1);
+            if let Some(summand) = activities.get(state) {
+                slots.push((first_slot + state) as u32);
+                activity += summand;
+            }
+            (combination, first_slot) =
+                (combination / (activities.len() + 1), first_slot + activities.len());
+        }
+        if let Some(cost) = compute_cost(activity) {
+            tuples.push_list(slots);
+            costs.push(cost);
+        }
+    }
+    Table::new(&tuples, slot_counts, |tuple| (0, costs[tuple]))
+}
+
+/// Returns the activity of one lane, if the partial sums of `terms` fit into a chain.
+fn select_grid(terms: &[Term], cost: &RowCost) -> Option<f64> {
+    let [least, greatest] =
+        [0, 1].map(|side| terms.iter().map(|term| term.get_range()[side]).sum::<f64>());
+    // The positive terms come first.
+    let range =
+        greatest.min(cost.upper - least).max(greatest.min(cost.upper) - least.max(cost.lower));
+    let min_unit = range / (Chain::MAX_LANE_COUNT - 1) as f64;
+    let magnitudes = terms.iter().flat_map(|term| &term.activities).map(|activity| activity.abs());
+    let unit = magnitudes.clone().fold(f64::MAX, f64::min);
+    if terms.len() > MAX_SUMMED_TERM_COUNT {
+        None
+    } else if magnitudes.clone().all(|value| (value / unit - (value / unit).round()).abs() < 1e-4) {
+        (unit >= min_unit).then_some(unit)
+    } else {
+        let mean = magnitudes.clone().sum::<f64>() / magnitudes.count() as f64;
+        (min_unit > 0.0 && mean >= MIN_LANES_PER_TERM * min_unit).then_some(min_unit)
+    }
+}

@@ -1,0 +1,176 @@
+//! The tasks of message passing: one builds the graph, and each later one runs a dive.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use shunter_clock::Instant;
+use shunter_first_order::FirstOrderSolver;
+use shunter_model::Problem;
+use shunter_task::{Job, Solution, Submission, TaskContext, TaskKind, TaskSource};
+
+use crate::{Dive, DivePoint, DiveSettings, FactorGraph, Relaxation, Stocks, Threads};
+
+/// A problem has the structure if this share of its rows are nodes of stock chains,
+const MIN_NODE_SHARE: f64 = 0.03;
+/// and its chains have this many nodes on average.
+const MIN_MEAN_NODE_COUNT: usize = 8;
+/// The peak memory while the graph is built.
+const BYTES_PER_COLUMN: u64 = 1500;
+const COLUMNS_PER_THREAD: usize = 4000;
+const FIRST_SWEEP_COUNT: usize = 300;
+const TEMPERATURES: [f64; 4] = [0.05, 0.09, 0.035, 0.065];
+/// The share of the threads for the first dive, and for one after a competitive dive.
+const SHARES: [f32; 2] = [0.75, 0.5];
+/// A dive is competitive if it is at most this share of the gap above the incumbent.
+const MAX_GAP_SHARE: f64 = 0.4;
+/// After another dive, the source pauses for this multiple of its duration.
+const PAUSE_FACTOR: u32 = 8;
+
+/// The work that continues across tasks.
+#[derive(Default)]
+struct Progress {
+    solver: Option<FirstOrderSolver>,
+    graph: Option<FactorGraph>,
+    dive: Option<Dive>,
+    dive_count: usize,
+}
+
+/// The source of [`TaskKind::PassMessages`].
+pub struct PassingSource {
+    problem: Problem,
+    job: Arc<Job>,
+    stocks: Stocks,
+    progress: Mutex<Progress>,
+    /// When the next task is due, and its share. `None` if the problem has no usable graph.
+    next_task: Mutex<Option<(Instant, f32)>>,
+}
+
+impl PassingSource {
+    /// Gets the task that calls [`Self::new`] a thread at the start of `job`.
+    pub fn claim_first_share(job: &Job) {
+        claim_share(job, SHARES[0]);
+    }
+
+    /// Returns `None` if `problem` lacks stock chains, or the process lacks the memory.
+    pub fn new(problem: &Problem, job: Arc<Job>) -> Option<Self> {
+        let stocks = Stocks::detect_chains(problem);
+        let (chain_count, node_count) = (stocks.chains.len(), stocks.count_nodes());
+        tracing::debug!(chain_count, node_count, "stock chains");
+        let is_suitable = node_count as f64 > MIN_NODE_SHARE * problem.row_count() as f64
+            && node_count >= MIN_MEAN_NODE_COUNT * chain_count
+            && BYTES_PER_COLUMN * problem.column_count() as u64 <= job.get_spare_memory_bytes() / 2;
+        claim_share(&job, 0.0);
+        let (problem, next_task) = (problem.clone(), Some((Instant::now(), SHARES[0])).into());
+        is_suitable.then(|| Self { problem, job, stocks, progress: Mutex::default(), next_task })
+    }
+
+    fn continue_dive(
+        &self,
+        context: &mut dyn TaskContext,
+        progress: &mut Progress,
+    ) -> Option<DivePoint> {
+        let Self { problem, stocks, job, .. } = self;
+        let random = &mut context.get_random().clone();
+        context.get_random().jump();
+        let useful_count = problem.column_count().div_ceil(COLUMNS_PER_THREAD);
+        let request = || (!context.should_stop()).then(|| context.reserve_threads(useful_count));
+        let threads = &mut Threads::new(&request);
+        if progress.graph.is_none() {
+            let solver = progress.solver.get_or_insert_with(|| FirstOrderSolver::new(problem));
+            let relaxation = Relaxation::run_solver(solver, threads)?;
+            progress.graph = Some(FactorGraph::new(problem, stocks, &relaxation, threads)?);
+            progress.solver = None;
+        }
+        let (graph, index) = (progress.graph.as_ref()?, progress.dive_count);
+        let process_index = job.get_assignment().process_index;
+        let settings = DiveSettings {
+            temperature: TEMPERATURES[(index + process_index) % TEMPERATURES.len()],
+            sweep_count: FIRST_SWEEP_COUNT << (index + process_index % 3).min(3),
+        };
+        let dive = progress.dive.get_or_insert_with(|| Dive::new(graph, settings, random));
+        let point = dive.find_point(problem, stocks, graph, threads)?;
+        tracing::debug!(?dive.settings, point.score, point.violation_count, "message passing");
+        (progress.dive, progress.dive_count) = (None, index + 1);
+        Some(point)
+    }
+
+    fn submit_point(&self, context: &mut dyn TaskContext, point: DivePoint) {
+        if point.violation_count == 0
+            && let Submission::Feasible { objective } = context.submit_solution(&point.values)
+        {
+            self.job.offer_candidate(Solution { objective, values: point.values.into() });
+        } else {
+            self.job.offer_plan(point.score, point.values);
+        }
+    }
+}
+
+fn claim_share(job: &Job, share: f32) {
+    job.set_minimum_share(TaskKind::PassMessages, TaskKind::PassMessages, share);
+}
+
+impl TaskSource for PassingSource {
+    fn get_demand(&self) -> usize {
+        let assignment = self.job.get_assignment();
+        // All other processes wait for the relaxation.
+        let is_excused = assignment.process_count > 2 && assignment.is_combiner[TaskKind::Relax];
+        let task = self.next_task.lock().filter(|task| !is_excused && Instant::now() >= task.0);
+        claim_share(&self.job, task.map_or(0.0, |task| task.1));
+        usize::from(task.is_some())
+    }
+
+    fn run_task(&self, context: &mut dyn TaskContext) {
+        let Some(mut progress) = self.progress.try_lock() else { return };
+        let started_at = Instant::now();
+        let Some(point) = self.continue_dive(context, &mut progress) else {
+            if !context.should_stop() {
+                *self.next_task.lock() = None;
+            }
+            return;
+        };
+        let bound = self.job.get_bound().max(self.job.get_assignment().job_bound);
+        let is_competitive = (self.job.get_incumbent()).is_none_or(|best| {
+            point.score - best.objective <= MAX_GAP_SHARE * (best.objective - bound)
+        });
+        let pause =
+            if is_competitive { Duration::ZERO } else { PAUSE_FACTOR * started_at.elapsed() };
+        *self.next_task.lock() =
+            Some((Instant::now() + pause, if is_competitive { SHARES[1] } else { 0.0 }));
+        if is_competitive {
+            self.submit_point(context, point);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shunter_task::testing::TestContext;
+
+    use super::*;
+    use crate::testing::build_circulation;
+
+    #[test]
+    fn finds_a_solution_although_every_task_is_preempted() {
+        let (problem, job) = (build_circulation(1), Arc::new(Job::new(1, true, |_| {})));
+        let source = PassingSource::new(&problem, job.clone()).unwrap();
+        let mut context = TestContext::new(&problem, &job, 1);
+        assert_eq!(source.get_demand(), 1);
+        for _ in 0..20 {
+            context.poll_limit.set(200);
+            source.run_task(&mut context);
+        }
+        assert!(job.get_incumbent().is_some() && job.has_candidates());
+    }
+
+    #[test]
+    fn has_no_source_without_stocks_or_memory() {
+        let (mut builder, job) =
+            (shunter_model::ProblemBuilder::default(), Arc::new(Job::new(1, true, |_| {})));
+        let entries =
+            Vec::from_iter((0..9).map(|_| (builder.add_column(1.0, 0.0, 1.0, true), 1.0)));
+        builder.add_row(1.0, 1.0, entries);
+        assert!(PassingSource::new(&builder.build(), job.clone()).is_none());
+        job.set_spare_memory_bytes(1000);
+        assert!(PassingSource::new(&build_circulation(1), job).is_none());
+    }
+}
