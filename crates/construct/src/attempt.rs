@@ -11,7 +11,7 @@ use crate::{
     nearest_point::NearestPoint,
 };
 
-/// A dive gains nothing from more threads (`journal/first-order.md`).
+/// Until there is an incumbent, further threads run other methods.
 pub const MAX_THREAD_COUNT: usize = 10;
 /// With fewer matrix entries for each thread, independent attempts gain more.
 pub const NONZEROS_PER_THREAD: usize = 150_000;
@@ -45,6 +45,8 @@ pub struct Attempt<'a> {
     /// Whether chains improve each solution.
     pub is_polished: bool,
     pub get_thread_limit: &'a dyn Fn() -> usize,
+    /// Receives the objective of each point that a dive hands over.
+    pub on_dive_objective: &'a dyn Fn(f64),
     /// A repair ends after this long without progress, if its work limit has not ended it.
     pub stall_timeout: Duration,
     /// The fewest violated rows that a repair has left.
@@ -73,6 +75,7 @@ impl<'a> Attempt<'a> {
             is_slack_missing: &|| false,
             is_polished: true,
             get_thread_limit: &|| MAX_THREAD_COUNT,
+            on_dive_objective: &|_| {},
             fewest_violations: problem.row_count(),
             started_at: Instant::now(),
         }

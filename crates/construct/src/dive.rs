@@ -4,7 +4,7 @@ use rand::Rng;
 use shunter_clock::Instant;
 use shunter_first_order::{Rounding, RoundingRequest, RoundingSchedule};
 use shunter_model::Problem;
-use shunter_task::{Job, Solution, TaskContext};
+use shunter_task::{Job, TaskContext};
 
 use crate::{
     attempt::Attempt,
@@ -43,7 +43,7 @@ pub fn dive_and_repair(
 ) -> bool {
     let structure = &ChainStructure::new(problem);
     let attempt = &mut Attempt::new(context, job, problem, structure);
-    let settings = DiveSettings { schedule, gain_per_epoch: 0.0, ..CAREFUL_DIVE };
+    let settings = DiveSettings { schedule, ..CAREFUL_DIVE };
     RepairedDive::new(attempt, problem, start, settings).find_solution(attempt).is_some()
 }
 
@@ -105,15 +105,12 @@ impl RepairedDive {
         let final_limit = column_count / self.settings.columns_per_unsettled;
         loop {
             let request_threads = |useful_count| {
-                if let Some(Solution { objective, .. }) = attempt.job.get_incumbent() {
-                    let gap = (objective - attempt.job.get_bound()).min(objective.abs());
-                    attempt.context.record_gain(self.settings.gain_per_epoch * gap);
-                }
                 attempt.request_threads(useful_count).filter(|_| !attempt.is_dive_obsolete())
             };
             let started_at = Instant::now();
             let point = self.rounding.run_phases(self.unsettled_limit, &request_threads)?;
             let count = point.get_unsettled_count();
+            (attempt.on_dive_objective)(attempt.problem.compute_objective(&point.values));
             let is_final = count <= final_limit || count > self.unsettled_limit;
             let dive_time = started_at.elapsed();
             if is_final || !attempt.has_useful_incumbent() && self.settings.repairs_early {

@@ -29,9 +29,6 @@ pub struct DiveSettings {
     pub repairs_early: bool,
     /// The dive ends with a solution once one in this many columns is unsettled.
     pub columns_per_unsettled: usize,
-    /// The fraction of the gap that an epoch is expected to close. Without this credit, the policy
-    /// would take the threads of a dive before it has any result.
-    pub gain_per_epoch: f64,
 }
 
 pub const QUICK_DIVE: DiveSettings = DiveSettings {
@@ -47,7 +44,6 @@ pub const QUICK_DIVE: DiveSettings = DiveSettings {
     cold_epoch_count: 0,
     repairs_early: true,
     columns_per_unsettled: 200,
-    gain_per_epoch: 0.005,
 };
 pub const CAREFUL_DIVE: DiveSettings = DiveSettings {
     schedule: RoundingSchedule {
@@ -61,13 +57,11 @@ pub const CAREFUL_DIVE: DiveSettings = DiveSettings {
     cold_epoch_count: 0,
     repairs_early: false,
     columns_per_unsettled: 1000,
-    gain_per_epoch: 0.0005,
 };
 /// The first dive with cuts usually closes most of the gap, so it has to end soon on few threads too.
 const MEDIUM_DIVE: DiveSettings = DiveSettings {
     schedule: RoundingSchedule { level_growth: 1.04, epoch_length: 30, ..CAREFUL_DIVE.schedule },
     columns_per_unsettled: 400,
-    gain_per_epoch: 0.004,
     ..CAREFUL_DIVE
 };
 /// Holds each column at the plan's value, so the plan changes only where that is needed or pays.
@@ -113,10 +107,6 @@ pub fn create_dive(
         _ => (&IMPROVING_MARGIN_SHARES[..], failed_dive_count),
     };
     settings.margin_share = shares[index % shares.len()];
-    if attempt.job.get_assignment().has_tree {
-        settings.gain_per_epoch = 0.0;
-    }
-    settings.gain_per_epoch /= attempt.effort * (1 + failed_dive_count) as f64;
     let factor = attempt.effort.sqrt();
     let schedule = &mut settings.schedule;
     schedule.warm_up_epoch_count *= warm_up_factor;

@@ -6,6 +6,9 @@ use crate::attempt::TRIVIAL_GAP;
 
 /// A quick dive is unlikely to beat an incumbent with a smaller gap, such as a repaired start.
 pub const QUICK_DIVE_GAP: f64 = 0.15;
+/// The share of the threads for the first dive of a method. Later ones get less and less.
+const FIRST_DIVE_SHARE: f32 = 0.7;
+const SECOND_DIVE_SHARE: f32 = 0.4;
 const MAX_QUICK_DIVE_COUNT: usize = 3;
 /// The first rounds of cuts make a dive some percent better.
 const FIRST_CAREFUL_ROUND: usize = 5;
@@ -67,6 +70,8 @@ pub struct JobStatus {
     /// Whether this process dives once there is an incumbent.
     pub is_diver: bool,
     pub has_tree: bool,
+    /// Whether the careful dives come near enough to the incumbent to pass it once they are polished.
+    pub is_dive_promising: bool,
     /// Whether a start waits for its repair.
     pub has_start: bool,
     /// The relative gap, if there is an incumbent.
@@ -148,6 +153,33 @@ impl<State> Portfolio<State> {
         let lane_count =
             if status.has_incumbent || status.is_early { 0 } else { status.lane_count };
         lane_count.max(running_count + usize::from(has_next))
+    }
+
+    /// Returns the share of the threads that the running or due dives claim. A dive gains nothing before its
+    /// end, and then often replaces the incumbent that the other threads have been polishing.
+    pub fn get_dive_share(&self, status: JobStatus) -> f32 {
+        let next =
+            self.interrupted.front().map(|entry| entry.0).or_else(|| self.choose_method(status));
+        let get_share = |(method, is_promising): (Method, bool)| {
+            let record = &self.records[method as usize];
+            match record.finished_count {
+                _ if !is_promising
+                    || status.has_tree
+                    || (record.running_count == 0 && next != Some(method)) =>
+                {
+                    0.0
+                }
+                0 => FIRST_DIVE_SHARE,
+                count => SECOND_DIVE_SHARE / (count as f32).sqrt(),
+            }
+        };
+        let dives = [
+            (Method::QuickDive, status.gap > QUICK_DIVE_GAP && self.last_careful_dive.is_none()),
+            (Method::CarefulDive, status.is_dive_promising),
+            (Method::Start, true),
+            (Method::FeasibilityDive, !status.has_incumbent),
+        ];
+        dives.map(get_share).into_iter().fold(0.0, f32::max)
     }
 
     pub fn start_attempt(&mut self, status: JobStatus) -> Option<Plan<State>> {
@@ -266,23 +298,29 @@ impl<State> Portfolio<State> {
         }
         let [quick, careful] =
             [Method::QuickDive, Method::CarefulDive].map(|method| self.records[method as usize]);
-        // The first quick dive can have paid dearly for its margins, so its success ends nothing.
-        if status.gap > QUICK_DIVE_GAP
-            && quick.running_count == 0
-            && (quick.fewest_violations != Some(0) || quick.finished_count == 1)
-            && quick.finished_count < MAX_QUICK_DIVE_COUNT
-        {
-            return Some(Method::QuickDive);
-        }
-        let round_count = status.round_count?;
-        let is_due = match self.last_careful_dive {
+        let is_due = status.round_count.is_some_and(|round_count| match self.last_careful_dive {
             None => {
                 round_count >= FIRST_CAREFUL_ROUND
                     || (quick.running_count == 0 && !status.are_cuts_expected)
             }
             Some(age) if status.has_tree => status.age > age.mul_f64(AGE_GROWTH_WITH_TREE),
             Some(age) => status.age > age.mul_f64(AGE_GROWTH),
-        };
+        });
+        // Beside a careful dive, a quick one would take half of the threads for a worse result.
+        let is_superseded = status.gap <= TRIVIAL_GAP
+            && match careful.fewest_violations {
+                None => is_due || careful.running_count > 0,
+                Some(count) => count == 0,
+            };
+        // The first quick dive can have paid dearly for its margins, so its success ends nothing.
+        if status.gap > QUICK_DIVE_GAP
+            && quick.running_count == 0
+            && !is_superseded
+            && (quick.fewest_violations != Some(0) || quick.finished_count == 1)
+            && quick.finished_count < MAX_QUICK_DIVE_COUNT
+        {
+            return Some(Method::QuickDive);
+        }
         (is_due && careful.running_count == 0).then_some(Method::CarefulDive)
     }
 }
@@ -296,6 +334,7 @@ mod tests {
         round_count: Some(FIRST_CAREFUL_ROUND),
         is_diver: true,
         has_tree: false,
+        is_dive_promising: true,
         has_start: false,
         gap: 0.05,
         violation_count: None,

@@ -10,6 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 use shunter_clock::Instant;
+use shunter_first_order::count_rounding_threads;
 use shunter_model::Problem;
 use shunter_task::{Job, TaskContext, TaskKind, TaskSource};
 
@@ -40,6 +41,8 @@ const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(300);
 const STALL_TIMEOUT_PER_NONZERO: Duration = Duration::from_nanos(300);
 /// Once there is an incumbent, this many processes dive, and the combiner.
 const DIVER_COUNT: usize = 4;
+/// Polishing does not let a dive pass an incumbent whose gap is smaller by more than this factor.
+const MAX_DIVE_GAP_RATIO: f64 = 2.0;
 
 /// The source of [`TaskKind::Construct`].
 pub struct ConstructionSource {
@@ -52,6 +55,8 @@ pub struct ConstructionSource {
     /// Whether the strict problem has turned out infeasible, or too hard.
     needs_slacks: AtomicBool,
     portfolio: Mutex<Portfolio<RepairedDive>>,
+    /// That of the latest careful dive, or of the latest point of the first one.
+    dive_objective: Mutex<Option<f64>>,
     created_at: Instant,
 }
 
@@ -65,6 +70,7 @@ impl ConstructionSource {
             nearest_points: Default::default(),
             needs_slacks: false.into(),
             portfolio: Mutex::default(),
+            dive_objective: Mutex::default(),
             created_at: Instant::now(),
         }
     }
@@ -85,6 +91,11 @@ impl ConstructionSource {
         (self.problem.nonzero_count() / NONZEROS_PER_THREAD).clamp(1, MAX_THREAD_COUNT)
     }
 
+    /// Returns the threads that still shorten a dive which has the process to itself.
+    fn count_usable_threads(&self) -> usize {
+        count_rounding_threads(&self.problem)
+    }
+
     /// The multithreaded attempts divide the threads of the process evenly.
     fn get_thread_limit(&self, method: Method) -> usize {
         if method.is_single_threaded() {
@@ -96,7 +107,19 @@ impl ConstructionSource {
         let due_count = usize::from(portfolio.get_demand(status) > single_count + count);
         let available_count =
             self.job.thread_count.saturating_sub(single_count + due_count + count - 1);
-        available_count.div_ceil(count).min(self.get_useful_thread_count())
+        let limit = if status.has_incumbent {
+            self.count_usable_threads()
+        } else {
+            self.get_useful_thread_count()
+        };
+        available_count.div_ceil(count).min(limit)
+    }
+
+    fn is_dive_promising(&self) -> bool {
+        let (objective, bound) = (*self.dive_objective.lock(), self.job.get_bound());
+        objective.zip(self.job.get_incumbent()).is_none_or(|(objective, best)| {
+            objective - bound <= MAX_DIVE_GAP_RATIO * (best.objective - bound)
+        })
     }
 
     fn get_status(&self) -> JobStatus {
@@ -125,6 +148,7 @@ impl ConstructionSource {
             violation_count: self.nearest_points[usize::from(self.is_strict())]
                 .get_violation_count(),
             has_tree: assignment.has_tree,
+            is_dive_promising: self.is_dive_promising(),
             has_start: self.job.has_start(),
             is_diver: assignment.is_combiner[TaskKind::Construct]
                 || assignment.process_index < DIVER_COUNT,
@@ -136,7 +160,18 @@ impl ConstructionSource {
 impl TaskSource for ConstructionSource {
     fn get_demand(&self) -> usize {
         let status = self.get_status();
-        self.portfolio.lock().get_demand(status)
+        let portfolio = self.portfolio.lock();
+        let useful_share = self.count_usable_threads() as f32 / self.job.thread_count as f32;
+        let share = portfolio.get_dive_share(status).min(useful_share);
+        self.job.set_minimum_share(TaskKind::Construct, TaskKind::Construct, share);
+        let (demand, running_count) =
+            (portfolio.get_demand(status), portfolio.count_running_attempts().iter().sum());
+        // A due dive asks for its threads at once, because the other kinds release none for a single task.
+        if demand > running_count {
+            demand.max((share * self.job.thread_count as f32) as usize)
+        } else {
+            demand
+        }
     }
 
     fn run_task(&self, context: &mut dyn TaskContext) {
@@ -144,7 +179,7 @@ impl TaskSource for ConstructionSource {
         let Some(mut plan) = self.portfolio.lock().start_attempt(status) else {
             return;
         };
-        let Plan { method, effort, .. } = plan;
+        let Plan { method, effort, index: attempt_index, .. } = plan;
         let _span = tracing::debug_span!("construction", ?method).entered();
         self.needs_slacks.store(self.is_slack_used() || plan.failed_dive_count % 2 == 1, Relaxed);
         let strict = self.soft_rows.as_ref().filter(|_| self.is_strict());
@@ -159,6 +194,11 @@ impl TaskSource for ConstructionSource {
                 && status.gap > TRIVIAL_GAP,
             is_slack_missing: &|| strict.is_some() && self.is_slack_used(),
             get_thread_limit: &|| self.get_thread_limit(method),
+            on_dive_objective: &|objective| {
+                if method == Method::CarefulDive && attempt_index == 0 {
+                    *self.dive_objective.lock() = Some(objective);
+                }
+            },
             nearest_point: Some(&self.nearest_points[index]),
             capped_problem: self
                 .soft_rows
@@ -169,6 +209,9 @@ impl TaskSource for ConstructionSource {
         };
         let objective = run_method(&mut attempt, &mut plan);
         tracing::debug!(effort, objective, time = ?attempt.started_at.elapsed(), "end");
+        if method == Method::CarefulDive && objective.is_some() {
+            *self.dive_objective.lock() = objective;
+        }
         let outcome = match objective {
             None if attempt.is_dive_obsolete() => Outcome::Interrupted(None),
             None if attempt.should_stop() => Outcome::Interrupted(plan.state),

@@ -26,6 +26,7 @@ pub use executor::Executor;
 pub use options::{Progress, RunOptions, RunStatus};
 pub use rounding::{
     RoundedPoint, Rounding, RoundingRequest, RoundingSchedule, ThreadRequest,
-    estimate_column_magnitudes, estimate_cost_scale, find_all_budgets, find_budgets, is_dependent,
+    count_rounding_threads, estimate_column_magnitudes, estimate_cost_scale, find_all_budgets,
+    find_budgets, is_dependent,
 };
 pub use solver::FirstOrderSolver;

@@ -216,12 +216,16 @@ impl ThreadAllocator {
             let since = (missing_count > 0).then(|| state.starved_since.unwrap_or(self.now));
             self.kinds[kind].starved_since = since;
             let Some(since) = since else { continue };
-            (marked_count..missing_count).for_each(|_| self.preempt_youngest_task(since));
+            // The jobs of the tree are not preemptible, and can hold all the whole threads in excess.
+            let min_excess =
+                if state.count_threads() == 0 && kind != TaskKind::Tree { 0.01 } else { 0.5 };
+            (marked_count..missing_count)
+                .for_each(|_| self.preempt_youngest_task(since, min_excess));
             marked_count = marked_count.saturating_sub(missing_count);
         }
     }
 
-    fn preempt_youngest_task(&mut self, starved_since: Duration) {
+    fn preempt_youngest_task(&mut self, starved_since: Duration, min_excess: f64) {
         let mut excess = self.kinds.map(|_, state| -state.get_deficit());
         let marked = self.tasks.iter().flatten().filter(|task| task.is_preempted);
         marked.for_each(|task| excess[task.kind] -= (1 + task.granted_count) as f64);
@@ -229,7 +233,7 @@ impl ThreadAllocator {
         let candidates = self.tasks.iter_mut().flatten().filter(|task| {
             !task.is_preempted
                 && task.kind != TaskKind::Tree
-                && excess[task.kind] >= 0.5 + task.granted_count as f64
+                && excess[task.kind] >= min_excess + task.granted_count as f64
         });
         if let Some(task) = candidates.max_by_key(|task| task.started_at) {
             let (min_delay, max_delay) = PREEMPTION_DELAYS;

@@ -48,6 +48,8 @@ pub struct Side {
     parts: Vec<SlicedMatrix>,
     /// The same matrix with the absolute values of its entries.
     absolute_parts: Vec<SlicedMatrix>,
+    /// See [`Executor::map_weighted`].
+    work_totals: Vec<usize>,
     pub values: Vec<Lanes>,
     initial_magnitudes: Vec<Lanes>,
     magnitudes: Vec<Lanes>,
@@ -77,7 +79,20 @@ impl Side {
         }
         let initial_magnitudes = gather(&|index| variables[index].initial_magnitude, 1e-9);
         let magnitudes = gather(&|index| variables[index].magnitude, 1e-9);
-        Self { ordering, blocks, parts, absolute_parts, values, initial_magnitudes, magnitudes }
+        let mut work_totals = vec![0];
+        parts.iter().for_each(|part| {
+            work_totals.push(work_totals[work_totals.len() - 1] + part.estimate_work())
+        });
+        Self {
+            ordering,
+            blocks,
+            parts,
+            absolute_parts,
+            work_totals,
+            values,
+            initial_magnitudes,
+            magnitudes,
+        }
     }
 
     pub fn get_variable(&self, index: usize) -> Variable {
@@ -290,18 +305,31 @@ impl Engine {
         let (columns, rows) = (&mut self.columns, &mut self.rows);
         let tasks =
             columns.values.chunks_mut(PART_SIZE).zip(self.reflected_columns.chunks_mut(PART_SIZE));
-        executor.map(tasks.enumerate(), |(task, (values, reflected))| {
-            multiply(&columns.parts[task], rows.values.as_flattened(), reflected);
-            update_values::<false>(&columns.blocks[task * PART_SIZE..], values, reflected, weight);
-        });
+        executor.map_weighted(
+            tasks.enumerate(),
+            &columns.work_totals,
+            |(task, (values, reflected))| {
+                multiply(&columns.parts[task], rows.values.as_flattened(), reflected);
+                update_values::<false>(
+                    &columns.blocks[task * PART_SIZE..],
+                    values,
+                    reflected,
+                    weight,
+                );
+            },
+        );
         let reflected = self.reflected_columns.as_flattened();
         let get_dual = |row: &ElasticRow| rows.values.as_flattened()[row.position];
         let previous_duals: Vec<_> = self.elastic_rows.iter().map(get_dual).collect();
-        executor.map(rows.values.chunks_mut(PART_SIZE).enumerate(), |(task, values)| {
-            let products = &mut [Lanes::default(); PART_SIZE][..values.len()];
-            multiply(&rows.parts[task], reflected, products);
-            update_values::<true>(&rows.blocks[task * PART_SIZE..], values, products, weight);
-        });
+        executor.map_weighted(
+            rows.values.chunks_mut(PART_SIZE).enumerate(),
+            &rows.work_totals,
+            |(task, values)| {
+                let products = &mut [Lanes::default(); PART_SIZE][..values.len()];
+                multiply(&rows.parts[task], reflected, products);
+                update_values::<true>(&rows.blocks[task * PART_SIZE..], values, products, weight);
+            },
+        );
         for (row, previous) in self.elastic_rows.iter().zip(previous_duals) {
             row.correct_dual(rows, previous, weight);
         }

@@ -18,6 +18,7 @@ use shunter_model::Problem;
 pub use self::{
     margins::{find_all_budgets, find_budgets},
     penalty::estimate_cost_scale,
+    phase::count_rounding_threads,
     region::RoundedPoint,
     scaling::estimate_column_magnitudes,
 };

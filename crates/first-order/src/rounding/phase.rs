@@ -45,6 +45,11 @@ const HELD_PRESSURE_SHARE: f64 = 0.5;
 
 type PenaltyBlock = [Penalty; LANE_COUNT];
 
+/// Returns the threads that shorten a rounding of `problem`.
+pub fn count_rounding_threads(problem: &Problem) -> usize {
+    1 + problem.nonzero_count() / NONZEROS_PER_THREAD
+}
+
 /// By the indices of the relaxation.
 pub struct PhaseState {
     pub model: Problem,
@@ -163,7 +168,7 @@ impl PhaseState {
         can_shrink: &dyn Fn(usize) -> bool,
         request_threads: ThreadRequest,
     ) -> Option<()> {
-        let useful_count = 1 + self.restriction.problem.nonzero_count() / NONZEROS_PER_THREAD;
+        let useful_count = count_rounding_threads(&self.restriction.problem);
         let request_threads = &|| request_threads(useful_count);
         self.executor.set_thread_count(request_threads()?);
         let (mut engine, mut penalties) = self.engine.take().unwrap_or_else(|| self.load_engine());
@@ -319,7 +324,7 @@ impl PhaseState {
             NO_VECTOR => self.columns[column].value,
             position => values[position as usize],
         };
-        let shares = self.switches.compute_shares(&self.model, get_value);
+        let shares = self.switches.compute_shares(&self.executor, &self.model, get_value);
         for (switch, share) in self.switches.switches.iter().zip(shares) {
             if let Some(penalty) = penalties.get_mut(self.positions[switch.column] as usize) {
                 penalty.flow_share = Some(share);

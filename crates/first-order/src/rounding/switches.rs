@@ -7,6 +7,9 @@ use std::collections::BTreeMap;
 
 use shunter_model::Problem;
 
+use crate::executor::Executor;
+
+const LINKS_PER_TASK: usize = 1024;
 /// The coefficient of a switch is at least this multiple of every other one in its row.
 const MIN_COEFFICIENT_RATIO: f64 = 2.0;
 /// With less flow in all its alternatives, in typical flows, a switch is rounded by its value.
@@ -105,11 +108,19 @@ impl Switches {
     }
 
     /// Returns, for each switch, the flow that needs the value 0 and the one that needs 1.
-    fn compute_demands(&self, model: &Problem, get_value: &impl Fn(usize) -> f32) -> Vec<[f32; 2]> {
+    fn compute_demands(
+        &self,
+        executor: &Executor,
+        model: &Problem,
+        get_value: &(impl Fn(usize) -> f32 + Sync),
+    ) -> Vec<[f32; 2]> {
+        let flows = executor.map(self.links.chunks(LINKS_PER_TASK), |links| {
+            Vec::from_iter(links.iter().map(|link| self.compute_flow(model, link, get_value)))
+        });
         let mut demands = vec![[0f32; 2]; self.switches.len()];
-        for link in &self.links {
+        for (link, &flow) in self.links.iter().zip(flows.iter().flatten()) {
             let demand = &mut demands[link.switch as usize][usize::from(link.is_on_at_one)];
-            *demand = demand.max(self.compute_flow(model, link, get_value));
+            *demand = demand.max(flow);
         }
         for choice in &self.choices {
             let total: f32 = choice.iter().map(|&index| demands[index as usize][1]).sum();
@@ -122,8 +133,13 @@ impl Switches {
     }
 
     /// Returns, for each switch, the share of the flows in favour of the value 1.
-    pub fn compute_shares(&self, model: &Problem, get_value: impl Fn(usize) -> f32) -> Vec<f32> {
-        let demands = self.compute_demands(model, &get_value);
+    pub fn compute_shares(
+        &self,
+        executor: &Executor,
+        model: &Problem,
+        get_value: impl Fn(usize) -> f32 + Sync,
+    ) -> Vec<f32> {
+        let demands = self.compute_demands(executor, model, &get_value);
         let compute_share =
             |(switch, [against, favour]): (&Switch, [f32; 2])| match switch.has_demand {
                 [false, _] => favour.max(get_value(switch.column)).min(1.0),
