@@ -180,7 +180,11 @@ impl SearchPool {
     pub(crate) fn confirm_offered_bound(&self) {
         if let Some(offer) = self.shared.job.as_ref().and_then(|job| job.take_offer_if(|_| true)) {
             let (claim, certificate) = offer.encode_claim();
-            let bound = self.shared.prepared.evaluate_certificate(&certificate);
+            let bound = self.shared.prepared.evaluate_certificate(
+                &certificate,
+                self.shared.thread_count,
+                &|| self.shared.is_finished(),
+            );
             self.shared.raise_root_bound(bound.min(CertifiedBound::from_remote_bound(claim)));
         }
     }

@@ -44,7 +44,13 @@ fn create_source(
             .clone()
     };
     match kind {
-        TaskKind::Tree | TaskKind::Satisfy => None,
+        TaskKind::Tree => None,
+
+        TaskKind::Satisfy if !shared.settings.uses_conflict_search => None,
+
+        TaskKind::Satisfy => {
+            Some(Arc::new(shunter_sat::SatisfySource::new(presolved, job.clone())?))
+        }
 
         TaskKind::PassMessages => {
             Some(Arc::new(shunter_passing::PassingSource::new(problem, job.clone())?))

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::ProblemBuilder;
 use shunter_relax::CertifiedBound;
-use shunter_task::{BoundOffer, Solution, SubMip, SubMipResult, Submission, TaskContext};
+use shunter_task::{BoundOffer, Solution, SubMip, SubMipResult, Submission, TaskContext, TaskKind};
 
 use crate::{
     PoolConfig,
@@ -27,6 +27,10 @@ impl TaskContext for ThreadContext<'_> {
         &mut self.random
     }
 
+    fn get_improvement_threshold(&self) -> f64 {
+        self.shared.signals.improvement_threshold.load()
+    }
+
     fn submit_solution(&mut self, values: &[f64]) -> Submission {
         let (prepared, mut values) = (&self.shared.prepared, Cow::from(values));
         if let Some(relaxation) = prepared.get_cost_relaxation() {
@@ -37,7 +41,9 @@ impl TaskContext for ThreadContext<'_> {
 
     fn offer_bound(&self, offer: BoundOffer) {
         // The conflict comes first, so that the job ends with the names of its rows.
-        if offer.bound == f64::INFINITY {
+        if offer.bound == f64::INFINITY && self.kind == TaskKind::Satisfy {
+            crate::root::report_conflict_of_unsolved_root(self);
+        } else if offer.bound == f64::INFINITY {
             self.report_conflict(CertifiedBound::TRIVIAL);
         }
         if let Some(witness) = self.shared.get_witness() {

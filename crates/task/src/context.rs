@@ -29,6 +29,11 @@ pub trait TaskContext {
 
     fn get_random(&mut self) -> &mut Xoshiro256PlusPlus;
 
+    /// Returns the highest objective that improves the incumbent and meets the job's cutoff, or `f64::MAX`.
+    fn get_improvement_threshold(&self) -> f64 {
+        f64::MAX
+    }
+
     /// Verifies a point, and makes it the incumbent if it is better. This takes a pass over the model.
     fn submit_solution(&mut self, values: &[f64]) -> Submission;
 

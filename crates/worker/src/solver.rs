@@ -176,8 +176,13 @@ impl Search for SolverSearch {
 
     fn create_certificate_evaluator(&self) -> CertificateEvaluator {
         let prepared = self.config.prepared.clone();
+        let (job, thread_count) =
+            (self.config.job.as_ref().map(Arc::downgrade), self.config.thread_count);
         Box::new(move |certificate| {
-            let evaluate = || prepared.evaluate_certificate(certificate).get_value();
+            let has_job_ended = || job.as_ref().is_some_and(|job| job.strong_count() == 0);
+            let evaluate = || {
+                prepared.evaluate_certificate(certificate, thread_count, &has_job_ended).get_value()
+            };
             // A certificate with an invalid index proves nothing.
             catch_unwind(AssertUnwindSafe(evaluate)).unwrap_or(f64::NEG_INFINITY)
         })

@@ -15,12 +15,36 @@ pub(super) fn convert_certificate(
     payload: &[u8],
     prepared: &Prepared,
 ) -> Result<Option<AuditLine>, ApiError> {
+    if let Some(bound) = Prepared::read_clause_proof_bound(payload) {
+        return Ok(Some(AuditLine::Decomposition(convert_clause_proof(bound, prepared))));
+    }
     Ok(match read_certificate(payload, prepared.get_problem(), presolve_proof) {
         Some(certificate) => Some(AuditLine::Decomposition(convert_decomposition(
             certificate,
             &prepared.list_implied_integers(),
         )?)),
         None => convert_dual_certificate(payload, prepared).map(AuditLine::DualCertificate),
+    })
+}
+
+/// States `bound` as that of a single block with all rows and columns.
+fn convert_clause_proof(bound: f64, prepared: &Prepared) -> Value {
+    let problem = prepared.get_problem();
+    json!({
+        "bound": encode_number(bound),
+        "objective_limit": encode_number(f64::INFINITY),
+        "implied_integers": prepared.list_implied_integers(),
+        "cuts": [],
+        "column_bounds": [],
+        "linking_rows": [],
+        "copies": [],
+        "blocks": [{
+            "columns": Value::from_iter(0..problem.column_count()),
+            "rows": Value::from_iter(0..problem.row_count()),
+            "cuts": [],
+            "bound": encode_number((bound - problem.objective_offset).next_up()),
+            "tree": null,
+        }],
     })
 }
 

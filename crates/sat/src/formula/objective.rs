@@ -1,0 +1,136 @@
+//! The objective as a sum of terms, the *cost*, and the conversion between the two.
+
+use std::{cmp::Reverse, collections::BinaryHeap};
+
+use shunter_model::Problem;
+use shunter_propagate::get_representation_error;
+use shunter_relax::CertifiedBound;
+
+use super::{Builder, Columns, Formula, INFINITE_LIMIT, columns::ScaledSum};
+use crate::literal::{Term, View};
+
+pub(super) struct ObjectiveScale {
+    sum: ScaledSum,
+    offset: f64,
+    limit: f64,
+}
+
+impl ObjectiveScale {
+    /// The terms of `sum` equal the cost plus `constant`.
+    pub fn new(problem: &Problem, columns: &Columns, mut sum: ScaledSum, constant: i64) -> Self {
+        sum.constant += constant;
+        Self { sum, offset: problem.objective_offset, limit: columns.objective_limit }
+    }
+}
+
+impl Formula {
+    /// Returns false if the variables only cover a subset of the points, so that a search proves no bound.
+    pub fn can_prove_bounds(&self) -> bool {
+        self.objective_scale.limit > f64::NEG_INFINITY
+    }
+
+    /// Returns a limit on the cost of the points whose objective is at most `threshold`.
+    pub(crate) fn convert_to_cost_limit(&self, threshold: f64) -> i64 {
+        let ObjectiveScale { sum, offset, .. } = &self.objective_scale;
+        let error = 2.0 * f64::EPSILON * (threshold.abs() + offset.abs());
+        sum.scale_limit(threshold - offset + error).clamp(-INFINITE_LIMIT, INFINITE_LIMIT)
+    }
+
+    /// Returns the bound on the objective, given that no assignment costs less than `cost`.
+    pub(crate) fn convert_to_bound(&self, cost: i64) -> CertifiedBound {
+        let ObjectiveScale { sum, offset, limit } = &self.objective_scale;
+        let value = (cost + sum.constant) as f64 / sum.factor;
+        let is_exact = sum.factor == 1.0
+            && [value, *offset, value + offset]
+                .into_iter()
+                .all(|value| get_representation_error(value) == 0.0);
+        let rounding_error =
+            if is_exact { 0.0 } else { 3.0 * f64::EPSILON * (value.abs() + offset.abs()) };
+        let bound = match cost > INFINITE_LIMIT {
+            true => CertifiedBound::INFEASIBLE,
+            false => CertifiedBound::from_value_and_error(
+                value + offset,
+                rounding_error + sum.error / sum.factor,
+            ),
+        };
+        bound.min(CertifiedBound::from_leaf_bound(*limit))
+    }
+}
+
+impl Builder {
+    /// Replaces the terms of disjoint cliques by one binary variable for each distinct cost of a clique. Clause
+    /// learning would need a core for each member to find the bound that the clique gives at once. Returns the new
+    /// terms, and the constant by which the old sum exceeds theirs.
+    pub(super) fn group_objective(&mut self, mut terms: Vec<Term>) -> (Vec<Term>, i64) {
+        // By view: the change of the cost when it rises by 1.
+        let mut costs = vec![0; 2 * self.upper_bounds.len()];
+        for &Term { view, weight } in &terms {
+            (costs[view.get_index()], costs[(-view).get_index()]) = (weight, -weight);
+        }
+        let rank_clique = |builder: &Self, costs: &[i64], clique: usize| {
+            let costs = builder.cliques.get_list(clique).iter().map(|view| costs[view.get_index()]);
+            let lowest_cost =
+                costs.clone().chain((!builder.is_partition[clique]).then_some(0)).min()?;
+            let bound_gain = lowest_cost - costs.map(|cost| cost.min(0)).sum::<i64>();
+            (bound_gain > 0).then_some((bound_gain, Reverse(clique)))
+        };
+        let mut queue: BinaryHeap<_> = (0..self.cliques.count_lists())
+            .filter_map(|clique| rank_clique(self, &costs, clique))
+            .collect();
+        let (mut group_terms, mut constant) = (Vec::new(), 0);
+        while let Some(queued_rank @ (_, Reverse(clique))) = queue.pop() {
+            let rank = rank_clique(self, &costs, clique);
+            if rank != Some(queued_rank) {
+                queue.extend(rank);
+                continue;
+            }
+            let mut members = Vec::new();
+            for &view in self.cliques.get_list(clique) {
+                let cost = std::mem::take(&mut costs[view.get_index()]);
+                costs[(-view).get_index()] = 0;
+                constant += cost * self.get_lower(view);
+                members.push((cost, view));
+            }
+            constant += self.add_cost_levels(members, self.is_partition[clique], &mut group_terms);
+        }
+        terms.retain(|term| costs[term.view.get_index()] != 0);
+        terms.extend(group_terms);
+        (terms, constant)
+    }
+
+    /// Appends terms for the cost of the one view of `members` that holds. Returns the rest of that cost, a constant.
+    fn add_cost_levels(
+        &mut self,
+        mut members: Vec<(i64, View)>,
+        is_partition: bool,
+        terms: &mut Vec<Term>,
+    ) -> i64 {
+        members.sort_unstable();
+        let default_cost = if is_partition { members[members.len() - 1].0 } else { 0 };
+        let (cheap_members, other_members) =
+            members.split_at(members.partition_point(|member| member.0 < default_cost));
+        let mut levels = cheap_members.chunk_by(|first, second| first.0 == second.0).peekable();
+        let mut previous_indicator = None;
+        while let Some(level) = levels.next() {
+            // It holds if and only if a member of this level or a cheaper one holds.
+            let indicator = View::from_variable(self.upper_bounds.len());
+            self.upper_bounds.push(1);
+            let mut views: Vec<_> = level
+                .iter()
+                .map(|member| member.1)
+                .chain(previous_indicator.replace(indicator))
+                .collect();
+            views.iter().for_each(|&view| self.add_clause(&[-view, indicator]));
+            views.push(-indicator);
+            self.add_clause(&views);
+            let next_cost = levels.peek().map_or(default_cost, |level| level[0].0);
+            terms.push(Term { view: -indicator, weight: next_cost - level[0].0 });
+        }
+        let mut constant = default_cost;
+        for &(weight, view) in other_members.iter().filter(|member| member.0 > default_cost) {
+            terms.push(Term { view, weight });
+            constant -= weight * self.get_lower(view);
+        }
+        constant
+    }
+}

@@ -1,0 +1,158 @@
+//! The current bounds, and the history of their changes since the root.
+
+use crate::literal::{Literal, View};
+
+const NO_ENTRY: u32 = u32::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Reason {
+    /// A decision, an assumption or a fact of the root.
+    Decision,
+    /// The binary literal of this view, through an implication or a clique.
+    Implication(View),
+    Clause(u32),
+    Row(u32),
+    Triple(u32),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Entry {
+    pub literal: Literal,
+    pub previous_bound: i32,
+    previous_index: u32,
+    pub level: u32,
+    pub reason: Reason,
+}
+
+/// `reason` implies the false `literal`. Without a literal, `reason` is a violated row.
+#[derive(Clone, Copy)]
+pub(super) struct Conflict {
+    pub literal: Option<Literal>,
+    pub reason: Reason,
+}
+
+#[derive(Default)]
+pub(super) struct Trail {
+    /// The next three fields are by view.
+    lower: Vec<i32>,
+    root_lower: Vec<i32>,
+    latest_indices: Vec<u32>,
+    pub entries: Vec<Entry>,
+    /// The index of the first entry of each level above the root.
+    pub level_starts: Vec<u32>,
+}
+
+impl Trail {
+    pub fn add_variable(&mut self, lower: i32, upper: i32) -> View {
+        self.lower.extend([lower, -upper]);
+        self.root_lower.extend([lower, -upper]);
+        self.latest_indices.extend([NO_ENTRY; 2]);
+        View::from_variable(self.count_variables() - 1)
+    }
+
+    pub fn count_variables(&self) -> usize {
+        self.lower.len() / 2
+    }
+
+    #[inline]
+    pub fn get_level(&self) -> u32 {
+        self.level_starts.len() as u32
+    }
+
+    #[inline]
+    pub fn get_lower(&self, view: View) -> i32 {
+        self.lower[view.get_index()]
+    }
+
+    #[inline]
+    pub fn get_upper(&self, view: View) -> i32 {
+        -self.get_lower(-view)
+    }
+
+    #[inline]
+    pub fn get_root_lower(&self, view: View) -> i32 {
+        self.root_lower[view.get_index()]
+    }
+
+    #[inline]
+    pub fn is_fixed(&self, variable: usize) -> bool {
+        let view = View::from_variable(variable);
+        self.get_lower(view) == self.get_upper(view)
+    }
+
+    #[inline]
+    pub fn is_true(&self, literal: Literal) -> bool {
+        self.get_lower(literal.view) >= literal.bound
+    }
+
+    #[inline]
+    pub fn is_false(&self, literal: Literal) -> bool {
+        self.get_upper(literal.view) < literal.bound
+    }
+
+    pub fn open_level(&mut self) {
+        self.level_starts.push(self.entries.len() as u32);
+    }
+
+    /// `literal` is neither true nor false.
+    #[inline]
+    pub fn push_literal(&mut self, literal: Literal, reason: Reason) {
+        debug_assert!(!self.is_true(literal) && !self.is_false(literal));
+        let (index, level) = (literal.view.get_index(), self.get_level());
+        let previous_bound = std::mem::replace(&mut self.lower[index], literal.bound);
+        let previous_index =
+            std::mem::replace(&mut self.latest_indices[index], self.entries.len() as u32);
+        self.entries.push(Entry { literal, previous_bound, previous_index, level, reason });
+    }
+
+    #[inline]
+    pub fn imply_literal(&mut self, literal: Literal, reason: Reason) -> Result<(), Conflict> {
+        if !self.is_true(literal) {
+            if self.is_false(literal) {
+                return Err(Conflict { literal: Some(literal), reason });
+            }
+            self.push_literal(literal, reason);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn pop_entry(&mut self) -> Entry {
+        let entry = self.entries.pop().expect("the trail is empty");
+        self.lower[entry.literal.view.get_index()] = entry.previous_bound;
+        self.latest_indices[entry.literal.view.get_index()] = entry.previous_index;
+        entry
+    }
+
+    /// Makes the entries of level 0 permanent, and removes them.
+    pub fn commit_root(&mut self) {
+        for Entry { literal, .. } in self.entries.drain(..) {
+            self.root_lower[literal.view.get_index()] = literal.bound;
+            self.latest_indices[literal.view.get_index()] = NO_ENTRY;
+        }
+    }
+
+    /// Returns the index of the entry that made `literal` true, or `None` if it holds at the root.
+    #[inline]
+    pub fn find_entry(&self, literal: Literal) -> Option<usize> {
+        debug_assert!(self.is_true(literal));
+        let mut index = self.latest_indices[literal.view.get_index()] as usize;
+        loop {
+            let entry = self.entries.get(index)?;
+            if entry.previous_bound < literal.bound {
+                return Some(index);
+            }
+            index = entry.previous_index as usize;
+        }
+    }
+
+    /// Returns the index of the last entry of `view` before `end`.
+    #[inline]
+    pub fn find_entry_before(&self, view: View, end: usize) -> Option<usize> {
+        let mut index = self.latest_indices[view.get_index()] as usize;
+        while index >= end {
+            index = self.entries.get(index)?.previous_index as usize;
+        }
+        Some(index)
+    }
+}

@@ -1,0 +1,4 @@
+mod certificates;
+mod context;
+mod enumeration;
+mod problems;
