@@ -43,6 +43,7 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(120);
 const SUBMIT_STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn solve_locally(arguments: SolveArguments, output: Output) -> CommandResult {
+    arguments.threads.inspect(|count| shunter_parallel::set_thread_limit(count.get()));
     let [start, fix, decomposition] = read_optional_files(&arguments.job)?;
     let mut directory = DataDirectory::create(arguments.data_dir.clone())?;
     let disk = directory.open_disk()?;

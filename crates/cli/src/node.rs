@@ -175,6 +175,7 @@ pub fn create_worker_config(
     thread_count: Option<NonZeroUsize>,
 ) -> WorkerConfig {
     let thread_count = thread_count.map_or_else(count_cores, Into::into);
+    shunter_parallel::set_thread_limit(thread_count);
     WorkerConfig {
         memory_limit_bytes: shunter_api::find_memory_limit(),
         release_free_memory,

@@ -20,7 +20,10 @@ unsafe impl<T: Sync> Sync for Array<T> {}
 impl Array<u8> {
     /// Wraps a byte buffer, such as `Bytes`, without copying.
     pub fn from_owner(owner: impl AsRef<[u8]> + Send + Sync + 'static) -> Self {
-        let owner = Arc::new(owner);
+        Self::from_shared_owner(Arc::new(owner))
+    }
+
+    pub(crate) fn from_shared_owner(owner: Arc<impl AsRef<[u8]> + Send + Sync + 'static>) -> Self {
         Self { elements: NonNull::from(owner.as_ref().as_ref()), _owner: owner }
     }
 
@@ -31,6 +34,18 @@ impl Array<u8> {
     ) -> Result<Array<T>, CheckedCastError> {
         let elements = try_cast_slice(&self[byte_range])?;
         Ok(Array { elements: NonNull::from(elements), _owner: self._owner.clone() })
+    }
+}
+
+impl<T: bytemuck::NoUninit> Array<T> {
+    pub(crate) fn cast_to_bytes(&self) -> Array<u8> {
+        Array { elements: NonNull::from(bytemuck::cast_slice(self)), _owner: self._owner.clone() }
+    }
+}
+
+impl<T> AsRef<[T]> for Array<T> {
+    fn as_ref(&self) -> &[T] {
+        self
     }
 }
 

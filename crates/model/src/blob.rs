@@ -5,12 +5,18 @@
 
 use bytemuck::{NoUninit, checked::CheckedBitPattern};
 use serde::{Serialize, de::DeserializeOwned};
+use shunter_parallel::{ThreadPool, map_items};
 
-use crate::{Array, LiteralSides, Model, Problem, RowBlocks, Sense, SparseMatrix};
+use crate::{
+    Array, LiteralSides, Model, Problem, RowBlocks, Sense, SparseMatrix,
+    compressed_blob::{expand_blob, update_hash},
+};
 
 const _: () = assert!(cfg!(target_endian = "little"), "blobs store arrays in little-endian order");
 
 const ALIGNMENT: usize = 8;
+/// What one thread copies at a time.
+const COPY_CHUNK_BYTES: usize = 4 << 20;
 const MODEL_TAG: [u8; 8] = *b"SHMODEL1";
 /// Version 2 has an attachment before the problem. A model without one is still written as version 1,
 /// so that its hash identifies a stored job.
@@ -26,25 +32,37 @@ pub struct DecodeError(pub String);
 
 /// Appends sections to a blob. [`BlobReader`] reads them in the same order.
 pub struct BlobWriter {
-    bytes: Vec<u8>,
+    /// The tag, or a complete blob that `sections` extend.
+    prefix: Vec<u8>,
+    /// They share the memory of their source until [`Self::into_bytes`].
+    sections: Vec<Array<u8>>,
+    /// Of the problem, if there is one. Other blobs are written beside a search, on one thread.
+    nonzero_count: usize,
+}
+
+fn count_padding_bytes(section: &[u8]) -> usize {
+    section.len().next_multiple_of(ALIGNMENT) - section.len()
 }
 
 impl BlobWriter {
     /// Starts a blob. `tag` names its kind and version.
     pub fn new(tag: [u8; 8]) -> Self {
-        Self { bytes: tag.to_vec() }
+        Self { prefix: tag.to_vec(), sections: Vec::new(), nonzero_count: 0 }
     }
 
     pub fn write_array<T: NoUninit>(&mut self, elements: &[T]) {
-        let bytes: &[u8] = bytemuck::cast_slice(elements);
-        self.bytes.extend((bytes.len() as u64).to_le_bytes());
-        self.bytes.extend(bytes);
-        self.bytes.resize(self.bytes.len().next_multiple_of(ALIGNMENT), 0);
+        self.write_shared_array(&bytemuck::cast_slice::<T, u8>(elements).to_vec().into());
+    }
+
+    /// As [`Self::write_array`], without an intermediate copy.
+    pub fn write_shared_array<T: NoUninit>(&mut self, elements: &Array<T>) {
+        self.sections.push(elements.cast_to_bytes());
     }
 
     /// Appends a value that is copied when it is read.
     pub fn write_value(&mut self, value: &(impl Serialize + ?Sized)) {
-        self.write_array(&postcard::to_stdvec(value).expect("postcard supports the value's type"));
+        let bytes = postcard::to_stdvec(value).expect("postcard supports the value's type");
+        self.sections.push(bytes.into());
     }
 
     /// Appends a last section, unless `list` is empty.
@@ -55,22 +73,59 @@ impl BlobWriter {
     }
 
     pub fn write_problem(&mut self, problem: &Problem) {
+        self.nonzero_count += problem.nonzero_count();
         self.write_value(&problem.objective_offset);
-        self.write_array(&problem.objective);
-        self.write_array(&problem.column_lower);
-        self.write_array(&problem.column_upper);
-        self.write_array(&problem.is_integer);
-        self.write_array(&problem.row_lower);
-        self.write_array(&problem.row_upper);
+        self.write_shared_array(&problem.objective);
+        self.write_shared_array(&problem.column_lower);
+        self.write_shared_array(&problem.column_upper);
+        self.write_shared_array(&problem.is_integer);
+        self.write_shared_array(&problem.row_lower);
+        self.write_shared_array(&problem.row_upper);
         for matrix in [&problem.columns, &problem.rows] {
-            self.write_array(&matrix.starts);
-            self.write_array(&matrix.indices);
-            self.write_array(&matrix.values);
+            self.write_shared_array(&matrix.starts);
+            self.write_shared_array(&matrix.indices);
+            self.write_shared_array(&matrix.values);
         }
     }
 
+    fn count_bytes(&self) -> usize {
+        let measure =
+            |section: &Array<u8>| size_of::<u64>() + section.len().next_multiple_of(ALIGNMENT);
+        self.prefix.len() + self.sections.iter().map(measure).sum::<usize>()
+    }
+
+    /// Returns the BLAKE3 hash of [`Self::into_bytes`].
+    fn compute_hash(&self) -> [u8; 32] {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.prefix);
+        ThreadPool::for_nonzero_count(self.nonzero_count).run_work(|| {
+            for section in &self.sections {
+                hasher.update(&(section.len() as u64).to_le_bytes());
+                update_hash(&mut hasher, section);
+                hasher.update(&[0; ALIGNMENT][..count_padding_bytes(section)]);
+            }
+        });
+        hasher.finalize().into()
+    }
+
     pub fn into_bytes(self) -> Vec<u8> {
-        self.bytes
+        if self.sections.is_empty() {
+            return self.prefix;
+        }
+        let mut bytes = vec![0; self.count_bytes()];
+        let mut rest = &mut bytes[..];
+        let mut take_bytes = |count| rest.split_off_mut(..count).expect("the length includes it");
+        let mut copies = vec![(take_bytes(self.prefix.len()), &self.prefix[..])];
+        for section in &self.sections {
+            take_bytes(size_of::<u64>()).copy_from_slice(&(section.len() as u64).to_le_bytes());
+            copies.extend(
+                section.chunks(COPY_CHUNK_BYTES).map(|chunk| (take_bytes(chunk.len()), chunk)),
+            );
+            take_bytes(count_padding_bytes(section));
+        }
+        let copy_chunks = || map_items(copies, |(target, source)| target.copy_from_slice(source));
+        ThreadPool::for_nonzero_count(self.nonzero_count).run_work(copy_chunks);
+        bytes
     }
 }
 
@@ -81,8 +136,16 @@ pub struct BlobReader {
 }
 
 impl BlobReader {
-    /// Checks the tag. A buffer that is not aligned to 8 bytes is copied once.
+    /// Expands a compressed blob, and checks the tag.
     pub fn new(bytes: Array<u8>, expected_tag: [u8; 8]) -> Result<Self, DecodeError> {
+        Self::open_sections(expand_blob(bytes)?, expected_tag)
+    }
+
+    /// A buffer that is not aligned to 8 bytes is copied once.
+    pub(crate) fn open_sections(
+        bytes: Array<u8>,
+        expected_tag: [u8; 8],
+    ) -> Result<Self, DecodeError> {
         if !bytes.starts_with(&expected_tag) {
             let tag = bytes[..bytes.len().min(expected_tag.len())].escape_ascii();
             let expected = expected_tag.escape_ascii();
@@ -137,7 +200,8 @@ impl BlobReader {
             columns: self.read_matrix()?,
             rows: self.read_matrix()?,
         };
-        problem.validate().map_err(DecodeError)?;
+        let pool = ThreadPool::for_nonzero_count(problem.nonzero_count());
+        pool.run_work(|| problem.validate()).map_err(DecodeError)?;
         Ok(problem)
     }
 
@@ -150,7 +214,7 @@ impl BlobReader {
     }
 }
 
-struct AlignedBytes(Vec<u64>);
+pub(crate) struct AlignedBytes(pub Vec<u64>);
 
 impl AsRef<[u8]> for AlignedBytes {
     fn as_ref(&self) -> &[u8] {
@@ -160,6 +224,7 @@ impl AsRef<[u8]> for AlignedBytes {
 
 /// Returns a reader at the problem of a model blob of any version.
 fn open_model(bytes: Array<u8>) -> Result<BlobReader, DecodeError> {
+    let bytes = expand_blob(bytes)?;
     if !bytes.starts_with(&ATTACHMENT_TAG) {
         return BlobReader::new(bytes, MODEL_TAG);
     }
@@ -178,6 +243,7 @@ pub fn add_attachment(mut model_blob: Vec<u8>, attachment: &impl Serialize) -> V
 }
 
 pub fn decode_attachment<T: DeserializeOwned>(bytes: Array<u8>) -> Result<Option<T>, DecodeError> {
+    let bytes = expand_blob(bytes)?;
     let has_attachment = bytes.starts_with(&ATTACHMENT_TAG);
     has_attachment.then(|| BlobReader::new(bytes, ATTACHMENT_TAG)?.read_value()).transpose()
 }
@@ -191,6 +257,7 @@ impl Problem {
 
     /// Decodes a problem blob, or the problem of a model blob without touching its names.
     pub fn decode_blob(bytes: Array<u8>) -> Result<Self, DecodeError> {
+        let bytes = expand_blob(bytes)?;
         match bytes.starts_with(&PROBLEM_TAG) {
             true => BlobReader::new(bytes, PROBLEM_TAG)?.read_problem(),
             false => open_model(bytes)?.read_problem(),
@@ -209,7 +276,7 @@ pub fn add_optional_lists(
     literal_sides: &LiteralSides,
     keys: &VariableKeys,
 ) -> Vec<u8> {
-    let mut writer = BlobWriter { bytes: model_blob };
+    let mut writer = BlobWriter { prefix: model_blob, sections: Vec::new(), nonzero_count: 0 };
     let LiteralSides { rows, columns } = literal_sides;
     let needs_keys = !keys.is_empty() || !rows.is_empty();
     if needs_keys || !columns.is_empty() {
@@ -243,6 +310,7 @@ pub fn decode_variable_keys(bytes: Array<u8>) -> Result<VariableKeys, DecodeErro
 fn decode_optional_lists(
     bytes: Array<u8>,
 ) -> Result<(RowBlocks, LiteralSides, VariableKeys), DecodeError> {
+    let bytes = expand_blob(bytes)?;
     if bytes.starts_with(&PROBLEM_TAG) {
         return Ok(Default::default());
     }
@@ -263,11 +331,21 @@ impl Model {
 
     /// `row_blocks` is empty, or has an entry for each row.
     pub fn encode_blob_with_blocks(&self, row_blocks: &[Option<u32>]) -> Vec<u8> {
-        let mut writer = BlobWriter::new(MODEL_TAG);
-        writer.write_problem(&self.problem);
-        writer.write_value(&(&self.name, self.sense, &self.column_names, &self.row_names));
+        let mut writer = self.write_sections(&self.name);
         writer.write_optional_list(row_blocks);
         writer.into_bytes()
+    }
+
+    /// Returns the BLAKE3 hash of the blob that this model has with an empty name.
+    pub fn hash_without_name(&self) -> [u8; 32] {
+        self.write_sections("").compute_hash()
+    }
+
+    fn write_sections(&self, name: &str) -> BlobWriter {
+        let mut writer = BlobWriter::new(MODEL_TAG);
+        writer.write_problem(&self.problem);
+        writer.write_value(&(name, self.sense, &self.column_names, &self.row_names));
+        writer
     }
 
     pub fn decode_blob(bytes: Array<u8>) -> Result<Self, DecodeError> {

@@ -7,6 +7,7 @@ mod activity;
 mod allowances;
 mod array;
 mod blob;
+mod compressed_blob;
 mod conflict;
 mod decimal;
 mod literal_sides;
@@ -33,6 +34,7 @@ pub use blob::{
     BlobReader, BlobWriter, DecodeError, VariableKeys, add_attachment, add_optional_lists,
     decode_attachment, decode_literal_sides, decode_row_blocks, decode_variable_keys,
 };
+pub use compressed_blob::{compress_blob, expand_blob, read_compression_header};
 pub use conflict::describe_conflict;
 pub use decimal::{
     Decimal, EXACT_INTEGER_LIMIT, add_decimals, add_decimals_exactly, compute_decimal_residual,

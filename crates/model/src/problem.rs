@@ -99,19 +99,16 @@ impl ProblemBuilder {
     }
 
     pub fn build(self) -> Problem {
-        let unsorted_rows = SparseMatrix {
-            starts: std::iter::once(0).chain(self.row_ends).collect(),
-            indices: self.indices.into(),
-            values: self.values.into(),
-        };
-        let columns = unsorted_rows.transpose(self.objective.len());
+        let starts = std::iter::once(0).chain(self.row_ends).collect();
+        let rows = SparseMatrix::from_unsorted(starts, self.indices, self.values);
+        let columns = rows.transpose(self.objective.len());
         debug_assert!(
             (0..columns.vector_count())
                 .all(|column| columns.get_vector(column).indices.is_sorted_by(|a, b| a < b)),
             "a row names one column twice"
         );
         Problem {
-            rows: columns.transpose(self.row_lower.len()),
+            rows,
             columns,
             objective: self.objective.into(),
             objective_offset: self.objective_offset,

@@ -1,5 +1,9 @@
 //! The structural invariants of a [`Problem`].
 
+use std::{hash::BuildHasher, ops::Range};
+
+use shunter_parallel::{get_thread_count, map_items, split_by_nonzeros};
+
 use crate::{Problem, SparseMatrix};
 
 impl Problem {
@@ -15,9 +19,15 @@ impl Problem {
         }
         validate_bounds("column", &self.column_lower, &self.column_upper, column_count)?;
         validate_bounds("row", &self.row_lower, &self.row_upper, row_count)?;
-        validate_matrix("columns", &self.columns, column_count, row_count)?;
-        validate_matrix("rows", &self.rows, row_count, column_count)?;
-        if !is_transpose(&self.columns, &self.rows) {
+        // Sums of hashes need sequential reads only, unlike a comparison of the entries.
+        let hasher = foldhash::quality::FixedState::default();
+        let hash_entry = |row: usize, column: usize, value: f64| {
+            hasher.hash_one(((row as u64) << 32 | column as u64, value.to_bits()))
+        };
+        let hash_transposed = |column, row, value| hash_entry(row, column, value);
+        if validate_matrix("columns", &self.columns, column_count, row_count, hash_transposed)?
+            != validate_matrix("rows", &self.rows, row_count, column_count, hash_entry)?
+        {
             return Err("rows is not the transpose of columns".into());
         }
         Ok(())
@@ -34,12 +44,14 @@ fn validate_bounds(kind: &str, lower: &[f64], upper: &[f64], count: usize) -> Re
     }
 }
 
+/// Returns the sum of `hash_entry(vector, index, value)` over the entries.
 fn validate_matrix(
     name: &str,
     matrix: &SparseMatrix,
     vector_count: usize,
     dimension: usize,
-) -> Result<(), String> {
+    hash_entry: impl Fn(usize, usize, f64) -> u64 + Sync,
+) -> Result<u64, String> {
     let has_valid_starts = matrix.starts.len() == vector_count + 1
         && matrix.starts[0] == 0
         && matrix.starts.is_sorted()
@@ -48,30 +60,22 @@ fn validate_matrix(
     if !has_valid_starts {
         return Err(format!("{name}.starts does not partition the entries"));
     }
-    for vector in 0..vector_count {
-        let indices = matrix.get_vector(vector).indices;
-        if !indices.is_sorted_by(|a, b| a < b)
-            || indices.last().is_some_and(|&index| index as usize >= dimension)
-        {
-            return Err(format!("{name}[{vector}] has an unordered or out-of-range index"));
+    let validate_vectors = |vectors: Range<usize>| {
+        let mut checksum = 0u64;
+        for vector in vectors {
+            let mut min_index = 0;
+            for (index, value) in matrix.get_vector(vector).iter() {
+                if !(min_index..dimension).contains(&index) {
+                    return Err(format!("{name}[{vector}] has an unordered or out-of-range index"));
+                } else if !value.is_finite() || value == 0.0 {
+                    return Err(format!("{name} has the coefficient {value}"));
+                }
+                min_index = index + 1;
+                checksum = checksum.wrapping_add(hash_entry(vector, index, value));
+            }
         }
-    }
-    match matrix.values.iter().find(|value| !value.is_finite() || **value == 0.0) {
-        Some(value) => Err(format!("{name} has the coefficient {value}")),
-        None => Ok(()),
-    }
-}
-
-fn is_transpose(columns: &SparseMatrix, rows: &SparseMatrix) -> bool {
-    let mut cursors = rows.starts.to_vec();
-    columns.values.len() == rows.values.len()
-        && (0..columns.vector_count()).all(|column| {
-            columns.get_vector(column).iter().all(|(row, value)| {
-                let position = cursors[row];
-                cursors[row] += 1;
-                position < rows.starts[row + 1]
-                    && rows.indices[position as usize] as usize == column
-                    && rows.values[position as usize] == value
-            })
-        })
+        Ok(checksum)
+    };
+    let parts = map_items(split_by_nonzeros(&matrix.starts, get_thread_count()), validate_vectors);
+    parts.into_iter().try_fold(0, |sum, checksum| Ok(checksum?.wrapping_add(sum)))
 }

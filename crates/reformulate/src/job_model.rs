@@ -105,6 +105,7 @@ impl JobModel {
     }
 
     pub fn decode_blob(bytes: Array<u8>) -> Result<Self, DecodeError> {
+        let bytes = shunter_model::expand_blob(bytes)?;
         Ok(Self {
             mapping: decode_attachment(bytes.clone())?,
             literal_sides: decode_literal_sides(bytes.clone())?,

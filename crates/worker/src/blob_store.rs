@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use shunter_ledger::BlobHash;
+use shunter_model::{Array, expand_blob, read_compression_header};
 use shunter_protocol::{
     BlobSource, PackedBlob, Request, ToCoordinator, receive_blob_if, send_blob,
 };
@@ -81,6 +82,25 @@ impl BlobStore {
         };
         let blob = self.state.lock().entries.entry(hash).or_insert_with(create_entry).blob.clone();
         async move { blob.wait().await.clone() }
+    }
+
+    /// As [`Self::get_blob`], for a model that may be compressed. The length limit applies to its expansion.
+    pub async fn get_expanded_blob(&self, hash: BlobHash) -> Result<Bytes, String> {
+        let blob = self.get_blob(hash).await;
+        let Some(header) = read_compression_header(Array::from_owner(blob.clone())) else {
+            return Ok(blob);
+        };
+        self.wait_until_allowed(hash, header.length as u64).await;
+        let (cache, hash) = (self.cache.clone(), BlobHash(header.hash));
+        run_blocking(move || {
+            if let Some(blob) = cache.as_ref().and_then(|cache| cache.load_blob(hash)) {
+                return Ok(blob);
+            }
+            let blob = expand_blob(Array::from_owner(blob)).map_err(|error| error.to_string())?;
+            let blob = Bytes::from_owner(blob);
+            Ok(cache.map_or(blob.clone(), |cache| cache.share_memory(hash, blob)))
+        })
+        .await
     }
 
     /// A longer blob never arrives. The caller polls [`Self::take_refused_length`], and releases it.

@@ -10,6 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::future::try_join;
 use shunter_ledger::{BlobHash, RunId};
 use shunter_protocol::{JobDescription, PackedBlob, Request, ToCoordinator, send_blob};
 use shunter_transport::run_blocking;
@@ -44,9 +45,12 @@ pub(crate) async fn presolve_job(
     is_minimal: bool,
 ) -> Option<ToCoordinator> {
     let run_id = job.run_id;
-    let model = blobs.get_blob(job.model_blob).await;
     let stop = StopOnDrop(Arc::new(AtomicBool::new(is_minimal)));
-    match backend.prepare_job(model, job.cutoff_rule.is_counting, stop.0.clone()).await {
+    let prepare_job = async {
+        let model = blobs.get_expanded_blob(job.model_blob).await?;
+        backend.prepare_job(model, job.cutoff_rule.is_counting, stop.0.clone()).await
+    };
+    match prepare_job.await {
         Err(message) => Some(ToCoordinator::PresolveFailed { run_id, message }),
         Ok(PreparedJob::Infeasible(conflict)) => {
             Some(ToCoordinator::PresolveInfeasible { run_id, conflict })
@@ -87,8 +91,11 @@ pub(crate) async fn start_search<B: SearchBackend>(
     (thread_count, memory_limit_bytes): (usize, Option<u64>),
     events: EventSender,
 ) -> TaskResult<B::Search> {
-    let (model, presolved) = (blobs.get_blob(job.model_blob), blobs.get_blob(presolved_blob));
-    let (model, presolved) = (model.await, presolved.await);
+    let model = blobs.get_expanded_blob(job.model_blob);
+    let (model, presolved) = match try_join(model, blobs.get_expanded_blob(presolved_blob)).await {
+        Ok(blobs) => blobs,
+        Err(message) => return TaskResult::SearchStarted(Err(message)),
+    };
     tracing::info!(job = job.run_id.job_id.0, "has the model");
     blobs.send_message(ToCoordinator::BlobStored(presolved_blob));
     let JobDescription { cutoff_rule, seed, bound, single_thread_run, .. } = job;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use shunter_client::{ApiError, JobOptions, ModelSummary, Upload};
 use shunter_model::{
     AllowanceOptions, EXACT_INTEGER_LIMIT, Model, NamedSolution, ObjectiveLevel, ParsedModel,
-    add_optional_lists,
+    add_optional_lists, compress_blob,
 };
 use shunter_reformulate::{ChangePenalty, Options, canonicalize_model, reformulate_model};
 
@@ -81,8 +81,9 @@ pub fn build_job(
     starts.dedup_by(|later, earlier| later.blob == earlier.blob);
     let row_blocks = row_blocks.unwrap_or_default();
     let model_blob = model.encode_blob_with_blocks(&row_blocks);
+    let model_blob = add_optional_lists(model_blob, &row_blocks, &model.literal_sides, &keys);
     Ok(BuiltJob {
-        model_blob: add_optional_lists(model_blob, &row_blocks, &model.literal_sides, &keys).into(),
+        model_blob: compress_blob(model_blob).into(),
         summary,
         warnings,
         starts,

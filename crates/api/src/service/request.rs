@@ -36,8 +36,11 @@ pub fn validate_request_id(request_id: &str) -> Result<(), ApiError> {
 
 /// Hashes `parts` so that their boundaries count.
 pub fn hash_parts(parts: &[&[u8]]) -> BlobHash {
-    let hashes = Vec::from_iter(parts.iter().flat_map(|part| BlobHash::hash_bytes(part).0));
-    BlobHash::hash_bytes(&hashes)
+    combine_hashes(parts.iter().map(|part| BlobHash::hash_bytes(part)))
+}
+
+pub fn combine_hashes(hashes: impl Iterator<Item = BlobHash>) -> BlobHash {
+    BlobHash::hash_bytes(&Vec::from_iter(hashes.flat_map(|hash| hash.0)))
 }
 
 /// `content` must be the same for all attempts of a request.

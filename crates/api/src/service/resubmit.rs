@@ -4,7 +4,7 @@ use shunter_client::{ApiError, JobOptions};
 use shunter_ledger::{
     Action, BlobHash, CheckedStart, JobId, JobRecord, LedgerError, Operation, Reply,
 };
-use shunter_model::{Array, Model, decode_row_blocks};
+use shunter_model::{Array, Model, decode_row_blocks, expand_blob, read_compression_header};
 use shunter_transport::run_blocking;
 
 use super::{
@@ -80,8 +80,15 @@ impl Service {
             // Without its reference the model cannot be restored, but the submit still finds its job.
             submission.options.change_penalty.take_if(|_| job_solution.is_none());
         }
-        let (hash, blob) = run_preparation(|_| {
-            let blob = build_job(submission, job_solution)?.model_blob;
+        let stored_hash = record.spec.model;
+        let (hash, blob) = run_preparation(move |_| {
+            let mut blob = build_job(submission, job_solution)?.model_blob;
+            // Storage formats up to 4 have large blobs without compression.
+            let header = read_compression_header(Array::from_owner(blob.clone()));
+            if header.is_some_and(|header| header.hash == stored_hash.0) {
+                let expanded = expand_blob(Array::from_owner(blob)).map_err(ApiError::failed)?;
+                blob = bytes::Bytes::from_owner(expanded);
+            }
             Ok::<_, ApiError>((BlobHash::hash_bytes(&blob), blob))
         })
         .await?;

@@ -7,7 +7,7 @@ use shunter_model::{MAX_FEASIBILITY_TOLERANCE, ParsedModel};
 use super::{
     change::validate_limits,
     parse_job_id,
-    request::{hash_parts, validate_label, validate_request_id},
+    request::{combine_hashes, hash_parts, validate_label, validate_request_id},
 };
 
 /// The longest row name, and a penalty.
@@ -26,16 +26,15 @@ pub struct Submission {
 
 impl Submission {
     /// Hashes the files that define the job's model, apart from the start.
-    pub(super) fn hash_model_files(&mut self) -> BlobHash {
+    pub(super) fn hash_model_files(&self) -> BlobHash {
         // The name may come from the file name, which is no part of the model's identity.
-        let name = std::mem::take(&mut self.model.model.name);
-        let (model, logic) = (self.model.model.encode_blob(), format!("{:?}", self.model.logic));
-        self.model.model.name = name;
+        let model_hash = BlobHash(self.model.model.hash_without_name());
+        let logic = format!("{:?}", self.model.logic);
         let (fix, decomposition) = (get_content(&self.fix), get_content(&self.decomposition));
         let levels = serde_json::to_vec(&self.model.levels).expect("plain data");
-        let mut parts = vec![&model[..], logic.as_bytes(), fix, decomposition];
+        let mut parts = vec![logic.as_bytes(), fix, decomposition];
         parts.extend((!self.model.levels.is_empty()).then_some(&levels[..]));
-        hash_parts(&parts)
+        combine_hashes([model_hash].into_iter().chain(parts.into_iter().map(BlobHash::hash_bytes)))
     }
 
     /// Extends `files_hash` by the other inputs of the job's model. Jobs store the result, so a new

@@ -69,7 +69,7 @@ impl Service {
 
     async fn create_job(
         &self,
-        mut submission: Submission,
+        submission: Submission,
         attempt_id: Option<&str>,
         stored_solution: StoredSolution,
     ) -> Result<JobStatus, ApiError> {

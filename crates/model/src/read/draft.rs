@@ -197,19 +197,11 @@ impl ModelDraft {
             levels.clear();
         }
         self.starts.push(self.indices.len() as u32);
-        let (column_count, row_count) = (self.objective.len(), self.row_lower.len());
-        let (dimension, vector_count) = match self.layout {
-            Layout::ByColumn => (row_count, column_count),
-            Layout::ByRow => (column_count, row_count),
-        };
-        // Transposing twice sorts the indices of each vector.
-        let transposed = SparseMatrix {
-            starts: self.starts.into(),
-            indices: self.indices.into(),
-            values: self.values.into(),
-        }
-        .transpose(dimension);
-        let sorted = transposed.transpose(vector_count);
+        let sorted = SparseMatrix::from_unsorted(self.starts, self.indices, self.values);
+        let transposed = sorted.transpose(match self.layout {
+            Layout::ByColumn => self.row_lower.len(),
+            Layout::ByRow => self.objective.len(),
+        });
         let (columns, rows) = match self.layout {
             Layout::ByColumn => (sorted, transposed),
             Layout::ByRow => (transposed, sorted),

@@ -110,7 +110,8 @@ impl ParsedModel {
                 let levels = objectives::combine_objectives(&mut draft.objectives, sense)?;
                 Ok((draft, logic, levels))
             })?;
-        Ok(draft.build(file_name, logic, levels))
+        let pool = shunter_parallel::ThreadPool::for_nonzero_count(draft.count_nonzeros());
+        Ok(pool.run_work(|| draft.build(file_name, logic, levels)))
     }
 }
 
