@@ -1,7 +1,7 @@
 //! Prints the reduced size and the presolve time of a canonical model as JSON.
 //!
 //! Usage: `reduce MODEL [REDUCED_MPS [REDUCED_VALUES]]`. `REDUCED_VALUES` holds one number for each
-//! reduced column; the point is postsolved and verified.
+//! reduced column; the point is postsolved and verified. With `SHUNTER_LOG` set, it logs each reduction.
 
 use std::{error::Error, path::Path, sync::atomic::AtomicBool, time::Instant};
 
@@ -9,9 +9,21 @@ use shunter_acceptance::accept_solution;
 use shunter_model::{Model, Sense, apply_allowances, read_model, write_mps_file};
 use shunter_presolve::{Mode, Options, presolve};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
+    if std::env::var_os("SHUNTER_LOG").is_some() {
+        let logger = tracing_subscriber::fmt().with_max_level(tracing::Level::TRACE);
+        logger
+            .with_timer(tracing_subscriber::fmt::time::uptime())
+            .with_writer(std::io::stderr)
+            .init();
+    }
+    let start = Instant::now();
     let mut model = read_model(Path::new(arguments.first().ok_or("missing MODEL")?), None)?;
+    let read_seconds = start.elapsed().as_secs_f64();
     let (widened, _) = apply_allowances(&model.problem, &Default::default(), &Default::default());
     let has_allowances = widened != model.problem;
     model.problem = widened.round_integer_rows();
@@ -49,7 +61,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         write_mps_file(&reduced, Path::new(path))?;
     }
     println!(
-        r#"{{"seconds": {seconds}, "size": {size:?}, "step": {step}, "objective": {objective}, "has_allowances": {has_allowances}}}"#
+        r#"{{"read_seconds": {read_seconds:.3}, "seconds": {seconds:.4}, "size": {size:?}, "step": {step}, "objective": {objective}, "has_allowances": {has_allowances}}}"#
     );
     Ok(())
 }

@@ -21,7 +21,6 @@ const MAX_LINE_BYTES: usize = 256 << 20;
 const MAX_COMPRESSION_RATIO: u64 = 300;
 /// The ratio limit applies beyond this decompressed size.
 const UNRESTRICTED_BYTES: u64 = 32 << 20;
-const MAX_PEEK_BYTES: usize = 8 << 10;
 const INITIAL_BUFFER_BYTES: usize = 128 << 10;
 
 const UTF8_BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
@@ -164,12 +163,24 @@ impl<'a> LineReader<'a> {
         self.position > self.line_end
     }
 
-    /// Returns some of the next lines without consuming them: those that are buffered and end in LF.
-    pub fn peek_lines(&self) -> impl Iterator<Item = &[u8]> {
-        let (unread, mut start) = (&self.buffer[self.position..], 0);
-        let unread = &unread[..unread.len().min(MAX_PEEK_BYTES)];
-        memchr::memchr_iter(b'\n', unread)
-            .map(move |end| &unread[std::mem::replace(&mut start, end + 1)..end])
+    /// Buffers `byte_count` unread bytes, or all that remain. It invalidates `get_line`.
+    pub fn request_bytes(&mut self, byte_count: usize) -> ParseResult {
+        while self.buffer.len() - self.position < byte_count && !self.is_at_end {
+            self.read_input(byte_count - (self.buffer.len() - self.position))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the unread bytes up to the last LF among the first `byte_count` that are buffered.
+    pub fn peek_lines(&self, byte_count: usize) -> &[u8] {
+        let unread = &self.buffer[self.position..self.buffer.len().min(self.position + byte_count)];
+        &unread[..memchr::memrchr(b'\n', unread).map_or(0, |index| index + 1)]
+    }
+
+    /// Consumes the first `line_count` lines of `peek_lines`, which have `byte_count` bytes.
+    pub fn skip_lines(&mut self, line_count: u64, byte_count: usize) {
+        self.line_number += line_count;
+        self.position += byte_count;
     }
 
     /// Refuses more than `base` items of `kind` plus `per_byte` for each byte before decompression.
@@ -205,13 +216,17 @@ impl<'a> LineReader<'a> {
 
     #[cold]
     fn fill_buffer(&mut self) -> ParseResult {
+        // The unread input is a part of one line, and possibly the first byte of its terminator.
+        let unread_count = self.buffer.len() - self.position;
+        check_line_length(unread_count.saturating_sub(1))?;
+        // Doubling keeps the repeated search for the end of a long line linear.
+        self.read_input(unread_count.min(MAX_LINE_BYTES.saturating_sub(unread_count)))
+    }
+
+    fn read_input(&mut self, byte_count: usize) -> ParseResult {
         self.buffer.drain(..self.position);
         (self.line_start, self.line_end, self.position) = (0, 0, 0);
-        // The buffer holds a part of one line, and possibly the first byte of its terminator.
-        check_line_length(self.buffer.len().saturating_sub(1))?;
-        // Doubling keeps the repeated search for the end of a long line linear.
-        let request = self.buffer.len().min(MAX_LINE_BYTES.saturating_sub(self.buffer.len()));
-        let request = request.max(INITIAL_BUFFER_BYTES);
+        let request = byte_count.max(INITIAL_BUFFER_BYTES);
         let line_buffer_bytes = self.buffer.len() + request;
         self.check_size(ModelSize { line_buffer_bytes, ..self.last_size.get() })?;
         self.buffer.try_reserve_exact(request).map_err(|_| ParseError::new(OUT_OF_MEMORY))?;

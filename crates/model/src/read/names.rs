@@ -1,11 +1,11 @@
 //! The names of rows or columns, in index order, with lookup by name.
 //!
 //! One lookup per nonzero dominates the time to read a large model, and cache misses dominate the
-//! lookup. So names are packed in one buffer, and a hash slot points directly at its name.
+//! lookup. So a hash slot holds a short name itself, and points directly at a longer one.
 
-use std::{hash::BuildHasher, ops::Range};
+use std::hash::BuildHasher;
 
-use hashbrown::{HashTable, hash_table::Entry};
+use shunter_parallel::map_indices;
 
 use super::{
     error::{OUT_OF_MEMORY, ParseResult, bail},
@@ -16,52 +16,118 @@ use super::{
 pub(super) const MAX_DIMENSION: usize = 100_000_000;
 pub(super) const PREFETCH_BATCH_SIZE: usize = 64;
 /// A smaller table stays in the cache.
-const MIN_PREFETCHED_NAME_COUNT: usize = 100_000;
+const MIN_PREFETCHED_NAME_COUNT: usize = 10_000;
+/// Marks a key that holds a hash and a length, instead of the bytes of its name.
+const HASHED_KEY_FLAG: u64 = 1 << 63;
+const KEY_LENGTH_BIT_COUNT: u32 = 13;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Slot {
+    /// 0 in an empty slot.
+    key: u64,
     start: u32,
-    end: u32,
     index: u32,
 }
 
-impl Slot {
-    fn get_range(self) -> Range<usize> {
-        self.start as usize..self.end as usize
-    }
-}
-
+/// It probes linearly, which reads one cache line where `hashbrown` reads two (`journal/serial-path.md`).
 #[derive(Default)]
 pub(super) struct NameTable {
     bytes: Vec<u8>,
     ends: Vec<u32>,
-    slots: HashTable<Slot>,
+    /// Empty, or a power of two of which at most half are in use.
+    slots: Vec<Slot>,
     /// The seed is random, so that no file can force collisions.
-    hasher: foldhash::fast::RandomState,
+    hasher: foldhash::quality::RandomState,
 }
 
 impl NameTable {
     #[inline]
-    pub fn find_index(&self, name: &[u8]) -> Option<usize> {
-        let is_match = |slot: &Slot| self.bytes[slot.get_range()] == *name;
-        self.slots.find(self.hasher.hash_one(name), is_match).map(|slot| slot.index as usize)
+    fn compute_key(&self, name: &[u8]) -> u64 {
+        let length = name.len() as u64;
+        match name.first_chunk::<4>().zip(name.last_chunk::<4>()) {
+            None => {
+                name.iter().fold(0, |key, &byte| key << 8 | u64::from(byte)) | (length + 1) << 56
+            }
+            Some((&first, &last)) if length < 8 || length == 8 && last[3].is_ascii_graphic() => {
+                let [first, last] = [first, last].map(|bytes| u64::from(u32::from_le_bytes(bytes)));
+                first | last << (8 * (length - 4)) | if length < 8 { (length + 1) << 56 } else { 0 }
+            }
+            _ => {
+                let length = length.min((1 << KEY_LENGTH_BIT_COUNT) - 1);
+                HASHED_KEY_FLAG | self.hasher.hash_one(name) << KEY_LENGTH_BIT_COUNT | length
+            }
+        }
     }
 
-    /// Loads into the cache what a lookup of each of the first `names` reads. The loops have no
-    /// unpredictable branch, so their cache misses overlap, unlike those of single lookups.
-    pub fn prefetch_names<'a>(&self, names: impl Iterator<Item = &'a [u8]>) {
-        if self.ends.len() < MIN_PREFETCHED_NAME_COUNT {
-            return;
+    /// Uses the high bits of the hash, so that growing the table writes it sequentially.
+    #[inline]
+    fn get_home_position(&self, key: u64) -> usize {
+        ((u128::from(self.hasher.hash_one(key)) * self.slots.len() as u128) >> 64) as usize
+    }
+
+    /// Returns the position of the slot with `key` that `is_match` accepts, or else of an empty one.
+    #[inline]
+    fn find_position(&self, key: u64, is_match: impl Fn(Slot) -> bool) -> usize {
+        let mut position = self.get_home_position(key);
+        while let Some(&slot) = self.slots.get(position)
+            && slot.key != 0
+            && !(slot.key == key && is_match(slot))
+        {
+            position = (position + 1) & (self.slots.len() - 1);
         }
-        let (mut hashes, mut count) = ([0; PREFETCH_BATCH_SIZE], 0);
-        for (hash, name) in hashes.iter_mut().zip(names) {
-            (*hash, count) = (self.hasher.hash_one(name), count + 1);
+        position
+    }
+
+    #[inline]
+    fn find_name_position(&self, key: u64, name: &[u8]) -> usize {
+        self.find_position(key, |slot| {
+            key < HASHED_KEY_FLAG || self.bytes[slot.start as usize..].starts_with(name)
+        })
+    }
+
+    #[inline]
+    fn find_index_by_key(&self, key: u64, name: &[u8]) -> Option<u32> {
+        let slot = self.slots.get(self.find_name_position(key, name))?;
+        (slot.key != 0).then_some(slot.index)
+    }
+
+    #[inline]
+    pub fn find_index(&self, name: &[u8]) -> Option<usize> {
+        self.find_index_by_key(self.compute_key(name), name).map(|index| index as usize)
+    }
+
+    /// Returns [`Self::find_index`] of each of `names`.
+    pub fn find_indices(&self, names: &[&[u8]]) -> Vec<Option<u32>> {
+        let mut indices = Vec::with_capacity(names.len());
+        for batch in names.chunks(PREFETCH_BATCH_SIZE) {
+            let keys = self.prefetch_names(batch.iter().copied());
+            indices.extend(
+                batch.iter().zip(keys).map(|(name, key)| self.find_index_by_key(key, name)),
+            );
         }
-        let mut starts = [0; PREFETCH_BATCH_SIZE];
-        for (start, &hash) in starts.iter_mut().zip(&hashes[..count]) {
-            *start = self.slots.find(hash, |_| true).map_or(0, |slot| slot.start as usize);
+        indices
+    }
+
+    /// Loads into the cache what a lookup of each of the first `names` reads, and returns their keys. The
+    /// loops have no unpredictable branch, so their cache misses overlap, unlike those of single lookups.
+    pub fn prefetch_names<'a>(
+        &self,
+        names: impl Iterator<Item = &'a [u8]>,
+    ) -> [u64; PREFETCH_BATCH_SIZE] {
+        let (mut keys, mut count) = ([0; PREFETCH_BATCH_SIZE], 0);
+        for (key, name) in keys.iter_mut().zip(names) {
+            (*key, count) = (self.compute_key(name), count + 1);
         }
-        std::hint::black_box(starts.map(|start| self.bytes.get(start).copied()));
+        if self.ends.len() >= MIN_PREFETCHED_NAME_COUNT {
+            let mut starts = [0; PREFETCH_BATCH_SIZE];
+            for (start, &key) in starts.iter_mut().zip(&keys[..count]) {
+                *start = self.slots[self.get_home_position(key)].start
+                    * u32::from(key >= HASHED_KEY_FLAG);
+            }
+            let bytes = starts[..count].iter().filter_map(|&start| self.bytes.get(start as usize));
+            std::hint::black_box(bytes.fold(0, |bits, byte| bits ^ byte));
+        }
+        keys
     }
 
     #[inline]
@@ -88,27 +154,65 @@ impl NameTable {
         if index == MAX_DIMENSION {
             bail!("the row or column count exceeds the limit of {MAX_DIMENSION}");
         }
-        let hash_slot = |slot: &Slot| self.hasher.hash_one(&self.bytes[slot.get_range()]);
-        if self.slots.try_reserve(1, hash_slot).is_err()
+        if 2 * index >= self.slots.len() && self.grow_slots().is_err()
             || self.bytes.try_reserve(name.len()).is_err()
             || self.ends.try_reserve(1).is_err()
         {
             bail!("{OUT_OF_MEMORY}");
         }
-        let Entry::Vacant(entry) = self.slots.entry(
-            self.hasher.hash_one(name),
-            |slot| self.bytes[slot.get_range()] == *name,
-            |slot| self.hasher.hash_one(&self.bytes[slot.get_range()]),
-        ) else {
+        let key = self.compute_key(name);
+        let position = self.find_name_position(key, name);
+        if self.slots[position].key != 0 {
             return Ok(None);
-        };
-        entry.insert(Slot { start, end, index: index as u32 });
+        }
+        self.slots[position] = Slot { key, start, index: index as u32 };
         self.bytes.extend(name);
         self.ends.push(end);
         Ok(Some(index))
     }
 
-    pub fn into_strings(self) -> Vec<String> {
-        (0..self.ends.len()).map(|index| decode_text(self.get_name(index))).collect()
+    #[cold]
+    fn grow_slots(&mut self) -> Result<(), std::collections::TryReserveError> {
+        let (mut slots, slot_count) = (Vec::new(), (2 * self.slots.len()).max(8));
+        slots.try_reserve_exact(slot_count)?;
+        slots.resize(slot_count, Slot::default());
+        for slot in
+            std::mem::replace(&mut self.slots, slots).into_iter().filter(|slot| slot.key != 0)
+        {
+            let position = self.find_position(slot.key, |_| false);
+            self.slots[position] = slot;
+        }
+        Ok(())
+    }
+
+    pub fn into_strings(mut self) -> Vec<String> {
+        self.slots = Vec::new();
+        map_indices(self.ends.len(), |index| decode_text(self.get_name(index)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_that_differ_in_one_byte_or_in_their_length_are_distinct() {
+        let mut names = Vec::from_iter((0..=10).map(|length| vec![0; length]));
+        for (length, byte) in (1..=10).flat_map(|length| (1..=255).map(move |byte| (length, byte)))
+        {
+            for position in 0..length {
+                names.push(Vec::from_iter(
+                    (0..length).map(|other| if other == position { byte } else { 0 }),
+                ));
+            }
+        }
+        let mut table = NameTable::default();
+        for (index, name) in names.iter().enumerate() {
+            assert_eq!(table.find_index(name), None);
+            assert_eq!(table.insert_name(name).ok(), Some(Some(index)));
+            assert_eq!(table.insert_name(name).ok(), Some(None));
+        }
+        let indices = table.find_indices(&Vec::from_iter(names.iter().map(Vec::as_slice)));
+        assert!(indices.into_iter().eq((0..names.len() as u32).map(Some)));
     }
 }

@@ -44,6 +44,11 @@ pub(crate) fn is_keyword(word: &[u8], keywords: &[&str]) -> bool {
 /// Parses a decimal number or an infinity, but not NaN. Fortran's `1.0D3` is accepted.
 #[inline]
 pub(crate) fn parse_number(word: &[u8]) -> ParseResult<f64> {
+    match *word {
+        [digit @ b'1'..=b'9'] => return Ok(f64::from(digit - b'0')),
+        [b'-', digit @ b'1'..=b'9'] => return Ok(-f64::from(digit - b'0')),
+        _ => {}
+    }
     let parse_fortran = || {
         let exponent = word.iter().position(|byte| byte.eq_ignore_ascii_case(&b'd'))?;
         fast_float2::parse([&word[..exponent], b"e", &word[exponent + 1..]].concat()).ok()

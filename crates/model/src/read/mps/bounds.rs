@@ -7,15 +7,20 @@ use crate::read::{
     text::{check_bounds, normalize_bound, parse_number, quote_text},
 };
 
+/// Returns the bound type in upper case, and whether it needs a value.
+pub(super) fn parse_bound_kind(field: &[u8]) -> ParseResult<([u8; 2], bool)> {
+    let kind = <[u8; 2]>::try_from(field).unwrap_or_default().map(|byte| byte & !0x20);
+    match &kind {
+        b"UP" | b"LO" | b"FX" | b"UI" | b"LI" => Ok((kind, true)),
+        b"FR" | b"MI" | b"PL" | b"BV" | b"SC" | b"SI" => Ok((kind, false)),
+        b"PI" => Err(ParseError::refuse_feature(PARTIAL_INTEGERS)),
+        _ => bail!("unknown bound type {}", quote_text(field)),
+    }
+}
+
 impl MpsParser {
     pub(super) fn handle_bound(&mut self, kind_field: &[u8], fields: &[&[u8]]) -> ParseResult {
-        let kind = <[u8; 2]>::try_from(kind_field).unwrap_or_default().map(|byte| byte & !0x20);
-        let needs_value = match &kind {
-            b"UP" | b"LO" | b"FX" | b"UI" | b"LI" => true,
-            b"FR" | b"MI" | b"PL" | b"BV" | b"SC" | b"SI" => false,
-            b"PI" => return Err(ParseError::refuse_feature(PARTIAL_INTEGERS)),
-            _ => bail!("unknown bound type {}", quote_text(kind_field)),
-        };
+        let (kind, needs_value) = parse_bound_kind(kind_field)?;
         if let (true, [_, name, rest @ ..]) = (self.omits_unused_columns, fields)
             && rest.len() == usize::from(needs_value)
             && self.draft.column_names.find_index(name).is_none()
@@ -33,6 +38,16 @@ impl MpsParser {
                 Err(_) => return Err(error),
             },
         };
+        self.set_bound(kind, set_name, column, value)
+    }
+
+    pub(super) fn set_bound(
+        &mut self,
+        kind: [u8; 2],
+        set_name: Option<&[u8]>,
+        column: usize,
+        value: f64,
+    ) -> ParseResult {
         if !self.select_set(set_name)? {
             return Ok(());
         }

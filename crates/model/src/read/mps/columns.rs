@@ -1,6 +1,6 @@
 //! The COLUMNS section.
 
-use super::{ColumnState, MpsParser, RowTarget};
+use super::{ColumnState, MpsParser, RowTarget, RowValues};
 use crate::read::{
     error::{ParseError, ParseResult, SOS_MARKERS, bail, try_push},
     text::{check_coefficient, quote_text},
@@ -16,6 +16,12 @@ impl MpsParser {
             return self.handle_marker(fields[fields.len() - 1]);
         }
         let row_values = self.resolve_row_values(fields)?;
+        self.select_column(name)?;
+        self.add_entries(row_values)
+    }
+
+    /// Starts a column, unless the last one has `name`.
+    pub(super) fn select_column(&mut self, name: &[u8]) -> ParseResult {
         let last_column = self.columns.len().checked_sub(1);
         if last_column.is_none_or(|column| self.draft.column_names.get_name(column) != name) {
             let column = self.draft.add_column(name)?;
@@ -24,8 +30,13 @@ impl MpsParser {
             let state = ColumnState { line_number: self.line_number, ..Default::default() };
             try_push(&mut self.columns, state)?;
         }
+        Ok(())
+    }
+
+    #[inline(always)]
+    pub(super) fn add_entries(&mut self, row_values: RowValues) -> ParseResult {
         let column = self.columns.len() - 1;
-        for (index, (row, value)) in row_values.into_iter().flatten().enumerate() {
+        for &(row, value) in row_values.iter().flatten() {
             let is_duplicate = match row {
                 RowTarget::Objective => {
                     self.draft.objective[column] = check_coefficient(value)?;
@@ -45,11 +56,21 @@ impl MpsParser {
                 RowTarget::Dropped => false,
             };
             if is_duplicate {
-                let (column, row) = (quote_text(name), quote_text(fields[2 * index]));
-                bail!("column {column} has two entries in row {row}");
+                return self.refuse_duplicate_entry(column, row);
             }
         }
         Ok(())
+    }
+
+    #[cold]
+    fn refuse_duplicate_entry(&self, column: usize, row: RowTarget) -> ParseResult {
+        let row = quote_text(match row {
+            RowTarget::Constraint(row) => self.draft.row_names.get_name(row),
+            RowTarget::Prioritized(index) => self.draft.free_rows.get_name(index),
+            _ => self.objective_name.as_deref().unwrap_or_default(),
+        });
+        let column = quote_text(self.draft.column_names.get_name(column));
+        bail!("column {column} has two entries in row {row}")
     }
 
     fn handle_marker(&mut self, marker: &[u8]) -> ParseResult {

@@ -4,6 +4,7 @@
 //! fixed format, because a name has a space or is blank, switches the rest of the file to that format. So a line
 //! handler changes no state before it has resolved all of its fields.
 
+mod batches;
 mod bounds;
 mod columns;
 mod fields;
@@ -19,11 +20,10 @@ use super::{
     error::{ParseError, ParseResult, bail, try_push},
     escapes::parse_escape_comment,
     lines::LineReader,
-    names::PREFETCH_BATCH_SIZE,
     objectives::add_objective,
     text::{
-        check_bounds, check_coefficient, check_line_spacing, check_visible, decode_text,
-        is_keyword, normalize_bound, parse_number, quote_text, split_words,
+        check_bounds, check_coefficient, check_visible, decode_text, is_keyword, normalize_bound,
+        parse_number, quote_text, split_words,
     },
 };
 
@@ -100,15 +100,7 @@ struct MpsParser {
 
 pub(super) fn parse_mps(lines: &mut LineReader) -> ParseResult<ModelDraft> {
     let mut parser = MpsParser::default();
-    while lines.read_line()?.is_some() {
-        parser.line_number = lines.line_number;
-        let line = lines.get_line();
-        parser.handle_line(line).or_else(|error| check_line_spacing(line).and(Err(error)))?;
-        if lines.line_number.is_multiple_of(PREFETCH_BATCH_SIZE as u64) {
-            parser.draft.check_density(lines)?;
-            parser.prefetch_names(lines);
-        }
-    }
+    parser.handle_all_lines(lines)?;
     parser.finish_draft()
 }
 
@@ -117,17 +109,6 @@ fn is_comment(field: &[u8]) -> bool {
 }
 
 impl MpsParser {
-    /// Prefetches the names that the next lines most likely refer to (`journal/model-readers.md`).
-    fn prefetch_names(&self, lines: &LineReader) {
-        let (names, field_index) = match self.section {
-            Section::Bounds => (&self.draft.column_names, 2),
-            _ => (&self.draft.row_names, 1),
-        };
-        names.prefetch_names(
-            lines.peek_lines().filter_map(|line| split_words(line).nth(field_index)),
-        );
-    }
-
     fn handle_line(&mut self, line: &[u8]) -> ParseResult {
         if line.first() == Some(&b'*') {
             if line.trim_ascii_end().eq_ignore_ascii_case(b"*SENSE:Maximize") {
@@ -161,12 +142,17 @@ impl MpsParser {
         {
             return result;
         }
-        self.handle_data(fields).or_else(|error| {
-            let is_fixed =
-                self.handle_fixed_line(line, fields).is_some_and(|result| result.is_ok());
-            self.is_fixed |= is_fixed;
-            if is_fixed || fields[0] == b"*" { Ok(()) } else { Err(error) }
-        })
+        self.handle_data(fields).or_else(|error| self.retry_as_fixed_line(line, error))
+    }
+
+    /// `error` is the result of `line` in the free format.
+    #[cold]
+    fn retry_as_fixed_line(&mut self, line: &[u8], error: ParseError) -> ParseResult {
+        let fields = Fields::split_free(line);
+        let fields = fields.as_slice();
+        let is_fixed = self.handle_fixed_line(line, fields).is_some_and(|result| result.is_ok());
+        self.is_fixed |= is_fixed;
+        if is_fixed || fields[0] == b"*" { Ok(()) } else { Err(error) }
     }
 
     /// Returns `None` unless `line` is in the fixed format, and that gives other than `free_fields`.
@@ -231,7 +217,8 @@ impl MpsParser {
     }
 
     fn handle_row(&mut self, kind: &[u8], name: &[u8], rest: &[&[u8]]) -> ParseResult {
-        let &[kind @ (b'N' | b'L' | b'G' | b'E')] = kind.to_ascii_uppercase().as_slice() else {
+        let (kind @ (b'N' | b'L' | b'G' | b'E'), 1) = (kind[0].to_ascii_uppercase(), kind.len())
+        else {
             bail!("row type {} is not N, L, G or E", quote_text(kind));
         };
         let numbers =
@@ -312,6 +299,11 @@ impl MpsParser {
             }
             Err(_) => (None, self.resolve_row_values(fields)?),
         };
+        self.set_row_values(set_name, row_values)
+    }
+
+    #[inline]
+    fn set_row_values(&mut self, set_name: Option<&[u8]>, row_values: RowValues) -> ParseResult {
         if !self.select_set(set_name)? {
             return Ok(());
         }
@@ -351,7 +343,8 @@ impl MpsParser {
 
     /// Returns whether a line with `set_name` belongs to the first set of its section.
     fn select_set(&mut self, set_name: Option<&[u8]>) -> ParseResult<bool> {
-        let Some(set_name) = set_name else { return Ok(true) };
+        let is_new = |name: &&[u8]| self.set_name.as_deref() != Some(name);
+        let Some(set_name) = set_name.filter(is_new) else { return Ok(true) };
         check_visible(set_name)?;
         let is_first = **self.set_name.get_or_insert_with(|| set_name.into()) == *set_name;
         if !is_first {
