@@ -4,8 +4,8 @@
 //! previous one, so as to minimize `links + resolution * sum(size * ln(size))`, and lowers the
 //! resolution. Blocks are the clusters of the first level that the next one hardly changes.
 
+use petgraph::unionfind::UnionFind;
 use shunter_model::Problem;
-use shunter_presolve::DisjointSets;
 
 use crate::Partition;
 
@@ -100,13 +100,13 @@ fn find_stable_clustering(graph: &Graph) -> Option<Clustering> {
 /// Merges the clusters that an unbounded column in an equation connects, unless such links are the rule.
 fn merge_split_networks(graph: &Graph, clustering: Clustering) -> Clustering {
     let (labels, cluster_count) = (&clustering.labels, clustering.sizes.len());
-    let mut sets = DisjointSets::new(cluster_count);
+    let mut sets = UnionFind::<usize>::new(cluster_count);
     for row in (0..graph.row_count).filter(|&row| graph.is_ray_prone[row]) {
         for (column, _) in graph.iter_edges(row).filter(|edge| graph.is_ray_prone[edge.0]) {
-            sets.merge_sets(labels[row] as usize, labels[column] as usize);
+            sets.union(labels[row] as usize, labels[column] as usize);
         }
     }
-    let parents = Vec::from_iter((0..cluster_count).map(|cluster| sets.find_root(cluster) as u32));
+    let parents = Vec::from_iter((0..cluster_count).map(|cluster| sets.find_mut(cluster) as u32));
     let merged = clustering.merge_clusters(graph, &parents);
     if clustering.compute_entropy() - merged.compute_entropy() < CHANCE_ENTROPY_LOSS {
         merged
@@ -128,16 +128,16 @@ fn merge_fragments(graph: &Graph, clustering: Clustering) -> Clustering {
     let mut pairs: Vec<_> = (0..sizes.len()).filter_map(find_closest).collect();
     pairs.sort_by(|left, right| left.0.total_cmp(&right.0));
     let median_weight = pairs.get(pairs.len() / 2).map_or(0.0, |pair| pair.0);
-    let mut sets = DisjointSets::new(sizes.len());
+    let mut sets = UnionFind::<usize>::new(sizes.len());
     for (weight, cluster, other) in pairs {
         if weight
             > (FRAGMENT_DENSITY_FACTOR * density * sizes[cluster])
                 .min(FRAGMENT_WEIGHT_FACTOR * (median_weight + 1.0))
         {
-            sets.merge_sets(cluster, other);
+            sets.union(cluster, other);
         }
     }
-    let parents: Vec<_> = (0..sizes.len()).map(|cluster| sets.find_root(cluster) as u32).collect();
+    let parents: Vec<_> = (0..sizes.len()).map(|cluster| sets.find_mut(cluster) as u32).collect();
     clustering.merge_clusters(graph, &parents)
 }
 
@@ -170,13 +170,13 @@ impl Clustering {
     fn from_components(problem: &Problem) -> Self {
         let (row_count, vertex_count) =
             (problem.row_count(), problem.row_count() + problem.column_count());
-        let mut sets = DisjointSets::new(vertex_count);
+        let mut sets = UnionFind::<usize>::new(vertex_count);
         for row in 0..row_count {
             for &column in problem.get_row(row).indices {
-                sets.merge_sets(row, row_count + column as usize);
+                sets.union(row, row_count + column as usize);
             }
         }
-        Self::from_labels((0..vertex_count).map(|vertex| sets.find_root(vertex) as u32))
+        Self::from_labels((0..vertex_count).map(|vertex| sets.find_mut(vertex) as u32))
     }
 
     /// Replaces each cluster with its entry in `parents`, and refines the boundaries.

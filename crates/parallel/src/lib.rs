@@ -79,6 +79,19 @@ pub fn map_indices<R: Send>(count: usize, compute: impl Fn(usize) -> R + Sync + 
     }
 }
 
+/// As [`map_indices`], without the results that are `None`.
+pub fn filter_map_indices<R: Send>(
+    count: usize,
+    compute: impl Fn(usize) -> Option<R> + Sync + Send,
+) -> Vec<R> {
+    match is_parallel() {
+        true => {
+            (0..count).into_par_iter().with_min_len(MIN_JOB_LENGTH).filter_map(compute).collect()
+        }
+        false => (0..count).filter_map(compute).collect(),
+    }
+}
+
 /// Returns the ascending indices below `count` for which `is_selected` holds.
 pub fn select_indices(
     count: usize,
@@ -106,6 +119,28 @@ pub fn map_items<T: Send, R: Send>(
         true => Vec::from_iter(items).into_par_iter().with_max_len(1).map(compute).collect(),
         false => items.into_iter().map(compute).collect(),
     }
+}
+
+/// Returns `compute` of each index below `count`. Each thread has one of `states`, and the result of a call
+/// must not depend on which.
+pub fn map_with_states<S: Send, R: Send>(
+    states: &mut [S],
+    count: usize,
+    compute: impl Fn(&mut S, usize) -> R + Sync,
+) -> Vec<R> {
+    if count < 2 || states.len() == 1 {
+        return (0..count).map(|index| compute(&mut states[0], index)).collect();
+    }
+    let next_index = AtomicUsize::new(0);
+    let parts = map_items(states, |state| {
+        let indices = std::iter::repeat_with(|| next_index.fetch_add(1, Relaxed));
+        Vec::from_iter(
+            indices.take_while(|&index| index < count).map(|index| (index, compute(state, index))),
+        )
+    });
+    let mut results = Vec::from_iter(parts.into_iter().flatten());
+    results.sort_by_key(|result| result.0);
+    results.into_iter().map(|result| result.1).collect()
 }
 
 pub fn sort_unstable<T: Ord + Send>(elements: &mut [T]) {

@@ -7,6 +7,7 @@ use std::{error::Error, path::Path, sync::atomic::AtomicBool, time::Instant};
 
 use shunter_acceptance::accept_solution;
 use shunter_model::{Model, Sense, apply_allowances, read_model, write_mps_file};
+use shunter_parallel::ThreadPool;
 use shunter_presolve::{Mode, Options, presolve};
 
 #[global_allocator]
@@ -28,7 +29,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let has_allowances = widened != model.problem;
     model.problem = widened.round_integer_rows();
     let start = Instant::now();
-    let result = presolve(&model.problem, &Options::new(Mode::Full), &AtomicBool::new(false));
+    let result = ThreadPool::for_nonzero_count(model.problem.nonzero_count())
+        .run_work(|| presolve(&model.problem, &Options::new(Mode::Full), &AtomicBool::new(false)));
     let seconds = start.elapsed().as_secs_f64();
     let presolved = match result {
         Ok(presolved) => presolved,

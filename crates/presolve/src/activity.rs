@@ -2,9 +2,10 @@
 
 pub use shunter_model::is_integer;
 
+use shunter_parallel::map_indices;
 use shunter_propagate::{derive_bound, get_representation_error};
 
-use crate::working::WorkingProblem;
+use crate::working::{Column, WorkingProblem};
 
 /// The rounding error that one reduction may add to one row.
 pub const ERROR_LIMIT: f64 = 1e-9;
@@ -128,7 +129,19 @@ pub struct ActivityCache(Vec<Option<RowActivity>>);
 
 impl ActivityCache {
     pub fn new(row_count: usize) -> Self {
-        Self(vec![None; row_count])
+        Self(map_indices(row_count, |_| None))
+    }
+
+    /// For a screened problem, all threads compute the activities now.
+    pub fn for_screen(problem: &mut WorkingProblem) -> Self {
+        let is_screened = problem.is_screened();
+        problem.work += if is_screened { problem.count_active_nonzeros() } else { 0 };
+        Self(map_indices(problem.rows.len(), |row| is_screened.then(|| problem.sum_activity(row))))
+    }
+
+    /// For a screen, which runs before any change.
+    pub fn get_initial_activity(&self, row: usize) -> &RowActivity {
+        self.0[row].as_ref().expect("the problem is screened and unchanged")
     }
 
     pub fn get_activity(&mut self, problem: &mut WorkingProblem, row: usize) -> RowActivity {
@@ -146,6 +159,56 @@ impl WorkingProblem<'_> {
     /// not after the sides or the coefficients of the row change.
     pub fn compute_activity(&mut self, row: usize) -> RowActivity {
         self.work += self.rows[row].entries.len() as u64;
+        self.sum_activity(row)
+    }
+
+    /// As [`Self::compute_activity`], without counting the work.
+    pub fn sum_activity(&self, row: usize) -> RowActivity {
+        self.sum_integer_activity(row).unwrap_or_else(|| self.sum_general_activity(row))
+    }
+
+    /// Returns `None` unless all data of `row` are small integers or infinite bounds. Such sums need no
+    /// compensation, and the loop has no unpredictable branch, so its cache misses overlap.
+    #[inline]
+    fn sum_integer_activity(&self, row: usize) -> Option<RowActivity> {
+        // Adding it rounds to an integer.
+        const SHIFT: f64 = (3u64 << 51) as f64;
+        let (mut sums, mut magnitudes, mut infinite_counts) = ([0.0; 2], [0.0; 2], [0; 2]);
+        let (mut largest_term_range, mut is_exact) = (0.0, true);
+        for (column, coefficient) in self.iterate_row(row) {
+            let Column { lower, upper, .. } = self.columns[column];
+            is_exact &= [coefficient, lower, upper]
+                .iter()
+                .fold(true, |all, &x| all & (x + SHIFT - SHIFT == x));
+            let (first, second) = (coefficient * lower, coefficient * upper);
+            let terms = [
+                if first < second { first } else { second },
+                -if first > second { first } else { second },
+            ];
+            for side in 0..2 {
+                let is_unbounded = is_unbounded_term(terms[side]);
+                let term =
+                    f64::from_bits(terms[side].to_bits() & u64::from(is_unbounded).wrapping_sub(1));
+                infinite_counts[side] += u32::from(is_unbounded);
+                sums[side] += term;
+                magnitudes[side] += term.abs();
+            }
+            let range = coefficient.abs() * (upper - lower);
+            largest_term_range =
+                if range > largest_term_range { range } else { largest_term_range };
+        }
+        let [minimum, negated_maximum] = [0, 1].map(|side| Activity {
+            finite_part: Sum { sum: sums[side], magnitude: magnitudes[side], ..Sum::default() },
+            infinite_count: infinite_counts[side],
+        });
+        (is_exact && magnitudes[0] + magnitudes[1] < EXACT_LIMIT).then_some(RowActivity {
+            minimum,
+            negated_maximum,
+            largest_term_range,
+        })
+    }
+
+    fn sum_general_activity(&self, row: usize) -> RowActivity {
         let mut activity = RowActivity::default();
         for (column, coefficient) in self.iterate_row(row) {
             let state = &self.columns[column];

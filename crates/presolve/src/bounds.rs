@@ -48,6 +48,22 @@ impl WorkingProblem<'_> {
             return Ok(());
         }
         // Fixing a column shifts the sides, so all bounds are computed before the first is applied.
+        for (column, lower, upper, is_absorbed) in self.find_bound_changes(row, activity)? {
+            self.reasons.push((column as u32, row as u32));
+            if is_absorbed {
+                self.remove_row(row);
+            }
+            self.tighten_bounds(column, lower, upper);
+        }
+        Ok(())
+    }
+
+    /// Returns `(column, lower, upper, whether these replace the row)` for the bounds that `row` tightens.
+    pub fn find_bound_changes(
+        &self,
+        row: usize,
+        activity: &RowActivity,
+    ) -> Outcome<Vec<(usize, f64, f64, bool)>> {
         let (mut changes, mut slacks) = (Vec::new(), [None; 2]);
         for entry @ (column, _) in self.iterate_row(row) {
             let state = &self.columns[column];
@@ -77,14 +93,7 @@ impl WorkingProblem<'_> {
                 changes.push((column, lower, upper, is_absorbed));
             }
         }
-        for (column, lower, upper, is_absorbed) in changes {
-            self.reasons.push((column as u32, row as u32));
-            if is_absorbed {
-                self.remove_row(row);
-            }
-            self.tighten_bounds(column, lower, upper);
-        }
-        Ok(())
+        Ok(changes)
     }
 
     /// Returns the bounds that a row with one unit `coefficient` and integer sides gives its integer column.

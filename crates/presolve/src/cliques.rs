@@ -1,7 +1,10 @@
 //! Sets of binary literals of which at most one is true.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use shunter_model::Problem;
+use shunter_parallel::{get_thread_count, map_items, split_by_nonzeros};
 
 use crate::activity::Sum;
 
@@ -15,6 +18,11 @@ pub struct Literal(u32);
 impl Literal {
     pub fn new(column: usize, value: bool) -> Self {
         Self(2 * column as u32 + u32::from(value))
+    }
+
+    /// The inverse of [`Self::get_index`].
+    pub fn from_index(index: u32) -> Self {
+        Self(index)
     }
 
     pub fn get_column(self) -> usize {
@@ -183,9 +191,14 @@ impl CliqueSearch<'_> {
 
 /// Returns the cliques that single rows imply.
 pub(crate) fn extract_cliques(problem: &Problem) -> Vec<Vec<Literal>> {
+    let parts = split_by_nonzeros(&problem.rows.starts, get_thread_count());
+    map_items(parts, |rows| extract_row_cliques(problem, rows)).into_iter().flatten().collect()
+}
+
+fn extract_row_cliques(problem: &Problem, rows: Range<usize>) -> Vec<Vec<Literal>> {
     let mut cliques = Vec::new();
     let mut weights: Vec<(f64, Literal)> = Vec::new();
-    for row in 0..problem.row_count() {
+    for row in rows {
         for (sign, side) in [(1.0, problem.row_upper[row]), (-1.0, -problem.row_lower[row])] {
             if side.is_infinite() {
                 continue;

@@ -1,5 +1,7 @@
 //! Dual reductions that read one column: dual fixing and dual bound tightening.
 
+use shunter_parallel::map_indices;
+
 use crate::{
     activity::{ActivityCache, BOUND_LIMIT},
     number::Number,
@@ -43,6 +45,13 @@ impl WorkingProblem<'_> {
     }
 
     pub fn reduce_dirty_columns(&mut self) {
+        if self.is_screened() {
+            self.is_column_dirty = map_indices(self.columns.len(), |column| {
+                self.is_column_dirty[column]
+                    && (self.columns[column].lower == self.columns[column].upper
+                        || self.find_unlocked_bound(column).is_some())
+            });
+        }
         for column in 0..self.columns.len() {
             let state = &mut self.columns[column];
             if !std::mem::take(&mut self.is_column_dirty[column]) || !self.is_column_active[column]
@@ -58,16 +67,18 @@ impl WorkingProblem<'_> {
         }
     }
 
+    fn find_unlocked_bound(&self, column: usize) -> Option<f64> {
+        let state = &self.columns[column];
+        let is_free =
+            |direction: &f64| state.cost * direction <= 0.0 && !self.is_locked(column, *direction);
+        [-1.0, 1.0].into_iter().find(is_free).map(|direction| state.get_minimizer(-direction))
+    }
+
     /// Moves a column to its bound if that neither violates a row nor raises the objective. A column
     /// that improves the objective without limit stays, because the problem may still be infeasible.
     fn fix_unlocked_column(&mut self, column: usize) {
         let cost = self.columns[column].cost;
-        let bounds = [(-1.0, self.columns[column].lower), (1.0, self.columns[column].upper)];
-        let is_free =
-            |direction: f64| cost * direction <= 0.0 && !self.is_locked(column, direction);
-        let Some(&(_, bound)) = bounds.iter().find(|(direction, _)| is_free(*direction)) else {
-            return;
-        };
+        let Some(bound) = self.find_unlocked_bound(column) else { return };
         if bound.abs() <= BOUND_LIMIT || bound.is_finite() && cost != 0.0 {
             self.fix_column(column, bound);
         } else if bound.is_infinite() && cost == 0.0 {
@@ -83,9 +94,13 @@ impl WorkingProblem<'_> {
     /// Bounds each column by the value from which all rows that need it are redundant. This makes
     /// the bounds of penalty columns such as overtime finite.
     pub fn tighten_bounds_by_duality(&mut self) {
+        let columns = self.screen_columns(|column| {
+            !self.columns[column].is_binary()
+                && self.iterate_column(column).all(|(row, _)| !self.rows[row].is_equality())
+        });
         let mut activities = ActivityCache::new(self.rows.len());
         let work_limit = self.get_work_limit(20, 1_000_000);
-        for column in self.list_active_columns() {
+        for column in columns {
             for direction in [-1.0, 1.0] {
                 let state = &self.columns[column];
                 if !self.is_column_active[column]

@@ -18,7 +18,9 @@ impl WorkingProblem<'_> {
     /// Moves bounds to the next value of the right residue, and compares the residues of each column.
     pub fn apply_congruences(&mut self) -> Outcome {
         let mut known = FxHashMap::<usize, (i64, i64)>::default();
-        for row in self.list_active_rows() {
+        for row in
+            self.screen_rows(|row| self.list_congruences(row).is_some_and(|list| !list.is_empty()))
+        {
             for (column, residue, modulus) in self.list_congruences(row).unwrap_or_default() {
                 self.reasons.push((column as u32, row as u32));
                 let (old_residue, old_modulus) =

@@ -7,6 +7,7 @@
 use std::hash::{Hash, Hasher};
 
 use rustc_hash::FxHasher;
+use shunter_parallel::map_indices;
 
 use crate::{
     activity::ActivityCache, number::Number, parallel::group_by_hash, working::WorkingProblem,
@@ -35,28 +36,32 @@ struct Search {
 }
 
 impl WorkingProblem<'_> {
-    pub fn fix_dominated_columns(&mut self, work_limit: u64) {
-        let mut signatures = vec![Signature::default(); self.columns.len()];
-        let (mut hashes, mut inequality_columns) = (Vec::new(), Vec::new());
-        for column in self.list_active_columns() {
-            let signature = &mut signatures[column];
-            signature.cost = self.columns[column].cost;
-            let (mut hasher, mut has_two_sided_row) = (FxHasher::default(), false);
-            for (row, value) in self.iterate_column(column) {
-                let locks = [1.0, -1.0].map(|direction| self.is_locked_by(row, value, direction));
-                signature.up_locks |= u64::from(locks[0]) << (row % 64);
-                signature.down_locks |= u64::from(locks[1]) << (row % 64);
-                if locks == [true, true] {
-                    (row, value.to_bits()).hash(&mut hasher);
-                    has_two_sided_row = true;
-                }
-            }
-            if has_two_sided_row {
-                hashes.push((hasher.finish(), column));
-            } else {
-                inequality_columns.push(column);
+    /// Returns the signature of `column`, and the hash of its entries in two-sided rows if it has any.
+    fn compute_signature(&self, column: usize) -> (Signature, Option<u64>) {
+        let mut signature = Signature { cost: self.columns[column].cost, ..Default::default() };
+        let (mut hasher, mut has_two_sided_row) = (FxHasher::default(), false);
+        for (row, value) in self.iterate_column(column) {
+            let locks = [1.0, -1.0].map(|direction| self.is_locked_by(row, value, direction));
+            signature.up_locks |= u64::from(locks[0]) << (row % 64);
+            signature.down_locks |= u64::from(locks[1]) << (row % 64);
+            if locks == [true, true] {
+                (row, value.to_bits()).hash(&mut hasher);
+                has_two_sided_row = true;
             }
         }
+        (signature, has_two_sided_row.then(|| hasher.finish()))
+    }
+
+    pub fn fix_dominated_columns(&mut self, work_limit: u64) {
+        let results = map_indices(self.columns.len(), |column| self.compute_signature(column));
+        let (mut hashes, mut inequality_columns) = (Vec::new(), Vec::new());
+        for column in self.list_active_columns() {
+            match results[column].1 {
+                Some(hash) => hashes.push((hash, column)),
+                None => inequality_columns.push(column),
+            }
+        }
+        let signatures = results.into_iter().map(|result| result.0).collect();
         let activities = ActivityCache::new(self.rows.len());
         let mut search = Search { signatures, activities, work_limit };
         // Only columns that agree in all two-sided rows can dominate each other.
@@ -74,22 +79,21 @@ impl WorkingProblem<'_> {
     /// A dominating column is in every row that locks `worse` downward, and `worse` is in every row
     /// that locks it upward, so the shortest such row lists all candidates.
     fn scan_inequality_columns(&mut self, columns: &[usize], search: &mut Search) {
-        let mut scans: Vec<(usize, bool, usize)> = Vec::new();
-        for &column in columns {
+        let scans = map_indices(columns.len(), |index| {
+            let column = columns[index];
             let is_worse = self.is_locked(column, -1.0);
             let direction = if is_worse { -1.0 } else { 1.0 };
             let locks = self
                 .iterate_column(column)
                 .filter(|&(row, value)| self.is_locked_by(row, value, direction));
-            let shortest = locks.map(|(row, _)| row).min_by_key(|&row| self.rows[row].length);
-            scans.extend(shortest.map(|row| (row, is_worse, column)));
-        }
-        scans.sort_unstable_by_key(|&(row, is_worse, column)| {
-            (self.rows[row].length, row, is_worse, column)
+            let shortest = locks.map(|(row, _)| (self.rows[row].length, row)).min()?;
+            Some((shortest, is_worse, column))
         });
+        let mut scans = Vec::from_iter(scans.into_iter().flatten());
+        shunter_parallel::sort_unstable(&mut scans);
         for scan in scans.chunk_by(|first, second| first.0 == second.0) {
             // One contiguous copy of the signatures serves all columns that scan this row.
-            let members: Vec<usize> = self.iterate_row(scan[0].0).map(|entry| entry.0).collect();
+            let members: Vec<usize> = self.iterate_row(scan[0].0.1).map(|entry| entry.0).collect();
             let signatures: Vec<Signature> =
                 members.iter().map(|&other| search.signatures[other]).collect();
             self.work += members.len() as u64;
@@ -194,14 +198,15 @@ impl WorkingProblem<'_> {
                 && self.columns[column].cost >= 0.0
                 && !self.is_locked(column, 1.0)
         };
-        let is_candidate: Vec<bool> = (0..self.columns.len())
-            .map(|column| self.is_column_active[column] && is_candidate(column))
-            .collect();
+        let is_candidate = map_indices(self.columns.len(), |column| {
+            self.is_column_active[column] && is_candidate(column)
+        });
         if !is_candidate.contains(&true) {
             return;
         }
         let mut cheapest = vec![(f64::INFINITY, usize::MAX); self.rows.len()];
-        for row in self.list_active_rows() {
+        for row in self.screen_rows(|row| self.iterate_row(row).any(|entry| is_candidate[entry.0]))
+        {
             let sign = if self.rows[row].lower.is_finite() { -1.0 } else { 1.0 };
             let activity = self.compute_activity(row);
             let excess =

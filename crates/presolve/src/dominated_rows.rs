@@ -1,54 +1,70 @@
 //! Compares nested covering, packing and partitioning rows.
 
+use shunter_parallel::map_indices;
+
 use crate::working::WorkingProblem;
+
+const BATCH_SIZE: usize = 4096;
+/// In a batch, the search for the supersets of one row ends after this much work.
+const MAX_BATCHED_ROW_WORK: u64 = 20_000;
 
 impl WorkingProblem<'_> {
     /// Considers the rows that sum columns with lower bound 0, in which a subset has at most the
     /// activity of its superset.
     pub fn reduce_nested_rows(&mut self, work_limit: u64) {
-        let mut signatures = vec![0u64; self.rows.len()];
-        for row in self.list_active_rows() {
-            if self
-                .iterate_row(row)
-                .all(|(column, value)| value == 1.0 && self.columns[column].lower == 0.0)
-                && self.is_row_exact(row)
-            {
-                signatures[row] =
-                    self.iterate_row(row).fold(0, |bits, entry| bits | 1 << (entry.0 % 64));
-            }
-        }
-        for subset in 0..self.rows.len() {
-            if signatures[subset] == 0 || self.should_stop(work_limit) {
-                continue;
-            }
-            let columns = self.iterate_row(subset).map(|entry| entry.0);
-            let Some(shortest) = columns.min_by_key(|&column| self.columns[column].length) else {
-                continue;
+        let signatures = map_indices(self.rows.len(), |row| {
+            let add_entry = |bits: u64, (column, value): (usize, f64)| {
+                (value == 1.0 && self.columns[column].lower == 0.0)
+                    .then_some(bits | 1 << (column % 64))
             };
-            self.work += u64::from(self.rows[subset].length + self.columns[shortest].length);
-            let supersets: Vec<usize> = self
-                .iterate_column(shortest)
-                .map(|entry| entry.0)
-                .filter(|&row| row != subset && signatures[subset] & !signatures[row] == 0)
-                .collect();
-            for superset in supersets {
-                if self.is_row_active[subset] && self.is_subset(subset, superset) {
-                    self.compare_nested_rows(subset, superset);
+            self.iterate_row(row)
+                .try_fold(0, add_entry)
+                .filter(|_| self.is_row_exact(row))
+                .unwrap_or(0)
+        });
+        let subsets = Vec::from_iter((0..self.rows.len()).filter(|&row| signatures[row] != 0));
+        for batch in subsets.chunks(self.get_batch_size(BATCH_SIZE)) {
+            if self.should_stop(work_limit) {
+                break;
+            }
+            let results =
+                map_indices(batch.len(), |index| self.list_supersets(batch[index], &signatures));
+            // The comparisons remove only whole rows and columns, so a subset stays one.
+            for (&subset, (supersets, work)) in batch.iter().zip(results) {
+                self.work += work;
+                for superset in supersets {
+                    if self.is_row_active[subset] && self.is_row_active[superset] {
+                        self.compare_nested_rows(subset, superset);
+                    }
                 }
             }
         }
     }
 
-    fn is_subset(&mut self, subset: usize, superset: usize) -> bool {
-        if self.rows[subset].length > self.rows[superset].length {
-            return false;
+    /// Returns the rows with a signature that have all columns of `subset`, and the work.
+    fn list_supersets(&self, subset: usize, signatures: &[u64]) -> (Vec<usize>, u64) {
+        let columns = self.iterate_row(subset).map(|entry| entry.0);
+        let Some(shortest) = columns.clone().min_by_key(|&column| self.columns[column].length)
+        else {
+            return Default::default();
+        };
+        let length = self.rows[subset].length;
+        let (mut supersets, mut work) = (Vec::new(), u64::from(length));
+        for (row, _) in self.iterate_column(shortest) {
+            work += 1;
+            if work > MAX_BATCHED_ROW_WORK && self.is_screened() {
+                break;
+            } else if row != subset
+                && signatures[subset] & !signatures[row] == 0
+                && length <= self.rows[row].length
+            {
+                let missing =
+                    columns.clone().position(|column| self.get_coefficient(row, column) == 0.0);
+                work += 2 * missing.map_or(u64::from(length), |position| position as u64 + 1);
+                supersets.extend(missing.is_none().then_some(row));
+            }
         }
-        let missing = self
-            .iterate_row(subset)
-            .position(|entry| self.get_coefficient(superset, entry.0) == 0.0);
-        self.work +=
-            2 * missing.map_or(u64::from(self.rows[subset].length), |position| position as u64 + 1);
-        missing.is_none()
+        (supersets, work)
     }
 
     fn compare_nested_rows(&mut self, subset: usize, superset: usize) {

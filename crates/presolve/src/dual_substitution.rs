@@ -29,7 +29,13 @@ impl WorkingProblem<'_> {
     pub fn substitute_switched_columns(&mut self) -> Outcome {
         let work_limit = self.get_work_limit(50, 1_000_000);
         let mut activities = ActivityCache::new(self.rows.len());
-        for column in self.list_active_columns() {
+        let has_only_lock = |column: usize, direction: f64| {
+            self.columns[column].cost * direction <= 0.0
+                && self.find_only_lock(column, direction).is_some()
+        };
+        for column in
+            self.screen_columns(|column| has_only_lock(column, -1.0) || has_only_lock(column, 1.0))
+        {
             for direction in [-1.0, 1.0] {
                 if self.is_column_active[column]
                     && self.columns[column].cost * direction <= 0.0

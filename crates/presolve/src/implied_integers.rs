@@ -1,8 +1,9 @@
 //! Detects continuous columns that are integral in some optimal solution.
 
+use petgraph::unionfind::UnionFind;
+
 use crate::{
     activity::is_integer,
-    disjoint_sets::DisjointSets,
     number::is_multiple,
     working::{Kind, WorkingProblem},
 };
@@ -13,7 +14,7 @@ impl WorkingProblem<'_> {
         {
             return;
         }
-        for row in self.list_active_rows() {
+        for row in self.list_continuous_rows() {
             if !self.rows[row].is_equality() {
                 continue;
             }
@@ -27,6 +28,16 @@ impl WorkingProblem<'_> {
         for column in self.list_unimodular_columns() {
             self.mark_implied_integer(column);
         }
+    }
+
+    /// Returns the rows that have a continuous column.
+    fn list_continuous_rows(&self) -> Vec<usize> {
+        let mut is_listed = vec![false; self.rows.len()];
+        for column in (0..self.columns.len()).filter(|&column| !self.columns[column].is_integral())
+        {
+            self.iterate_column(column).for_each(|(row, _)| is_listed[row] = true);
+        }
+        (0..self.rows.len()).filter(|&row| is_listed[row]).collect()
     }
 
     fn iterate_continuous_entries(&self, row: usize) -> impl Iterator<Item = (usize, f64)> + Clone {
@@ -63,16 +74,16 @@ impl WorkingProblem<'_> {
     fn list_unimodular_columns(&self) -> Vec<usize> {
         let mut columns = self.list_active_columns();
         columns.retain(|&column| !self.columns[column].is_integral());
-        let mut blocks = DisjointSets::new(self.columns.len());
-        let mut column_signs = DisjointSets::new(2 * self.columns.len());
-        let mut row_signs = DisjointSets::new(2 * self.rows.len());
+        let mut blocks = UnionFind::<usize>::new(self.columns.len());
+        let mut column_signs = UnionFind::<usize>::new(2 * self.columns.len());
+        let mut row_signs = UnionFind::<usize>::new(2 * self.rows.len());
         // For each test, one column of every block that fails it.
         let (mut row_failures, mut column_failures) = (Vec::new(), Vec::new());
         let mut is_linking_row = vec![false; self.rows.len()];
-        for row in self.list_active_rows() {
+        for row in self.list_continuous_rows() {
             let entries = self.iterate_continuous_entries(row);
             let Some((first, _)) = entries.clone().next() else { continue };
-            entries.clone().for_each(|(column, _)| blocks.merge_sets(first, column));
+            entries.clone().for_each(|(column, _)| _ = blocks.union(first, column));
             is_linking_row[row] = entries.clone().nth(1).is_some();
             let is_integral = self.has_integral_scaling(row);
             let links = entries.filter(|entry| self.columns[entry.0].length > 1);
@@ -93,19 +104,19 @@ impl WorkingProblem<'_> {
         }
         let mut failure_masks = vec![0u8; self.columns.len()];
         for (mask, failures) in [(1, row_failures), (2, column_failures)] {
-            failures.into_iter().for_each(|column| failure_masks[blocks.find_root(column)] |= mask);
+            failures.into_iter().for_each(|column| failure_masks[blocks.find_mut(column)] |= mask);
         }
-        columns.retain(|&column| failure_masks[blocks.find_root(column)] != 3);
+        columns.retain(|&column| failure_masks[blocks.find_mut(column)] != 3);
         columns
     }
 }
 
 /// Requires the at most two `entries` to have opposite signs after each index is given a sign.
 /// Elements `2 * i` and `2 * i + 1` of `signs` are index `i` and its negation.
-fn add_arc(signs: &mut DisjointSets, mut entries: impl Iterator<Item = (usize, f64)>) -> bool {
+fn add_arc(signs: &mut UnionFind<usize>, mut entries: impl Iterator<Item = (usize, f64)>) -> bool {
     let (Some(first), Some(second)) = (entries.next(), entries.next()) else { return true };
     let parity = usize::from(first.1 * second.1 > 0.0);
-    signs.merge_sets(2 * first.0, 2 * second.0 + parity);
-    signs.merge_sets(2 * first.0 + 1, 2 * second.0 + 1 - parity);
-    entries.next().is_none() && signs.find_root(2 * first.0) != signs.find_root(2 * first.0 + 1)
+    signs.union(2 * first.0, 2 * second.0 + parity);
+    signs.union(2 * first.0 + 1, 2 * second.0 + 1 - parity);
+    entries.next().is_none() && signs.find_mut(2 * first.0) != signs.find_mut(2 * first.0 + 1)
 }

@@ -8,7 +8,8 @@
 //!   No reduction allows any other violation, so the first invariant holds up to rounding error only.
 //! - In [`Mode::CountPreserving`], postsolve is a bijection between the feasible points.
 //! - Integer columns of the reduced problem have integral bounds.
-//! - Limits count work and not time, so the result is deterministic unless `stop` is set.
+//! - Limits count work and not time, so the result is deterministic unless `stop` is set. It is the same
+//!   in a `shunter_parallel::ThreadPool` of any size.
 
 mod activity;
 mod automorphisms;
@@ -21,15 +22,16 @@ mod columns;
 mod congruences;
 mod convex_hull;
 mod cost_totals;
-mod disjoint_sets;
 mod dominated_columns;
 mod dominated_rows;
 mod dual_substitution;
 mod explanation;
 mod implied_integers;
+mod input;
 mod lattice;
 mod number;
 mod output;
+mod pair_cover;
 mod parallel;
 mod postsolve;
 mod probing;
@@ -37,6 +39,7 @@ mod propagator;
 mod rays;
 mod rows;
 mod schedule;
+mod screening;
 mod small_blocks;
 mod sparsification;
 mod structure;
@@ -51,7 +54,6 @@ pub use activity::is_integer;
 pub use blob::PresolveOutcome;
 pub use cliques::{CliqueSearch, CliqueTable, Literal, convert_clique_to_row};
 pub use cost_totals::CostRelaxation;
-pub use disjoint_sets::DisjointSets;
 pub use postsolve::Postsolve;
 pub use probing::Implication;
 pub use rows::find_integral_scale;

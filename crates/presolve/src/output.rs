@@ -1,6 +1,7 @@
 //! Converts the working problem to the result.
 
-use shunter_model::{Problem, ProblemBuilder};
+use shunter_model::{Problem, SparseMatrix};
+use shunter_parallel::update_elements;
 
 use crate::{
     CliqueTable, Implication, Literal, Postsolve, Presolved,
@@ -9,12 +10,12 @@ use crate::{
     lattice::{find_integer_lattice, find_objective_lattice},
     number::Number,
     postsolve::Step,
-    working::{Kind, Row, WorkingProblem},
+    working::{Kind, WorkingProblem},
 };
 
 impl WorkingProblem<'_> {
     pub fn into_presolved(
-        self,
+        mut self,
         original: &Problem,
         implications: Vec<Implication>,
         has_cardinality_column: bool,
@@ -24,6 +25,8 @@ impl WorkingProblem<'_> {
         let mut reduced_columns = vec![usize::MAX; self.columns.len()];
         columns.iter().enumerate().for_each(|(index, &column)| reduced_columns[column] = index);
         let problem = self.build_problem(&columns, &reduced_columns, has_cardinality_column);
+        update_elements(&mut self.rows, |_, row| row.entries = Vec::new());
+        update_elements(&mut self.columns, |_, column| column.entries = Vec::new());
         let mut is_implied_integer: Vec<bool> = columns
             .iter()
             .map(|&column| self.columns[column].kind == Kind::ImpliedInteger)
@@ -79,32 +82,52 @@ impl WorkingProblem<'_> {
         reduced_columns: &[usize],
         has_cardinality_column: bool,
     ) -> Problem {
-        let mut builder = ProblemBuilder::default();
-        builder.objective_offset = self.objective_offset.compute_total().get_lower_bound();
-        for column in columns.iter().map(|&column| &self.columns[column]) {
-            builder.add_column(
-                column.cost,
-                column.lower,
-                column.upper,
-                column.kind == Kind::Integer,
-            );
+        let rows = self.list_active_rows();
+        let mut reduced_rows = vec![u32::MAX; self.rows.len()];
+        rows.iter().enumerate().for_each(|(index, &row)| reduced_rows[row] = index as u32);
+        let cardinality = has_cardinality_column.then_some(columns.len());
+        let row_lengths = rows.iter().map(|&row| self.rows[row].length);
+        let row_matrix = SparseMatrix::from_vectors(
+            row_lengths.chain(cardinality.map(|count| count as u32 + 1)),
+            |index| {
+                let entries = rows.get(index).into_iter().flat_map(|&row| self.iterate_row(row));
+                let definition =
+                    cardinality.filter(|_| index == rows.len()).into_iter().flat_map(|count| {
+                        (0..count).map(|column| (column, 1.0)).chain([(count, -1.0)])
+                    });
+                entries.map(|(column, value)| (reduced_columns[column], value)).chain(definition)
+            },
+        );
+        let states = columns.iter().map(|&column| &self.columns[column]);
+        let column_matrix = match cardinality {
+            Some(count) => row_matrix.transpose(count + 1),
+            None => SparseMatrix::from_vectors(states.clone().map(|state| state.length), |index| {
+                self.iterate_column(columns[index])
+                    .map(|(row, value)| (reduced_rows[row] as usize, value))
+            }),
+        };
+        let zero = cardinality.map(|_| 0.0);
+        let widen_side = |row: usize, side: f64| Number::from(side).add_error(self.rows[row].error);
+        let get_lower = |&row: &usize| widen_side(row, self.rows[row].lower).get_lower_bound();
+        let get_upper = |&row: &usize| widen_side(row, self.rows[row].upper).get_upper_bound();
+        Problem {
+            objective: states.clone().map(|state| state.cost).chain(zero).collect(),
+            objective_offset: self.objective_offset.compute_total().get_lower_bound(),
+            column_lower: states.clone().map(|state| state.lower).chain(zero).collect(),
+            column_upper: states
+                .clone()
+                .map(|state| state.upper)
+                .chain(cardinality.map(|count| count as f64))
+                .collect(),
+            is_integer: states
+                .map(|state| state.kind == Kind::Integer)
+                .chain(cardinality.map(|_| true))
+                .collect(),
+            row_lower: rows.iter().map(get_lower).chain(zero).collect(),
+            row_upper: rows.iter().map(get_upper).chain(zero).collect(),
+            columns: column_matrix,
+            rows: row_matrix,
         }
-        for row in self.list_active_rows() {
-            let entries =
-                self.iterate_row(row).map(|(column, value)| (reduced_columns[column], value));
-            let Row { lower, upper, error, .. } = self.rows[row];
-            let [lower, upper] = [lower, upper].map(|side| Number::from(side).add_error(error));
-            builder.add_row(lower.get_lower_bound(), upper.get_upper_bound(), entries);
-        }
-        if has_cardinality_column {
-            let cardinality = builder.add_column(0.0, 0.0, columns.len() as f64, true);
-            builder.add_row(
-                0.0,
-                0.0,
-                (0..cardinality).map(|column| (column, 1.0)).chain([(cardinality, -1.0)]),
-            );
-        }
-        builder.build()
     }
 
     /// Returns the distinct implications between binaries as cliques, and the others that still

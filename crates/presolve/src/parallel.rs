@@ -3,6 +3,7 @@
 use std::hash::{Hash, Hasher};
 
 use rustc_hash::FxHasher;
+use shunter_parallel::{map_indices, sort_unstable};
 
 use crate::{
     activity::{ERROR_LIMIT, is_integer},
@@ -43,7 +44,7 @@ fn find_scale(
 /// Returns the groups of two or more indices with equal hashes, each in ascending order.
 pub fn group_by_hash(hashes: impl Iterator<Item = (u64, usize)>) -> Vec<Vec<usize>> {
     let mut hashes: Vec<_> = hashes.collect();
-    hashes.sort_unstable();
+    sort_unstable(&mut hashes);
     let groups =
         hashes.chunk_by(|first, second| first.0 == second.0).filter(|group| group.len() > 1);
     groups.map(|group| group.iter().map(|entry| entry.1).collect()).collect()
@@ -51,9 +52,10 @@ pub fn group_by_hash(hashes: impl Iterator<Item = (u64, usize)>) -> Vec<Vec<usiz
 
 impl WorkingProblem<'_> {
     pub fn merge_parallel_rows(&mut self) -> Outcome {
-        let rows = self.list_active_rows().into_iter();
-        for mut group in group_by_hash(rows.map(|row| (hash_direction(self.iterate_row(row)), row)))
-        {
+        let hashes = map_indices(self.rows.len(), |row| {
+            self.is_row_active[row].then(|| (hash_direction(self.iterate_row(row)), row))
+        });
+        for mut group in group_by_hash(hashes.into_iter().flatten()) {
             // The row with the largest coefficients is kept, since an LP solution violates it least.
             let get_magnitude =
                 |row: usize| self.iterate_row(row).next().map_or(0.0, |entry| entry.1.abs());
@@ -94,12 +96,13 @@ impl WorkingProblem<'_> {
     /// Replaces columns with proportional costs and coefficients by their weighted sum. Binary
     /// columns stay, because cliques and the special engines need them.
     pub fn merge_parallel_columns(&mut self) {
-        let columns = self.list_active_columns().into_iter();
-        let hashes = columns.filter(|&column| !self.columns[column].is_binary()).map(|column| {
-            let hash = hash_direction(self.iterate_costed_column(column));
-            (hash ^ u64::from(self.columns[column].kind == Kind::Integer), column)
+        let hashes = map_indices(self.columns.len(), |column| {
+            (self.is_column_active[column] && !self.columns[column].is_binary()).then(|| {
+                let hash = hash_direction(self.iterate_costed_column(column));
+                (hash ^ u64::from(self.columns[column].kind == Kind::Integer), column)
+            })
         });
-        for group in group_by_hash(hashes) {
+        for group in group_by_hash(hashes.into_iter().flatten()) {
             group[1..].iter().for_each(|&column| self.merge_column(group[0], column));
         }
     }

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use shunter_parallel::{get_thread_count, map_indices, map_items, map_with_states, sort_unstable};
 
 use crate::{
     Literal,
@@ -32,6 +33,9 @@ const MEAN_ROW_LENGTH_LIMIT: u64 = 2000;
 /// other threads wait. So they end at this limit (`journal/construction.md`).
 const TOTAL_WORK_LIMIT: u64 = 40_000_000;
 
+/// The work that the probes of a screened problem earn with each bound or equivalence.
+const WORK_PER_FIXING: u64 = 30_000;
+
 /// Longer rows are rarely redundant in a probe.
 const STRENGTHENED_ROW_LENGTH_LIMIT: u32 = 50;
 /// Relative to the coefficient, a smaller slack is not worth a change.
@@ -55,12 +59,16 @@ struct Equivalence {
     scale: f64,
 }
 
-/// The reductions that wait for the end of a pass.
+/// What the probes of one column, or of a pass, have found.
 #[derive(Default)]
 struct Findings {
+    /// They hold for both values of the column.
+    bounds: Vec<Bound>,
+    implications: Vec<Implication>,
     equivalences: Vec<Equivalence>,
     /// By row: a literal, and the slack that it leaves in the row. Those of two literals do not add up.
     slacks: BTreeMap<usize, (Literal, f64)>,
+    work: u64,
 }
 
 impl WorkingProblem<'_> {
@@ -87,34 +95,30 @@ impl WorkingProblem<'_> {
             return Ok(());
         }
         // Columns in many short rows imply the most for the least work.
-        candidates.sort_by_cached_key(|&column| {
+        let mut keys = map_indices(candidates.len(), |index| {
+            let column = candidates[index];
             let score: u32 =
                 self.iterate_column(column).map(|(row, _)| 1000 / self.rows[row].length).sum();
-            (state.probe_counts[column], u32::MAX - score)
+            (state.probe_counts[column], u32::MAX - score, column as u32)
         });
-        let mut propagator = Propagator::new(self);
-        let mut findings = Findings::default();
-        let mut work_limit = self.work + budget;
-        for column in candidates {
-            if self.should_stop(work_limit.min(hard_limit)) || state.work >= TOTAL_WORK_LIMIT {
-                break;
-            } else if !propagator.is_fixed(column) {
-                state.probe_counts[column] += 1;
-                let is_successful =
-                    self.probe_column(column, &mut propagator, state, &mut findings)?;
-                state.work += propagator.work * u64::from(nonzero_count >= LARGE_NONZERO_COUNT);
-                self.work += std::mem::take(&mut propagator.work);
-                if is_successful {
-                    work_limit = (work_limit + budget / 8).min(self.work + budget);
-                }
-            }
-        }
+        sort_unstable(&mut keys);
+        self.work += nonzero_count;
+        let is_large = nonzero_count >= LARGE_NONZERO_COUNT;
+        let total_limit = if is_large { TOTAL_WORK_LIMIT - state.work } else { u64::MAX };
+        let max_work = hard_limit.saturating_sub(self.work).min(total_limit);
+        let candidates = keys.into_iter().map(|key| key.2 as usize);
+        let (findings, bounds) =
+            self.probe_candidates(candidates, &mut state.probe_counts, budget, max_work)?;
+        self.work += findings.work;
+        state.work += findings.work * u64::from(is_large);
+        state.implications.extend(findings.implications);
         for (row, (literal, slack)) in findings.slacks {
             self.strengthen_coefficient(row, literal, slack);
         }
         for column in self.list_active_columns() {
-            let (lower, upper) = propagator.get_bounds(column);
-            if self.columns[column].is_integral() {
+            let (lower, upper) = bounds[column];
+            let state = &self.columns[column];
+            if state.is_integral() && (lower, upper) != (state.lower, state.upper) {
                 let (lower, upper) = self.filter_bounds(column, lower, upper);
                 self.tighten_bounds(column, lower, upper);
             }
@@ -125,13 +129,77 @@ impl WorkingProblem<'_> {
             .try_for_each(|equivalence| self.apply_equivalence(equivalence))
     }
 
+    /// Returns the findings, and the bounds of all columns that follow from them.
+    fn probe_candidates(
+        &self,
+        mut candidates: impl ExactSizeIterator<Item = usize>,
+        probe_counts: &mut [u8],
+        budget: u64,
+        max_work: u64,
+    ) -> Outcome<(Findings, Vec<(f64, f64)>)> {
+        // All have the same bounds between two batches.
+        let mut propagators = vec![Propagator::new(self)];
+        propagators.extend(map_items(1..self.get_batch_size(get_thread_count()), |_| {
+            propagators[0].clone()
+        }));
+        let (mut total, mut work_limit, mut batch_size) = (Findings::default(), budget, 1);
+        while candidates.len() > 0
+            && total.work <= work_limit.min(max_work)
+            && !self.should_stop(u64::MAX)
+        {
+            let unfixed = candidates.by_ref().filter(|&column| !propagators[0].is_fixed(column));
+            let (batch, start_work) = (Vec::from_iter(unfixed.take(batch_size)), total.work);
+            let results = map_with_states(&mut propagators, batch.len(), |propagator, index| {
+                let mut findings = Findings::default();
+                propagator.work = 0;
+                self.probe_column(
+                    batch[index],
+                    propagator,
+                    probe_counts[batch[index]] == 0,
+                    &mut findings,
+                );
+                Findings { work: propagator.work, ..findings }
+            });
+            batch.iter().for_each(|&column| probe_counts[column] += 1);
+            for findings in results {
+                total.work += findings.work;
+                let change_count = (findings.bounds.len() + findings.equivalences.len()) as u64;
+                if change_count > 0 {
+                    let credit = if self.is_screened() {
+                        WORK_PER_FIXING * change_count
+                    } else {
+                        budget / 8
+                    };
+                    work_limit = (work_limit + credit).min(total.work + budget);
+                }
+                total.bounds.extend(findings.bounds);
+                total.implications.extend(findings.implications);
+                total.equivalences.extend(findings.equivalences);
+                total.slacks.extend(findings.slacks);
+            }
+            batch_size = self.choose_batch_size(batch_size, total.work - start_work);
+            let bounds = std::mem::take(&mut total.bounds);
+            if !bounds.is_empty() {
+                let results = map_items(&mut propagators, |propagator| {
+                    propagator.work = 0;
+                    bounds
+                        .iter()
+                        .all(|&bound| propagator.commit_bound(bound))
+                        .then_some(propagator.work)
+                });
+                total.work += results[0].ok_or(Conflict(None))?;
+            }
+        }
+        Ok((total, map_indices(self.columns.len(), |column| propagators[0].get_bounds(column))))
+    }
+
     fn probe_column(
         &self,
         column: usize,
         propagator: &mut Propagator,
-        state: &mut ProbingState,
+        is_first_probe: bool,
         findings: &mut Findings,
-    ) -> Outcome<bool> {
+    ) {
         let bounds = [true, false].map(|value| Bound::from_literal(Literal::new(column, value)));
         let mut consequences = Vec::new();
         for (bound, opposite) in [(bounds[0], bounds[1]), (bounds[1], bounds[0])] {
@@ -139,16 +207,16 @@ impl WorkingProblem<'_> {
             let find_slacks =
                 |propagator: &mut Propagator| self.find_slacks(literal, propagator, findings);
             let Some(changes) = propagator.probe_bound(bound, find_slacks) else {
-                return propagator.commit_bound(opposite).then_some(true).ok_or(Conflict(None));
+                return findings.bounds.push(opposite);
             };
             consequences.push(changes);
         }
         for (value, changes) in [true, false].into_iter().zip(&consequences) {
-            if state.probe_counts[column] == 1 {
+            if is_first_probe {
                 let new = changes.iter().filter(|(bound, is_direct)| {
                     !is_direct || !self.columns[bound.get_column()].is_binary()
                 });
-                state.implications.extend(new.take(IMPLICATION_LIMIT).map(|(bound, _)| {
+                findings.implications.extend(new.take(IMPLICATION_LIMIT).map(|(bound, _)| {
                     Implication {
                         literal: Literal::new(column, value),
                         column: bound.get_column() as u32,
@@ -166,15 +234,12 @@ impl WorkingProblem<'_> {
                 .ok()
                 .map(|position| if_false[position].0)
         };
-        let mut is_successful = false;
         for &(bound, _) in consequences[0]
             .iter()
             .filter(|change| self.columns[change.0.get_column()].is_integral())
         {
             if let Some(other) = find_if_false(bound.index) {
-                let weaker = Bound { value: bound.value.min(other.value), ..bound };
-                is_successful = true;
-                propagator.commit_bound(weaker).then_some(()).ok_or(Conflict(None))?;
+                findings.bounds.push(Bound { value: bound.value.min(other.value), ..bound });
             } else if let Some(other) = find_if_false(bound.index ^ 1)
                 && propagator.is_fixing(bound)
                 && propagator.is_fixing(other)
@@ -187,10 +252,8 @@ impl WorkingProblem<'_> {
                     offset,
                     scale,
                 });
-                is_successful = true;
             }
         }
-        Ok(is_successful)
     }
 
     /// Records the inequalities that `literal` relaxes, and that have slack for all values within the

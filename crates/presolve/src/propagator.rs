@@ -1,5 +1,6 @@
-//! Incremental bound propagation on a snapshot of the working problem, for probing.
+//! Incremental bound propagation on the unchanged working problem, for probing.
 
+use shunter_parallel::map_indices;
 use shunter_propagate::{derive_bound, get_rounding_error_factor};
 
 use crate::{Literal, activity::BOUND_LIMIT, working::WorkingProblem};
@@ -35,24 +36,18 @@ impl Bound {
 /// `sum(weight * (signed column - its lower bound)) <= slack`, with positive weights.
 #[derive(Clone, Copy)]
 struct Inequality {
-    /// Includes the rounding error of the row.
+    /// Includes the rounding error of the row. It is infinite if the side or the minimum activity is.
     slack: f64,
     largest_term_range: f64,
-    start: u32,
-    end: u32,
 }
 
-#[derive(Default)]
-pub struct Propagator {
+#[derive(Clone)]
+pub struct Propagator<'a> {
+    problem: &'a WorkingProblem<'a>,
     /// The lower bound of each signed column.
     bounds: Vec<f64>,
-    is_integral: Vec<bool>,
+    /// `2 * row` for the upper side, and `2 * row + 1` for the lower one.
     inequalities: Vec<Inequality>,
-    /// `(signed column, weight)` by inequality.
-    terms: Vec<(u32, f64)>,
-    occurrence_starts: Vec<u32>,
-    /// `(inequality, weight)` by signed column.
-    occurrences: Vec<(u32, f64)>,
     bound_trail: Vec<Bound>,
     slack_trail: Vec<(u32, f64)>,
     queue: Vec<u32>,
@@ -62,54 +57,36 @@ pub struct Propagator {
     pub work: u64,
 }
 
-impl Propagator {
-    /// Omits the inequalities with an infinite minimum activity.
-    pub fn new(problem: &mut WorkingProblem) -> Self {
-        let mut this = Self {
+impl<'a> Propagator<'a> {
+    pub fn new(problem: &'a WorkingProblem) -> Self {
+        let inequalities = map_indices(problem.rows.len(), |row| {
+            let activity = problem.sum_activity(row);
+            // The margin covers the rounding error of the incremental updates.
+            let margin =
+                get_rounding_error_factor(problem.rows[row].length as usize + PARTIAL_CHANGE_LIMIT);
+            [1.0, -1.0].map(|sign| {
+                let slack =
+                    problem.compute_slack(row, sign, activity.get_minimum(sign).get_bound());
+                let is_used = slack.is_finite() && problem.is_row_active[row];
+                let slack = if is_used { slack + margin * slack.abs() } else { f64::INFINITY };
+                Inequality { slack, largest_term_range: activity.largest_term_range }
+            })
+        });
+        Self {
+            problem,
             bounds: problem
                 .columns
                 .iter()
                 .flat_map(|column| [column.lower, -column.upper])
                 .collect(),
-            is_integral: problem.columns.iter().map(|column| column.is_integral()).collect(),
-            occurrence_starts: vec![0; 2 * problem.columns.len() + 1],
-            ..Self::default()
-        };
-        for row in problem.list_active_rows() {
-            let activity = problem.compute_activity(row);
-            for sign in [1.0, -1.0] {
-                let slack =
-                    problem.compute_slack(row, sign, activity.get_minimum(sign).get_bound());
-                if !slack.is_finite() {
-                    continue;
-                }
-                let start = this.terms.len() as u32;
-                for (column, value) in problem.iterate_row(row) {
-                    let index = 2 * column + usize::from(sign * value < 0.0);
-                    this.terms.push((index as u32, value.abs()));
-                    this.occurrence_starts[index + 1] += 1;
-                }
-                // The margin covers the rounding error of the incremental updates.
-                let update_count = problem.rows[row].length as usize + PARTIAL_CHANGE_LIMIT;
-                let slack = slack + get_rounding_error_factor(update_count) * slack.abs();
-                let (largest_term_range, end) =
-                    (activity.largest_term_range, this.terms.len() as u32);
-                this.inequalities.push(Inequality { slack, largest_term_range, start, end });
-            }
+            inequalities: inequalities.into_flattened(),
+            bound_trail: Vec::new(),
+            slack_trail: Vec::new(),
+            queue: Vec::new(),
+            is_queued: vec![false; 2 * problem.rows.len()],
+            direct_count: 0,
+            work: 0,
         }
-        for index in 0..this.bounds.len() {
-            this.occurrence_starts[index + 1] += this.occurrence_starts[index];
-        }
-        let mut cursors = this.occurrence_starts.clone();
-        this.occurrences = vec![(0, 0.0); this.terms.len()];
-        for (inequality, &Inequality { start, end, .. }) in this.inequalities.iter().enumerate() {
-            for &(index, weight) in &this.terms[start as usize..end as usize] {
-                this.occurrences[cursors[index as usize] as usize] = (inequality as u32, weight);
-                cursors[index as usize] += 1;
-            }
-        }
-        this.is_queued = vec![false; this.inequalities.len()];
-        this
     }
 
     pub fn get_bounds(&self, column: usize) -> (f64, f64) {
@@ -184,11 +161,16 @@ impl Propagator {
     fn raise_bound(&mut self, Bound { index, value }: Bound) -> bool {
         let old_value = std::mem::replace(&mut self.bounds[index], value);
         self.bound_trail.push(Bound { index, value: old_value });
-        let range =
-            self.occurrence_starts[index] as usize..self.occurrence_starts[index + 1] as usize;
-        self.work += 2 + range.len() as u64;
-        for &(inequality, weight) in &self.occurrences[range] {
+        let entries = &self.problem.columns[index / 2].entries;
+        self.work += 2;
+        for &(row, coefficient) in entries {
+            let (inequality, weight) =
+                (2 * row + (u32::from(coefficient < 0.0) ^ (index % 2) as u32), coefficient.abs());
             let state = &mut self.inequalities[inequality as usize];
+            if state.slack == f64::INFINITY {
+                continue;
+            }
+            self.work += 1;
             self.slack_trail.push((inequality, state.slack));
             state.slack -= weight * (value - old_value);
             if state.slack < 0.0 {
@@ -203,15 +185,18 @@ impl Propagator {
     }
 
     fn propagate_inequality(&mut self, inequality: usize, partial_count: &mut usize) -> bool {
-        let Inequality { slack, start, end, .. } = self.inequalities[inequality];
-        self.work += u64::from(end - start);
-        for position in start as usize..end as usize {
-            let (index, weight) = (self.terms[position].0 as usize, self.terms[position].1);
+        let (slack, problem) = (self.inequalities[inequality].slack, self.problem);
+        self.work += u64::from(problem.rows[inequality / 2].length);
+        for (column, coefficient) in problem.iterate_row(inequality / 2) {
+            let (index, weight) = (
+                2 * column + (usize::from(coefficient < 0.0) ^ (inequality % 2)),
+                coefficient.abs(),
+            );
             let (lower, upper) = (self.bounds[index], -self.bounds[index ^ 1]);
             if weight * (upper - lower) <= slack {
                 continue;
             }
-            let is_integral = self.is_integral[index / 2];
+            let is_integral = problem.columns[column].is_integral();
             let bound = derive_bound(lower, weight, slack, is_integral);
             if bound - lower < 0.95 * (upper - lower) && bound.abs() <= BOUND_LIMIT {
                 *partial_count += usize::from(bound > lower);

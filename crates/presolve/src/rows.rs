@@ -2,6 +2,7 @@
 
 use num_integer::gcd;
 
+use shunter_parallel::map_indices;
 use shunter_propagate::derive_bound;
 
 use crate::{
@@ -69,6 +70,16 @@ fn scale_upper_side(side: f64, shift: f64, denominator: f64, divisor: f64) -> f6
 
 impl WorkingProblem<'_> {
     pub fn reduce_dirty_rows(&mut self, work_limit: u64) -> Outcome {
+        if self.is_screened() {
+            let dirty_rows =
+                Vec::from_iter((0..self.rows.len()).filter(|&row| self.is_row_dirty[row]));
+            let flags =
+                map_indices(dirty_rows.len(), |index| self.may_reduce_row(dirty_rows[index]));
+            for (row, may_reduce) in dirty_rows.into_iter().zip(flags) {
+                self.is_row_dirty[row] = may_reduce;
+                self.work += u64::from(self.rows[row].length);
+            }
+        }
         for row in 0..self.rows.len() {
             if std::mem::take(&mut self.is_row_dirty[row]) && self.is_row_active[row] {
                 self.reduce_row(row)?;
@@ -80,15 +91,41 @@ impl WorkingProblem<'_> {
         Ok(())
     }
 
+    /// The screen of [`Self::reduce_row`].
+    fn may_reduce_row(&self, row: usize) -> bool {
+        let (state, activity) = (&self.rows[row], self.sum_activity(row));
+        let slack = self.compute_least_slack(row, &activity);
+        let may_reduce_side = |sign: f64| {
+            let side = state.get_side(sign);
+            side.is_finite()
+                && (!is_integer(side) && self.find_row_scale(row).is_some()
+                    || !state.is_equality() && self.is_side_redundant(row, &activity, sign)
+                    || state.get_side(-sign).is_infinite()
+                        && !self.list_reducible_entries(row, &activity, sign).is_empty())
+        };
+        state.length <= 1
+            || state.error != 0.0
+            || state.lower.is_infinite() && state.upper.is_infinite()
+            || slack < 0.0
+            || [1.0, -1.0].into_iter().any(may_reduce_side)
+            || self.iterate_row(row).any(|(_, value)| value.abs() != 1.0)
+                && self.find_row_scale(row).is_some_and(|scale| scale != (1.0, 1.0))
+            || activity.largest_term_range > slack.min(f64::MAX)
+                && !self.find_bound_changes(row, &activity).is_ok_and(|changes| changes.is_empty())
+    }
+
+    fn compute_least_slack(&self, row: usize, activity: &RowActivity) -> f64 {
+        let [first, second] = [1.0, -1.0]
+            .map(|sign| self.compute_slack(row, sign, activity.get_minimum(sign).get_bound()));
+        first.min(second)
+    }
+
     /// Applies the first reduction that succeeds. Each one marks the row dirty again.
     fn reduce_row(&mut self, row: usize) -> Outcome {
         self.normalize_integer_row(row)?;
         let activity = self.compute_activity(row);
         let (mut lower, mut upper) = (self.rows[row].lower, self.rows[row].upper);
-        let (minimum, maximum) =
-            (-activity.get_maximum_bound(-1.0), activity.get_maximum_bound(1.0));
-        let slack =
-            self.compute_slack(row, 1.0, minimum).min(self.compute_slack(row, -1.0, -maximum));
+        let slack = self.compute_least_slack(row, &activity);
         if slack < 0.0 {
             return Err(self.create_conflict(row));
         }
@@ -137,13 +174,16 @@ impl WorkingProblem<'_> {
         -self.sum_finite_minimum_terms(row, -sign, self.rows[row].get_side(sign))
     }
 
+    /// Returns [`find_integral_scale`] for a row of integer columns.
+    fn find_row_scale(&self, row: usize) -> Option<(f64, f64)> {
+        let is_integral =
+            self.iterate_row(row).all(|(column, _)| self.columns[column].is_integral());
+        is_integral.then(|| find_integral_scale(self.iterate_row(row).map(|(_, value)| value)))?
+    }
+
     /// Scales a row of integer columns to coprime integer coefficients, and rounds its sides.
     pub fn normalize_integer_row(&mut self, row: usize) -> Outcome {
-        if !self.iterate_row(row).all(|(column, _)| self.columns[column].is_integral()) {
-            return Ok(());
-        }
-        let values = self.iterate_row(row).map(|(_, value)| value);
-        let Some((denominator, divisor)) = find_integral_scale(values) else { return Ok(()) };
+        let Some((denominator, divisor)) = self.find_row_scale(row) else { return Ok(()) };
         let old_sides = (self.rows[row].lower, self.rows[row].upper);
         let is_too_large =
             |side: f64| side.is_finite() && side.abs() * denominator > EXACT_LIMIT * divisor;
@@ -186,17 +226,27 @@ impl WorkingProblem<'_> {
         Ok(())
     }
 
-    /// In `sign * a x <= side`, shrinks the coefficient of each integer column that makes the row
-    /// redundant by moving one unit away from its worst bound.
-    fn tighten_coefficients(&mut self, row: usize, activity: &RowActivity, sign: f64) {
+    /// Returns the integer columns that make `sign * a x <= side` redundant by moving one unit away
+    /// from their worst bound.
+    fn list_reducible_entries(
+        &self,
+        row: usize,
+        activity: &RowActivity,
+        sign: f64,
+    ) -> Vec<(usize, f64)> {
         let excess = activity.get_maximum_bound(sign) - self.rows[row].get_side(sign);
-        if !(MIN_EXCESS..EXACT_LIMIT).contains(&excess) {
-            return;
+        if !(MIN_EXCESS..EXACT_LIMIT.min(activity.largest_term_range)).contains(&excess) {
+            return Vec::new();
         }
         let is_reducible = |&(column, value): &(usize, f64)| {
             value.abs() > excess * (1.0 + 1e-6) && self.columns[column].is_integral()
         };
-        let entries: Vec<_> = self.iterate_row(row).filter(is_reducible).collect();
+        self.iterate_row(row).filter(is_reducible).collect()
+    }
+
+    /// Shrinks the coefficients of [`Self::list_reducible_entries`].
+    fn tighten_coefficients(&mut self, row: usize, activity: &RowActivity, sign: f64) {
+        let entries = self.list_reducible_entries(row, activity, sign);
         if entries.is_empty() {
             return;
         }

@@ -15,7 +15,7 @@ const SMALL_NONZERO_COUNT: u64 = 10_000;
 /// From this nonzero count on, the reductions that remove least would delay the first solution by seconds.
 pub const LARGE_NONZERO_COUNT: u64 = 1_000_000;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Reduction {
     Doubletons,
     ParallelRows,
@@ -52,10 +52,12 @@ impl WorkingProblem<'_> {
                 self.normalize_integer_row(row)?;
             }
         }
+        self.log_step("end");
         Ok(implications)
     }
 
     fn run_phases(&mut self) -> Outcome<Vec<Implication>> {
+        self.log_step("input");
         let mut probing = ProbingState::default();
         self.propagate_changes()?;
         // The knapsack engines finish in less time than the other reductions would take.
@@ -90,6 +92,7 @@ impl WorkingProblem<'_> {
     fn tighten_small_blocks(&mut self) -> Outcome {
         if self.mode != Mode::Fast && !self.is_knapsack() {
             self.replace_small_blocks();
+            self.log_step("hulls");
         }
         self.propagate_changes()
     }
@@ -108,24 +111,30 @@ impl WorkingProblem<'_> {
                     continue;
                 }
                 self.run_reduction(reduction, probing, work_limit)?;
+                self.credit_start_count = u64::MAX;
                 self.work += self.nonzero_count / 2;
                 let is_successful = self.change_count != start_count;
+                self.log_step(reduction);
                 if is_successful {
                     self.compact_entries();
                     self.propagate_changes()?;
                 }
-                let size = if self.nonzero_count < SMALL_NONZERO_COUNT {
-                    0
-                } else {
-                    self.rows.len() + self.columns.len()
-                };
-
-                *due_count = start_count
-                    + 1
-                    + (REPETITION_THRESHOLDS[usize::from(!is_successful)] * size as f64) as u64;
+                *due_count = self.compute_due_count(start_count, is_successful);
             }
         }
         Ok(())
+    }
+
+    /// Returns the change count from which a reduction that began at `start_count` runs again.
+    fn compute_due_count(&self, start_count: u64, is_successful: bool) -> u64 {
+        let is_small = self.nonzero_count < SMALL_NONZERO_COUNT;
+        let size = if is_small { 0 } else { self.rows.len() + self.columns.len() };
+        // Its own changes rarely let a reduction find enough to pay for a pass over a large problem.
+        let (count, threshold) = match self.is_screened() {
+            true => (self.change_count, REPETITION_THRESHOLDS[1]),
+            false => (start_count, REPETITION_THRESHOLDS[usize::from(!is_successful)]),
+        };
+        count + 1 + (threshold * size as f64) as u64
     }
 
     fn run_reduction(
@@ -155,9 +164,13 @@ impl WorkingProblem<'_> {
                 self.merge_parallel_columns();
                 self.drop_stale_implications(&mut probing.implications, first_step);
                 self.fix_replaceable_columns();
-                self.fix_dominated_columns(self.get_work_limit(10, base_work));
+                let work_limit = self.start_search(10, base_work);
+                self.fix_dominated_columns(work_limit);
             }
-            Reduction::NestedRows => self.reduce_nested_rows(self.get_work_limit(5, base_work)),
+            Reduction::NestedRows => {
+                let work_limit = self.start_search(5, base_work);
+                self.reduce_nested_rows(work_limit);
+            }
             Reduction::CliqueActivities | Reduction::Probing | Reduction::CliqueMerging
                 if self.mode == Mode::Fast || self.is_knapsack() || self.is_set_cover() => {}
             Reduction::CliqueActivities => {
@@ -170,10 +183,10 @@ impl WorkingProblem<'_> {
                 self.probe_binaries(probing, budget, work_limit)?;
             }
             Reduction::CliqueMerging => {
-                let max_budget =
-                    if self.mode == Mode::Full && !is_large { 30_000_000 } else { 2_000_000 };
+                let max_budget = if self.mode == Mode::Full { 30_000_000 } else { 2_000_000 };
                 let budget = (300 * self.nonzero_count).clamp(2_000_000, max_budget);
-                self.merge_cliques(&probing.implications, self.get_work_limit(5, budget))
+                let work_limit = self.start_search(5, budget);
+                self.merge_cliques(&probing.implications, work_limit);
             }
         }
         Ok(())
@@ -195,6 +208,11 @@ impl WorkingProblem<'_> {
                 self.compact_entries();
             }
         }
+        self.log_step("propagation");
         Ok(())
+    }
+
+    fn log_step(&self, step: impl std::fmt::Debug) {
+        tracing::trace!(?step, changes = self.change_count, work = self.work, "presolve");
     }
 }

@@ -69,7 +69,7 @@ impl WorkingProblem<'_> {
     pub fn replace_small_blocks(&mut self) {
         let work_limit = self.get_work_limit(100, 2_000_000);
         let mut facets_by_pattern: FxHashMap<Pattern, Option<Vec<Vector>>> = FxHashMap::default();
-        for seed in self.list_active_rows() {
+        for seed in self.screen_rows(|row| self.is_block_seed(row)) {
             if !self.is_block_seed(seed) || self.should_stop(work_limit) {
                 continue;
             }

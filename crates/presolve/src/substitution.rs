@@ -267,10 +267,12 @@ impl WorkingProblem<'_> {
     /// Eliminates slack columns, and columns whose bounds follow from their rows.
     pub fn substitute_free_columns(&mut self) {
         let work_limit = self.get_work_limit(20, 1_000_000);
-        let mut activities = ActivityCache::new(self.rows.len());
-        let mut columns = self.list_active_columns();
+        let mut activities = ActivityCache::for_screen(self);
         let length_limit = if self.mode == Mode::Fast { 2 } else { 30 };
-        columns.retain(|&column| (1..=length_limit).contains(&self.columns[column].length));
+        let is_short = |column: usize| (1..=length_limit).contains(&self.columns[column].length);
+        let mut columns = self
+            .screen_columns(|column| is_short(column) && self.may_eliminate(column, &activities));
+        columns.retain(|&column| is_short(column));
         columns.sort_by_cached_key(|&column| self.columns[column].length);
         for column in columns {
             if self.should_stop(work_limit) {
@@ -294,7 +296,8 @@ impl WorkingProblem<'_> {
                 continue;
             }
             for (row, side) in pivots {
-                self.work += self.rows[row].entries.len() as u64;
+                self.work +=
+                    u64::from(self.rows[row].length) * (1 + u64::from(self.columns[column].length));
                 let equality =
                     Constraint { lower: side, upper: side, ..self.copy_constraint(row, column) };
                 if (self.keeps_objective_bounded(column, &equality) || self.is_cost_total(column))
@@ -307,6 +310,30 @@ impl WorkingProblem<'_> {
                 }
             }
         }
+    }
+
+    /// The screen of [`Self::substitute_free_columns`].
+    fn may_eliminate(&self, column: usize, activities: &ActivityCache) -> bool {
+        let state = &self.columns[column];
+        let may_be_implied = |direction: f64| {
+            state.get_minimizer(-direction).is_infinite()
+                || self.iterate_column(column).any(|(row, value)| {
+                    let activity = activities.get_initial_activity(row);
+                    self.is_locked_by(row, value, direction)
+                        && self.measure_bound_excess(row, activity, (column, value), direction)
+                            <= ERROR_LIMIT
+                })
+        };
+        state.length == 1 && state.cost == 0.0
+            || self.is_cost_total(column)
+            || self.is_subtotal(column)
+            || may_be_implied(-1.0)
+                && may_be_implied(1.0)
+                && !self.is_switch(column)
+                && self
+                    .list_pivot_rows(column)
+                    .iter()
+                    .any(|&(row, _)| state.length == 1 || self.has_small_fill(column, row))
     }
 
     /// Returns `(row, side)` for the short rows of `column` that some optimal solution makes tight,
@@ -362,6 +389,20 @@ impl WorkingProblem<'_> {
         })
     }
 
+    /// Returns how far the upper bound on `direction * x` that `row` implies lies above that of the column.
+    fn measure_bound_excess(
+        &self,
+        row: usize,
+        activity: &RowActivity,
+        entry: (usize, f64),
+        direction: f64,
+    ) -> f64 {
+        let state = &self.columns[entry.0];
+        let (lower, upper) =
+            self.get_implied_bounds(row, activity, entry, state.kind == Kind::Integer);
+        if direction > 0.0 { upper - state.upper } else { state.lower - lower }
+    }
+
     /// Returns whether `row` implies the upper bound of `direction * x`, up to its outward rounding.
     pub fn implies_bound(
         &mut self,
@@ -375,8 +416,7 @@ impl WorkingProblem<'_> {
             return false;
         }
         let bound = direction * self.columns[column].get_minimizer(-direction);
-        let (lower, upper) = self.get_implied_bounds(row, activity, (column, value), is_integer);
-        let excess = if direction > 0.0 { upper } else { -lower } - bound;
+        let excess = self.measure_bound_excess(row, activity, (column, value), direction);
         let rounding_error = 8.0 * f64::EPSILON * bound.abs();
         excess <= ERROR_LIMIT
             && (excess <= rounding_error || {
@@ -401,10 +441,9 @@ impl WorkingProblem<'_> {
         })
     }
 
-    fn has_small_fill(&mut self, column: usize, pivot_row: usize) -> bool {
+    fn has_small_fill(&self, column: usize, pivot_row: usize) -> bool {
         let (row_length, column_length) =
             (self.rows[pivot_row].length, self.columns[column].length);
-        self.work += u64::from(row_length) * u64::from(column_length);
         let count_fill = |(row, _): (usize, f64)| {
             self.iterate_row(pivot_row)
                 .filter(|entry| self.get_coefficient(row, entry.0) == 0.0)

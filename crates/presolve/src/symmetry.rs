@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use petgraph::unionfind::UnionFind;
 use rustc_hash::FxHashMap;
 
 use crate::{
     automorphisms::{AutomorphismSearch, Coloring},
-    disjoint_sets::DisjointSets,
     working::{Kind, WorkingProblem},
 };
 
@@ -52,29 +52,27 @@ impl WorkingProblem<'_> {
         while let Some(colors) = coloring
             && let Some(cell) = self.choose_cell(&candidates, &colors)
         {
-            let mut orbits = DisjointSets::new(self.columns.len());
+            let mut orbits = UnionFind::<usize>::new(self.columns.len());
             generators
                 .iter()
                 .flatten()
-                .for_each(|&(column, image)| orbits.merge_sets(column, image));
+                .for_each(|&(column, image)| _ = orbits.union(column, image));
             // Permutations between neighbors mostly fix the leader, so later leaders reuse them.
             for pair in cell.windows(2) {
-                if orbits.find_root(pair[0]) != orbits.find_root(pair[1])
+                if orbits.find_mut(pair[0]) != orbits.find_mut(pair[1])
                     && let Some(source) = search.individualize_column(colors.clone(), pair[0])
                     && let Some(target) = search.individualize_column(colors.clone(), pair[1])
                     && let Some(permutation) = search.find_automorphism(source, target)
                     && permutation.iter().all(|pair| !is_leader[pair.0])
                 {
-                    permutation
-                        .iter()
-                        .for_each(|&(column, image)| orbits.merge_sets(column, image));
+                    permutation.iter().for_each(|&(column, image)| _ = orbits.union(column, image));
                     generators.push(permutation);
                     search.remaining_work += std::mem::take(&mut extra_work);
                 }
             }
             let leader = cell[0];
             for &column in &cell[1..] {
-                if orbits.find_root(column) != orbits.find_root(leader) {
+                if orbits.find_mut(column) != orbits.find_mut(leader) {
                     continue;
                 } else if self.are_exclusive(leader, column) {
                     excluded.insert(column);

@@ -2,18 +2,16 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use shunter_model::{Problem, order_by_clusters};
+use shunter_model::Problem;
+use shunter_parallel::update_elements;
 use shunter_propagate::get_representation_error;
 
 use crate::{
     Mode,
-    activity::is_integer,
     number::{Decimal, Number, SplitSum},
     postsolve::Step,
 };
 
-/// A smaller problem fits into the cache in any order (`journal/presolve.md`).
-const MIN_REORDERED_NONZERO_COUNT: usize = 500_000;
 const MIN_FAR_SIDE_ERROR: f64 = 1e-9;
 const MIN_FAR_SIDE_RATIO: f64 = 16.0;
 
@@ -49,7 +47,7 @@ pub struct Column {
 
 impl Column {
     /// Copies `column` of `problem` with other bounds, which are rounded if it is integer.
-    fn new(
+    pub fn new(
         problem: &Problem,
         column: usize,
         (mut lower, mut upper): (f64, f64),
@@ -107,7 +105,7 @@ pub struct Row {
 }
 
 impl Row {
-    fn new(lower: f64, upper: f64) -> Self {
+    pub fn new(lower: f64, upper: f64) -> Self {
         Self { lower, upper, error: 0.0, length: 0, entries: Vec::new() }
     }
 
@@ -170,97 +168,21 @@ pub struct WorkingProblem<'a> {
     pub change_count: u64,
     /// Entries visited. All limits use this count, so that the result is deterministic.
     pub work: u64,
+    /// Each change from this `change_count` on extends the work limit. See `start_search`.
+    pub credit_start_count: u64,
     pub nonzero_count: u64,
-    stop: &'a AtomicBool,
+    pub stop: &'a AtomicBool,
 }
 
-impl<'a> WorkingProblem<'a> {
-    /// Copies the columns with `lower != upper` and the rows that contain one.
-    pub fn new(
-        problem: &Problem,
-        lower: &[f64],
-        upper: &[f64],
-        mode: Mode,
-        stop: &'a AtomicBool,
-    ) -> Outcome<Self> {
-        let mut objective_offset = SplitSum::default();
-        objective_offset.add_term(problem.objective_offset.into());
-        let mut offset_representation_error = get_representation_error(problem.objective_offset);
-        let mut fixed_activities = vec![Number::default(); problem.row_count()];
-        let mut row_lengths = vec![0u32; problem.row_count()];
-        let (mut original_columns, mut initial_values) = (Vec::new(), Vec::new());
-        let (column_order, row_order) = choose_order(problem, mode);
-        for column in column_order.into_iter().map(|column| column as usize) {
-            if !is_fixed(problem, column, lower[column], upper[column]) {
-                original_columns.push(column as u32);
-                problem.get_column(column).iter().for_each(|(row, _)| row_lengths[row] += 1);
-            } else if lower[column] != 0.0 {
-                initial_values.push((column as u32, lower[column]));
-                objective_offset.add_term(Number::from(lower[column]) * problem.objective[column]);
-                offset_representation_error +=
-                    lower[column].abs() * get_representation_error(problem.objective[column]);
-                for (row, value) in problem.get_column(column).iter() {
-                    fixed_activities[row] =
-                        fixed_activities[row] + Number::from(value) * lower[column];
-                }
-            }
-        }
-        let mut working_rows = vec![0u32; problem.row_count()];
-        let (mut rows, mut original_rows) = (Vec::new(), Vec::new());
-        for row in row_order.into_iter().map(|row| row as usize) {
-            let ((lower, upper), length) = (get_effective_sides(problem, row), row_lengths[row]);
-            let mut state = Row::new(lower, upper);
-            state.shift_sides(fixed_activities[row], fixed_activities[row]);
-            let Row { lower, upper, error, .. } = state;
-            if lower > upper + 2.0 * error || length == 0 && lower.max(-upper) > error {
-                return Err(Conflict(Some(row)));
-            } else if length > 0 {
-                working_rows[row] = rows.len() as u32;
-                original_rows.push(row as u32);
-                let entries = Vec::with_capacity(length as usize);
-                rows.push(Row { lower: lower.min(upper), length, entries, ..state });
-            }
-        }
-        let mut columns = Vec::with_capacity(original_columns.len());
-        for column in original_columns.iter().map(|&column| column as usize) {
-            let entries = problem.get_column(column).iter();
-            let mut entries: Vec<Entry> = entries.map(|(row, a)| (working_rows[row], a)).collect();
-            entries.sort_unstable_by_key(|entry| entry.0);
-            for &(row, value) in &entries {
-                rows[row as usize].entries.push((columns.len() as u32, value));
-            }
-            columns.push(Column::new(problem, column, (lower[column], upper[column]), entries)?);
-        }
-        Ok(Self {
-            mode,
-            initial_values,
-            is_column_active: vec![true; columns.len()],
-            is_column_dirty: vec![true; columns.len()],
-            is_row_dirty: vec![true; rows.len()],
-            is_row_active: vec![true; rows.len()],
-            nonzero_count: rows.iter().map(|row| u64::from(row.length)).sum(),
-            columns,
-            rows,
-            objective_offset,
-            offset_representation_error,
-            has_rounded_fixing: false,
-            original_columns,
-            original_rows,
-            steps: Vec::new(),
-            reasons: Vec::new(),
-            change_count: 0,
-            work: 0,
-            stop,
-        })
-    }
-
+impl WorkingProblem<'_> {
     /// Returns the value of `work` after `passes` passes over the matrix plus `base` entries.
     pub fn get_work_limit(&self, passes: u64, base: u64) -> u64 {
         self.work + passes * self.nonzero_count + base
     }
 
     pub fn should_stop(&self, work_limit: u64) -> bool {
-        self.work > work_limit || self.stop.load(Ordering::Relaxed)
+        self.work.saturating_sub(self.get_work_credit()) > work_limit
+            || self.stop.load(Ordering::Relaxed)
     }
 
     pub fn allows_dual_reductions(&self) -> bool {
@@ -298,14 +220,20 @@ impl<'a> WorkingProblem<'a> {
 
     /// Drops the entries of removed rows and columns.
     pub fn compact_entries(&mut self) {
-        for row in self.rows.iter_mut().filter(|row| row.entries.len() > row.length as usize) {
-            row.entries.retain(|entry| self.is_column_active[entry.0 as usize]);
-        }
-        for column in &mut self.columns {
+        update_elements(&mut self.rows, |_, row| {
+            if row.entries.len() > row.length as usize {
+                row.entries.retain(|entry| self.is_column_active[entry.0 as usize]);
+            }
+        });
+        update_elements(&mut self.columns, |_, column| {
             if column.entries.len() > column.length as usize {
                 column.entries.retain(|entry| self.is_row_active[entry.0 as usize]);
             }
-        }
+        });
+    }
+
+    pub fn count_active_nonzeros(&self) -> u64 {
+        self.rows.iter().map(|row| u64::from(row.length)).sum()
     }
 
     /// Appends a row that was derived from the row `source`.
@@ -391,32 +319,6 @@ impl<'a> WorkingProblem<'a> {
         set_entry(&mut column_state.entries, &mut column_state.length, row, value);
         (self.is_row_dirty[row], self.is_column_dirty[column]) = (true, true);
     }
-}
-
-/// Returns the order of the working columns and rows, which the reduced problem keeps.
-fn choose_order(problem: &Problem, mode: Mode) -> (Vec<u32>, Vec<u32>) {
-    if mode == Mode::Full && problem.nonzero_count() >= MIN_REORDERED_NONZERO_COUNT {
-        return order_by_clusters(problem);
-    }
-    ((0..problem.column_count() as u32).collect(), (0..problem.row_count() as u32).collect())
-}
-
-/// Rounds the sides of a row of integers, before any rounding error can blur them.
-fn get_effective_sides(problem: &Problem, row: usize) -> (f64, f64) {
-    let (lower, upper) = (problem.row_lower[row], problem.row_upper[row]);
-    let is_integral =
-        |(column, value): (usize, f64)| problem.is_integer[column] && is_integer(value);
-    let has_fraction = [lower, upper].into_iter().any(|side| side.is_finite() && !is_integer(side));
-    if has_fraction && problem.get_row(row).iter().all(is_integral) {
-        (lower.ceil(), upper.floor())
-    } else {
-        (lower, upper)
-    }
-}
-
-/// Returns whether the bounds fix `column` to a value that needs no further check.
-fn is_fixed(problem: &Problem, column: usize, lower: f64, upper: f64) -> bool {
-    lower == upper && lower.is_finite() && (!problem.is_integer[column] || is_integer(lower))
 }
 
 fn iterate_active(

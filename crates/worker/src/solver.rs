@@ -10,6 +10,7 @@ use std::{
 use bytes::Bytes;
 use shunter_ledger::{Conflict, StartOutcome};
 use shunter_model::{Array, DecodeError, Problem, decode_solution};
+use shunter_parallel::ThreadPool;
 use shunter_protocol::{MemberStatus, SingleThreadRun, Team};
 use shunter_search::{
     PoolConfig, PrepareOptions, Prepared, SearchPool, Settings, explain_conflict,
@@ -50,8 +51,9 @@ impl SearchBackend for SolverBackend {
             let model = Array::from_owner(model);
             let original = Problem::decode_blob(model.clone())?;
             let row_blocks = shunter_model::decode_row_blocks(model.clone())?;
-            let prepared =
-                prepare_with_blocks(&original, &row_blocks, &PrepareOptions { is_counting }, &stop);
+            let prepared = ThreadPool::for_nonzero_count(original.nonzero_count()).run_work(|| {
+                prepare_with_blocks(&original, &row_blocks, &PrepareOptions { is_counting }, &stop)
+            });
             Ok(match prepared.find_conflicting_rows(&stop) {
                 Some(rows) => {
                     let (message, rows) = explain_conflict("presolve", model, &rows);

@@ -1,9 +1,9 @@
 //! What the chain search knows about the rows before it has a point.
 
+use petgraph::unionfind::UnionFind;
 use rustc_hash::FxHashMap;
 use shunter_first_order::estimate_column_magnitudes;
 use shunter_model::Problem;
-use shunter_presolve::DisjointSets;
 
 use super::{point::Row, potentials::Network};
 
@@ -133,13 +133,13 @@ impl ChainStructure {
 /// The continuous columns that equations connect are integral together, as the locomotives that wait
 /// at a station are, or not at all, as a distance with integer data.
 fn find_integral_columns(problem: &Problem) -> Vec<bool> {
-    let (mut sets, mut row_votes) = (DisjointSets::new(problem.column_count()), Vec::new());
+    let (mut sets, mut row_votes) = (UnionFind::<usize>::new(problem.column_count()), Vec::new());
     for row in (0..problem.row_count()).filter(|&row| problem.is_narrow_row(row)) {
         let (entries, side) =
             (problem.get_row(row), problem.row_lower[row].midpoint(problem.row_upper[row]));
         let mut continuous = entries.iter().filter(|entry| !problem.is_integer[entry.0]);
         let Some((first, unit)) = continuous.next() else { continue };
-        continuous.clone().for_each(|(column, _)| sets.merge_sets(first, column));
+        continuous.clone().for_each(|(column, _)| _ = sets.union(first, column));
         let is_count = |&value: &f64| {
             let count = (value / unit).abs();
             count <= MAX_UNIT_COUNT && (count - count.round()).abs() < 1e-9
@@ -154,11 +154,10 @@ fn find_integral_columns(problem: &Problem) -> Vec<bool> {
     }
     let mut votes = FxHashMap::<_, i64>::default();
     for (column, vote) in row_votes {
-        *votes.entry(sets.find_root(column)).or_default() += vote;
+        *votes.entry(sets.find_mut(column)).or_default() += vote;
     }
     let is_integral = |column: usize| {
-        problem.is_integer[column]
-            || votes.get(&sets.find_root(column)).is_some_and(|&sum| sum >= 0)
+        problem.is_integer[column] || votes.get(&sets.find_mut(column)).is_some_and(|&sum| sum >= 0)
     };
     (0..problem.column_count()).map(is_integral).collect()
 }

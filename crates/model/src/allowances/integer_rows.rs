@@ -23,8 +23,9 @@ impl Problem {
                 self.round_upper_side(row, upper).unwrap_or(upper),
             )
         };
-        let (lower, upper): (Vec<_>, Vec<_>) = (0..self.row_count()).map(round_sides).unzip();
-        Self { row_lower: lower.into(), row_upper: upper.into(), ..self.clone() }
+        let [row_lower, row_upper] =
+            super::map_ranges(&self.row_lower, &self.row_upper, round_sides);
+        Self { row_lower, row_upper, ..self.clone() }
     }
 
     /// Returns the largest multiple of the coefficients' greatest common divisor up to `side`, if an

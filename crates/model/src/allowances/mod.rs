@@ -18,9 +18,10 @@ mod tests;
 
 use rule::AllowanceRule;
 pub use rule::MAX_ALLOWANCE;
+use shunter_parallel::{ThreadPool, filter_map_indices};
 pub use summary::AllowanceSummary;
 
-use crate::{Logic, Problem};
+use crate::{Array, Logic, Problem};
 
 /// The largest `feasibility_tolerance` that a user may give.
 pub const MAX_FEASIBILITY_TOLERANCE: f64 = 0.01;
@@ -43,25 +44,46 @@ pub fn apply_allowances(
 ) -> (Problem, Logic) {
     let enforced = logic.enforce_indicators(problem, |_| true);
     let rule = AllowanceRule::new(&enforced, logic, options);
-    let (mut row_lower, mut row_upper): (Vec<_>, Vec<_>) =
-        (0..problem.row_count()).map(|row| rule.widen_row(row)).unzip();
-    let (column_lower, column_upper): (Vec<_>, Vec<_>) =
-        (0..problem.column_count()).map(|column| rule.widen_column(column)).unzip();
+    let ([mut row_lower, mut row_upper], [column_lower, column_upper]) =
+        ThreadPool::for_nonzero_count(problem.nonzero_count()).run_work(|| {
+            (
+                map_ranges(&problem.row_lower, &problem.row_upper, |row| rule.widen_row(row)),
+                map_ranges(&problem.column_lower, &problem.column_upper, |column| {
+                    rule.widen_column(column)
+                }),
+            )
+        });
     let mut logic = logic.clone();
-    for indicator in &mut logic.indicators {
-        let row = indicator.row;
-        indicator.lower = std::mem::replace(&mut row_lower[row], problem.row_lower[row]);
-        indicator.upper = std::mem::replace(&mut row_upper[row], problem.row_upper[row]);
+    if !logic.indicators.is_empty() {
+        let (mut lower, mut upper) = (row_lower.to_vec(), row_upper.to_vec());
+        for indicator in &mut logic.indicators {
+            let row = indicator.row;
+            indicator.lower = std::mem::replace(&mut lower[row], problem.row_lower[row]);
+            indicator.upper = std::mem::replace(&mut upper[row], problem.row_upper[row]);
+        }
+        (row_lower, row_upper) = (lower.into(), upper.into());
     }
     for domain in &mut logic.semicontinuous {
         (domain.lower, domain.upper) = rule.widen_bounds(domain.column, domain.lower, domain.upper);
     }
-    let canonical = Problem {
-        row_lower: row_lower.into(),
-        row_upper: row_upper.into(),
-        column_lower: column_lower.into(),
-        column_upper: column_upper.into(),
-        ..problem.clone()
-    };
-    (canonical, logic)
+    (Problem { row_lower, row_upper, column_lower, column_upper, ..problem.clone() }, logic)
+}
+
+/// Returns the ranges that `compute_range` gives for each index. If none changes, they share the input's memory.
+fn map_ranges(
+    lower: &Array<f64>,
+    upper: &Array<f64>,
+    compute_range: impl Fn(usize) -> (f64, f64) + Sync,
+) -> [Array<f64>; 2] {
+    let changes = filter_map_indices(lower.len(), |index| {
+        let range = <[f64; 2]>::from(compute_range(index));
+        (range.map(f64::to_bits) != [lower[index], upper[index]].map(f64::to_bits))
+            .then_some((index, range))
+    });
+    if changes.is_empty() {
+        return [lower.clone(), upper.clone()];
+    }
+    let (mut lower, mut upper) = (lower.to_vec(), upper.to_vec());
+    changes.into_iter().for_each(|(index, range)| [lower[index], upper[index]] = range);
+    [lower.into(), upper.into()]
 }

@@ -1,6 +1,6 @@
 //! The table of allowances. `journal/canonical-model.md` has the measurements behind its constants.
 
-use std::{cell::OnceCell, collections::HashSet};
+use std::{collections::HashSet, sync::OnceLock};
 
 use super::{
     AllowanceOptions,
@@ -35,11 +35,11 @@ pub(super) struct AllowanceRule<'a> {
     fixed_values: Vec<Option<f64>>,
     /// By column: the class of a fixed continuous value, and otherwise `Short`.
     fixed_digits: Vec<Digits>,
-    components: OnceCell<Components>,
+    components: OnceLock<Components>,
     /// By column: the largest relative error of a capacity in its component.
-    capacity_errors: OnceCell<Vec<f64>>,
+    capacity_errors: OnceLock<Vec<f64>>,
     /// By column: 1 if its component has a violated row with only fixed columns, and otherwise 0.
-    fixed_row_violations: OnceCell<Vec<f64>>,
+    fixed_row_violations: OnceLock<Vec<f64>>,
 }
 
 impl<'a> AllowanceRule<'a> {
@@ -65,9 +65,9 @@ impl<'a> AllowanceRule<'a> {
             feasibility_tolerance: options.feasibility_tolerance,
             fixed_values,
             fixed_digits,
-            components: OnceCell::new(),
-            capacity_errors: OnceCell::new(),
-            fixed_row_violations: OnceCell::new(),
+            components: OnceLock::new(),
+            capacity_errors: OnceLock::new(),
+            fixed_row_violations: OnceLock::new(),
         }
     }
 
