@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use shunter_model::Problem;
 
 use crate::{
-    Mode,
+    Mode, Options,
     working::{Conflict, WorkingProblem},
 };
 
@@ -72,7 +72,8 @@ impl Explainer<'_> {
         let subsystem = self.problem.extract_subsystem(rows, self.lower, self.upper);
         self.work += 1000 + 10 * subsystem.nonzero_count() as u64;
         let (lower, upper) = (&subsystem.column_lower, &subsystem.column_upper);
-        let Ok(mut working) = WorkingProblem::new(&subsystem, lower, upper, Mode::Full, self.stop)
+        let Ok(mut working) =
+            WorkingProblem::new(&subsystem, lower, upper, &Options::new(Mode::Full), self.stop)
         else {
             return true;
         };

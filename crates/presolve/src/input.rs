@@ -7,7 +7,7 @@ use shunter_parallel::{get_thread_count, map_indices, map_items, run_both, split
 use shunter_propagate::get_representation_error;
 
 use crate::{
-    Literal, Mode,
+    Literal, Mode, Options,
     activity::is_integer,
     number::{Number, SplitSum},
     pair_cover::PairCover,
@@ -23,7 +23,7 @@ impl<'a> WorkingProblem<'a> {
         problem: &Problem,
         lower: &[f64],
         upper: &[f64],
-        mode: Mode,
+        &Options { mode, assumes_large_problem, .. }: &Options,
         stop: &'a AtomicBool,
     ) -> Outcome<Self> {
         let mut objective_offset = SplitSum::default();
@@ -34,6 +34,9 @@ impl<'a> WorkingProblem<'a> {
         let (mut original_columns, mut initial_values) = (Vec::new(), Vec::new());
         let create_cover = || match mode {
             Mode::Fast => PairCover::default(),
+            _ if assumes_large_problem => {
+                PairCover::with_min_pair_count(problem, (lower, upper), 0)
+            }
             _ => PairCover::new(problem, (lower, upper)),
         };
         let ((column_order, row_order), cover) =
@@ -98,6 +101,7 @@ impl<'a> WorkingProblem<'a> {
         fill_rows(&mut rows, &columns);
         Ok(Self {
             mode,
+            assumes_large_problem,
             initial_values,
             is_column_active: vec![true; columns.len()],
             is_column_dirty: vec![true; columns.len()],

@@ -81,11 +81,14 @@ pub struct Options {
     /// Whether a knapsack problem gets a last column `k` and a last row `sum(x) - k = 0`, so that the
     /// search can branch on the item count. Only the knapsack engines gain from it.
     pub add_cardinality_column: bool,
+    /// Applies the methods for large problems at any size, so that tests can compare them with enumeration.
+    /// It only slows a small problem down (`journal/parallel-presolve.md`).
+    pub assumes_large_problem: bool,
 }
 
 impl Options {
     pub fn new(mode: Mode) -> Self {
-        Self { mode, add_cardinality_column: false }
+        Self { mode, add_cardinality_column: false, assumes_large_problem: false }
     }
 }
 
@@ -159,7 +162,7 @@ fn reduce_problem(
     options: &Options,
     stop: &AtomicBool,
 ) -> Result<Presolved, Infeasible> {
-    let mut working = WorkingProblem::new(problem, lower, upper, options.mode, stop)
+    let mut working = WorkingProblem::new(problem, lower, upper, options, stop)
         .map_err(|conflict| Infeasible { rows: conflict.0.into_iter().collect() })?;
     let implications = working.run_reductions().map_err(|conflict| {
         let mut explainer = Explainer { problem, lower, upper, stop, work: 0 };

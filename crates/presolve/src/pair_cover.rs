@@ -58,7 +58,7 @@ impl PairCover {
         Self::with_min_pair_count(problem, bounds, MIN_PAIR_COUNT)
     }
 
-    fn with_min_pair_count(
+    pub fn with_min_pair_count(
         problem: &Problem,
         bounds: (&[f64], &[f64]),
         min_pair_count: usize,

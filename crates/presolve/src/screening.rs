@@ -17,7 +17,7 @@ const WORK_PER_CHANGE: u64 = 3000;
 
 impl WorkingProblem<'_> {
     pub fn is_screened(&self) -> bool {
-        self.nonzero_count >= MIN_SCREENED_NONZERO_COUNT
+        self.assumes_large_problem || self.nonzero_count >= MIN_SCREENED_NONZERO_COUNT
     }
 
     /// Returns the work limit of a search whose cost is not linear, as [`Self::get_work_limit`] does. On a

@@ -144,6 +144,7 @@ fn absorb_far_side_error(lower: Number, upper: Number) -> (Number, Number) {
 
 pub struct WorkingProblem<'a> {
     pub mode: Mode,
+    pub assumes_large_problem: bool,
     /// The nonzero values of the columns that the input bounds fix, by original index.
     pub initial_values: Vec<Entry>,
     pub columns: Vec<Column>,

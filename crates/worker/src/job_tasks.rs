@@ -110,6 +110,7 @@ pub(crate) async fn start_search<B: SearchBackend>(
         events,
     };
     let search = backend.start_search(setup).await;
+    tracing::debug!("started the search");
     search.iter().filter_map(Search::get_job).for_each(|job| job.set_committed_bound(bound));
     TaskResult::SearchStarted(search)
 }

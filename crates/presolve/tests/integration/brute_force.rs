@@ -41,12 +41,20 @@ fn generate_problems(allows_continuous: bool) -> impl Iterator<Item = (String, P
     })
 }
 
-fn run_presolve(problem: &Problem, mode: Mode) -> Result<Presolved, Infeasible> {
-    presolve(
-        problem,
-        &Options { mode, add_cardinality_column: mode != Mode::ColumnPreserving },
-        &AtomicBool::new(false),
-    )
+/// Returns each of `modes` with the methods for small problems, and with those for large ones.
+fn list_options<const N: usize>(modes: [Mode; N]) -> impl Iterator<Item = Options> {
+    modes.into_iter().flat_map(|mode| {
+        let add_cardinality_column = mode != Mode::ColumnPreserving;
+        [false, true].map(|assumes_large_problem| Options {
+            mode,
+            add_cardinality_column,
+            assumes_large_problem,
+        })
+    })
+}
+
+fn run_presolve(problem: &Problem, options: Options) -> Result<Presolved, Infeasible> {
+    presolve(problem, &options, &AtomicBool::new(false))
 }
 
 fn assert_close(actual: f64, expected: f64, label: &str) {
@@ -79,12 +87,14 @@ fn assert_consistent_with_point(presolved: &Presolved, values: &[f64], label: &s
     }
 }
 
-fn check_optimum(problem: &Problem, expected: &Answer, mode: Mode, label: &str) {
-    let presolved = match run_presolve(problem, mode) {
+fn check_optimum(problem: &Problem, expected: &Answer, options: Options, label: &str) {
+    let presolved = match run_presolve(problem, options) {
         Ok(presolved) => presolved,
         Err(Infeasible { rows }) => {
             assert_eq!(*expected, Answer::Infeasible, "{label}");
-            if mode == Mode::Full && problem.column_upper.iter().all(|bound| bound.is_finite()) {
+            if options.mode == Mode::Full
+                && problem.column_upper.iter().all(|bound| bound.is_finite())
+            {
                 assert_eq!(
                     solve_by_enumeration(&problem.extract_subsystem(
                         &rows,
@@ -135,8 +145,8 @@ fn check_optimum(problem: &Problem, expected: &Answer, mode: Mode, label: &str) 
 fn optimum_and_status_are_preserved() {
     for (label, problem) in generate_problems(true) {
         let expected = solve_by_enumeration(&problem);
-        for mode in [Mode::Full, Mode::Fast, Mode::ColumnPreserving] {
-            check_optimum(&problem, &expected, mode, &format!("{label}, {mode:?}"));
+        for options in list_options([Mode::Full, Mode::Fast, Mode::ColumnPreserving]) {
+            check_optimum(&problem, &expected, options, &format!("{label}, {options:?}"));
         }
     }
 }
@@ -185,7 +195,9 @@ fn inexact_scaling_does_not_change_the_optimum() {
             let (canonical, _) =
                 apply_allowances(&builder.build(), &Default::default(), &Default::default());
             let (expected, label) = (solve_by_enumeration(&canonical), format!("seed {seed}"));
-            check_optimum(&canonical, &expected, Mode::Full, &label);
+            for options in list_options([Mode::Full]) {
+                check_optimum(&canonical, &expected, options, &label);
+            }
         }
     }
 }
@@ -194,8 +206,8 @@ fn inexact_scaling_does_not_change_the_optimum() {
 fn feasible_points_are_mapped_one_to_one() {
     for (label, problem) in generate_problems(false) {
         let expected = enumerate_feasible_points(&problem);
-        for mode in [Mode::CountPreserving, Mode::ColumnPreserving] {
-            let Ok(presolved) = run_presolve(&problem, mode) else {
+        for options in list_options([Mode::CountPreserving, Mode::ColumnPreserving]) {
+            let Ok(presolved) = run_presolve(&problem, options) else {
                 assert!(expected.is_empty(), "{label}");
                 continue;
             };
@@ -212,7 +224,7 @@ fn feasible_points_are_mapped_one_to_one() {
                 actual.push(restored);
             }
             actual.sort_by(|first, second| first.partial_cmp(second).unwrap());
-            assert_eq!(actual, expected, "{label}, {mode:?}");
+            assert_eq!(actual, expected, "{label}, {options:?}");
         }
     }
 }
@@ -220,7 +232,7 @@ fn feasible_points_are_mapped_one_to_one() {
 #[test]
 fn every_reduced_point_postsolves_to_a_feasible_point() {
     for (label, problem) in generate_problems(false) {
-        let Ok(presolved) = run_presolve(&problem, Mode::Full) else { continue };
+        let Ok(presolved) = run_presolve(&problem, Options::new(Mode::Full)) else { continue };
         for values in enumerate_feasible_points(&presolved.problem) {
             let objective =
                 accept_solution(&problem, &mut presolved.postsolve.restore_solution(&values));

@@ -4,3 +4,4 @@ mod brute_force;
 mod common;
 mod cost_totals;
 mod reductions;
+mod threads;

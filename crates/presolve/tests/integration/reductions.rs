@@ -134,7 +134,7 @@ fn knapsack_gets_the_cardinality_column_last() {
     let problem = parse_problem(
         "min; -5 a - 6 b - 7 c - 9 d - 4 e; st; 11 a + 13 b + 17 c + 19 d + 10 e <= 41; binary; a b c d e",
     );
-    let options = Options { mode: Mode::Full, add_cardinality_column: true };
+    let options = Options { add_cardinality_column: true, ..Options::new(Mode::Full) };
     let presolved = presolve(&problem, &options, &AtomicBool::new(false)).unwrap();
     assert_eq!(presolved.cardinality_column, Some(5));
     assert_eq!(*presolved.problem.get_row(1).values, [1.0, 1.0, 1.0, 1.0, 1.0, -1.0]);
