@@ -12,8 +12,8 @@ use crate::{Array, BlobReader, BlobWriter, DecodeError, blob::AlignedBytes};
 
 const COMPRESSED_TAG: [u8; 8] = *b"SHZSTD01";
 const CHUNK_BYTES: usize = 1 << 20;
-/// A smaller blob reaches a disk in a few milliseconds.
-const MIN_COMPRESSED_BYTES: usize = 16 << 20;
+/// Compressing a smaller blob saves a job at most about 0.1 s.
+const MIN_COMPRESSED_BYTES: usize = 32 << 20;
 const COMPRESSION_LEVEL: i32 = 1;
 const BYTES_PER_NONZERO: usize = 24;
 
@@ -103,7 +103,7 @@ mod tests {
     fn create_large_problem(seed: usize) -> Problem {
         let mut builder = ProblemBuilder::default();
         (0..1000).for_each(|column| _ = builder.add_column((seed + column) as f64, 0.0, 1.0, true));
-        for row in 0..800 {
+        for row in 0..1500 {
             builder.add_row(
                 0.0,
                 9.0,

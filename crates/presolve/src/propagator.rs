@@ -1,9 +1,15 @@
 //! Incremental bound propagation on the unchanged working problem, for probing.
 
+use std::{borrow::Cow, sync::Arc};
+
 use shunter_parallel::map_indices;
 use shunter_propagate::{derive_bound, get_rounding_error_factor};
 
-use crate::{Literal, activity::BOUND_LIMIT, working::WorkingProblem};
+use crate::{
+    Literal,
+    activity::BOUND_LIMIT,
+    working::{Entry, WorkingProblem},
+};
 
 /// One propagation stops after this many bound changes of columns that are not fixed by them.
 const PARTIAL_CHANGE_LIMIT: usize = 1000;
@@ -48,6 +54,8 @@ pub struct Propagator<'a> {
     bounds: Vec<f64>,
     /// `2 * row` for the upper side, and `2 * row + 1` for the lower one.
     inequalities: Vec<Inequality>,
+    /// By signed column: its entries, or just those in a finite inequality if these are few.
+    occurrences: Arc<Vec<Cow<'a, [Entry]>>>,
     bound_trail: Vec<Bound>,
     slack_trail: Vec<(u32, f64)>,
     queue: Vec<u32>,
@@ -55,6 +63,12 @@ pub struct Propagator<'a> {
     /// The length of `bound_trail` after the rows of the first bound were propagated.
     direct_count: usize,
     pub work: u64,
+}
+
+/// Returns the side of the row of `entry` whose slack the signed column `index` uses.
+#[inline]
+fn find_inequality(index: usize, (row, coefficient): Entry) -> u32 {
+    2 * row + (u32::from(coefficient < 0.0) ^ (index % 2) as u32)
 }
 
 impl<'a> Propagator<'a> {
@@ -72,14 +86,26 @@ impl<'a> Propagator<'a> {
                 Inequality { slack, largest_term_range: activity.largest_term_range }
             })
         });
+        let inequalities = inequalities.into_flattened();
+        let occurrences = map_indices(2 * problem.columns.len(), |index| {
+            let entries = &problem.columns[index / 2].entries[..];
+            let used = entries.iter().copied().filter(|&entry| {
+                inequalities[find_inequality(index, entry) as usize].slack.is_finite()
+            });
+            match entries.len() > 16 && used.clone().nth(entries.len() / 8).is_none() {
+                true => used.collect(),
+                false => Cow::Borrowed(entries),
+            }
+        });
         Self {
             problem,
+            occurrences: Arc::new(occurrences),
             bounds: problem
                 .columns
                 .iter()
                 .flat_map(|column| [column.lower, -column.upper])
                 .collect(),
-            inequalities: inequalities.into_flattened(),
+            inequalities,
             bound_trail: Vec::new(),
             slack_trail: Vec::new(),
             queue: Vec::new(),
@@ -161,11 +187,9 @@ impl<'a> Propagator<'a> {
     fn raise_bound(&mut self, Bound { index, value }: Bound) -> bool {
         let old_value = std::mem::replace(&mut self.bounds[index], value);
         self.bound_trail.push(Bound { index, value: old_value });
-        let entries = &self.problem.columns[index / 2].entries;
         self.work += 2;
-        for &(row, coefficient) in entries {
-            let (inequality, weight) =
-                (2 * row + (u32::from(coefficient < 0.0) ^ (index % 2) as u32), coefficient.abs());
+        for &entry in self.occurrences[index].iter() {
+            let (inequality, weight) = (find_inequality(index, entry), entry.1.abs());
             let state = &mut self.inequalities[inequality as usize];
             if state.slack == f64::INFINITY {
                 continue;
