@@ -3,9 +3,9 @@
 //! General integer columns that share short inequalities form one group, such as the locomotives of
 //! all types on an arc. Each binary column is a group of its own.
 
+use petgraph::unionfind::UnionFind;
 use rustc_hash::FxHashMap;
 use shunter_model::Problem;
-use shunter_presolve::DisjointSets;
 
 use super::{ColumnRole, Lists, Stocks, stocks::is_binary};
 use crate::{Relaxation, Threads};
@@ -123,19 +123,19 @@ impl Groups {
                 .filter(|(count, _)| (2..=MAX_COLUMN_COUNT).contains(count)),
         );
         tying_rows.sort_unstable();
-        let (mut sets, mut sizes) = (DisjointSets::new(column_count), vec![1; column_count]);
+        let (mut sets, mut sizes) = (UnionFind::<usize>::new(column_count), vec![1; column_count]);
         for (_, row) in tying_rows {
-            let roots = collect_distinct(list_general(row).map(|column| sets.find_root(column)));
+            let roots = collect_distinct(list_general(row).map(|column| sets.find_mut(column)));
             let size = roots.iter().map(|&root| sizes[root]).sum();
             if size <= MAX_COLUMN_COUNT {
-                roots.iter().for_each(|&root| sets.merge_sets(roots[0], root));
-                sizes[roots[0]] = size;
+                roots.iter().for_each(|&root| _ = sets.union(roots[0], root));
+                sizes[sets.find_mut(roots[0])] = size;
             }
         }
         let (mut group_indices, mut is_binary_group) = (vec![NO_GROUP; column_count], Vec::new());
         let free_columns = (0..column_count).filter(|&column| ranges[column] > 0);
         for column in free_columns.clone() {
-            let root = sets.find_root(column);
+            let root = sets.find_mut(column);
             if root == column {
                 group_indices[root] = is_binary_group.len() as u32;
                 is_binary_group.push(is_binary(problem, column));

@@ -1,7 +1,7 @@
 //! Stock chains: equations that pass an integer stock on, such as the locomotives at one station.
 
+use petgraph::unionfind::UnionFind;
 use shunter_model::Problem;
-use shunter_presolve::DisjointSets;
 
 /// A longer row limits a resource of the whole model.
 pub const MAX_LOCAL_LENGTH: usize = 64;
@@ -44,7 +44,7 @@ type Ends = [End; 2];
 struct PathCover {
     /// By row and sign: the stock column, and its other end.
     ports: Vec<[Option<(usize, End)>; 2]>,
-    sets: DisjointSets,
+    sets: UnionFind<usize>,
 }
 
 impl PathCover {
@@ -52,7 +52,7 @@ impl PathCover {
         if [first, second].iter().all(|&(row, sign)| self.ports[row][usize::from(sign)].is_none()) {
             self.ports[first.0][usize::from(first.1)] = Some((column, second));
             self.ports[second.0][usize::from(second.1)] = Some((column, first));
-            self.sets.merge_sets(first.0, second.0);
+            self.sets.union(first.0, second.0);
         }
     }
 
@@ -172,7 +172,7 @@ fn find_chains(problem: &Problem, is_integral: &[bool]) -> Vec<StockChain> {
     columns.sort_by_key(|&column| problem.objective[column].abs().to_bits());
     let mut cover = PathCover {
         ports: vec![[None; 2]; problem.row_count()],
-        sets: DisjointSets::new(problem.row_count()),
+        sets: UnionFind::<usize>::new(problem.row_count()),
     };
     let is_admitted = |column| problem.get_column(column).iter().all(|(row, _)| admits_stock[row]);
     // The stock at the end of the period carries the cost of a vehicle and is part of a fleet row. So
@@ -189,7 +189,7 @@ fn find_chains(problem: &Problem, is_integral: &[bool]) -> Vec<StockChain> {
         for &column in columns.iter().filter(|&&column| problem.get_column(column).len() <= 4) {
             for (index, first) in list_ends(column).enumerate() {
                 for second in list_ends(column).take(index) {
-                    if cover.sets.find_root(first.0) == cover.sets.find_root(second.0) {
+                    if cover.sets.find_mut(first.0) == cover.sets.find_mut(second.0) {
                         cover.add_column(column, [first, second]);
                     }
                 }
