@@ -10,6 +10,9 @@ const WARM_UP_SHARE: f64 = 0.1;
 /// The sum of the reinforcement rates up to a progress of 1 is a third of this.
 const REINFORCEMENT: f64 = 3.0;
 const COUPLING: f32 = 1.0;
+/// From this progress on, the coupling rises at this rate, which removes the last conflicts.
+const GROWTH_PROGRESS: f64 = 1.0;
+const COUPLING_GROWTH: f64 = 0.1;
 const STEP: f32 = 0.7;
 const MAX_REINFORCED_BELIEF: f32 = 1.5;
 const DECAY: f64 = 0.0;
@@ -77,7 +80,8 @@ impl Dive {
             }
             let sweep = Sweep {
                 temperature: (self.settings.temperature * graph.cost_scale) as f32,
-                coupling: COUPLING,
+                coupling: COUPLING
+                    + (COUPLING_GROWTH * (progress - GROWTH_PROGRESS)).max(0.0) as f32,
                 step: STEP,
                 reinforcement: (REINFORCEMENT * progress.powi(2) / sweep_count) as f32,
                 cap: MAX_REINFORCED_BELIEF,

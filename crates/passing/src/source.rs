@@ -18,7 +18,7 @@ const MIN_MEAN_NODE_COUNT: usize = 8;
 const BYTES_PER_COLUMN: u64 = 1500;
 const COLUMNS_PER_THREAD: usize = 4000;
 const FIRST_SWEEP_COUNT: usize = 300;
-const TEMPERATURES: [f64; 4] = [0.05, 0.09, 0.035, 0.065];
+const TEMPERATURES: [f64; 4] = [0.1, 0.05, 0.15, 0.07];
 /// The share of the threads for the first dive, and for one after a competitive dive.
 const SHARES: [f32; 2] = [0.75, 0.5];
 /// A dive is competitive if it is at most this share of the gap above the incumbent.
@@ -132,10 +132,12 @@ impl TaskSource for PassingSource {
         let is_competitive = (self.job.get_incumbent()).is_none_or(|best| {
             point.score - best.objective <= MAX_GAP_SHARE * (best.objective - bound)
         });
-        let pause =
-            if is_competitive { Duration::ZERO } else { PAUSE_FACTOR * started_at.elapsed() };
+        // Until a repair or another method gives the first solution, those need the threads.
+        let is_useful =
+            is_competitive && (point.violation_count == 0 || self.job.get_incumbent().is_some());
+        let pause = if is_useful { Duration::ZERO } else { PAUSE_FACTOR * started_at.elapsed() };
         *self.next_task.lock() =
-            Some((Instant::now() + pause, if is_competitive { SHARES[1] } else { 0.0 }));
+            Some((Instant::now() + pause, if is_useful { SHARES[1] } else { 0.0 }));
         if is_competitive {
             self.submit_point(context, point);
         }
