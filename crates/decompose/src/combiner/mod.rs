@@ -112,7 +112,8 @@ impl Combiner {
         (snapshot, certificate): (Snapshot, Option<Arc<CertificateTerms>>),
         seed: u64,
     ) -> Option<Self> {
-        let Snapshot { centre, points, pricing, bounding, budget } = snapshot;
+        let Snapshot { centre, points, pricing, mut bounding, budget } = snapshot;
+        bounding.evaluation.release_all_targets();
         let evaluation = &bounding.evaluation;
         let link_counts = [centre.len(), evaluation.multipliers.len()];
         if link_counts != [structure.links.len(); 2]

@@ -182,27 +182,22 @@ fn cuts_of_hard_blocks_keep_the_optimum_despite_faults() {
 }
 
 #[test]
-fn combiner_continues_from_a_state_that_is_behind_its_own_bound() {
+fn new_combiner_continues_a_saved_block_tree() {
     let shape = Shape { block_count: 1, block_row_count: 80, block_column_count: 44, ..UNLINKED };
     let (problem, partition) = generate_block_model(shape, 3);
-    let optimum = find_optimum(&problem);
-    let mut cluster = Cluster::new(&problem, partition, 2, 3);
-    cluster.findings.work_rate = 50_000.0;
-    cluster.run_until(|cluster| cluster.findings.bound.get().is_finite());
-    // The publication interval passes without progress, so the state has one of the first bounds.
+    let mut cluster = Cluster::new(&problem, partition, 1, 3);
+    (cluster.is_audited, cluster.findings.work_rate) = (true, 50_000.0);
+    cluster.run_until(|cluster| {
+        let payload = cluster.findings.certificate.take();
+        let certificate = read_certificate(&payload, &problem, presolve_proof);
+        certificate.into_iter().any(|certificate| certificate.blocks[0].tree.is_some())
+    });
+    // After the publication interval, the next step saves that tree.
     std::thread::sleep(std::time::Duration::from_secs(8));
-    cluster
-        .run_until(|cluster| cluster.state.as_ref().is_some_and(|state| state.bound.is_finite()));
-    let state = cluster.state.clone().unwrap();
-    cluster.run_until(|cluster| cluster.findings.bound.get() > 0.5 * (state.bound + optimum));
+    cluster.state = None;
+    cluster.run_until(|cluster| cluster.state.is_some());
     assert!(!is_proven_optimal(&cluster));
-    cluster.state = Some(state);
     cluster.restart_processes(2);
-    // The combiner rates its bound before its first tasks can catch up.
-    for _ in 0..3 {
-        cluster.run_step();
-        std::thread::sleep(std::time::Duration::from_millis(250));
-    }
     cluster.run_until(is_proven_optimal);
 }
 
