@@ -136,7 +136,7 @@ impl Groups {
         let free_columns = (0..column_count).filter(|&column| ranges[column] > 0);
         for column in free_columns.clone() {
             let root = sets.find_mut(column);
-            if root == column {
+            if group_indices[root] == NO_GROUP {
                 group_indices[root] = is_binary_group.len() as u32;
                 is_binary_group.push(is_binary(problem, column));
             }
