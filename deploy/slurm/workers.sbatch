@@ -1,10 +1,13 @@
 #!/usr/bin/env bash
 # Adds one worker per allocated node to a running cluster:
 #
-#     sbatch --nodes=100 --time=04:00:00 deploy/slurm/workers.sbatch /shared/shunter/cluster.toml
+#     sbatch --array=1-100 --time=04:00:00 deploy/slurm/workers.sbatch /shared/shunter/cluster.toml
 #
 # The workers leave when the cluster has had no job for two minutes. At the time limit or at
-# preemption, SIGTERM makes them commit their open nodes. A failed node does not stop the others.
+# preemption, SIGTERM makes them commit their open nodes.
+#
+# In a job array, a failed node stops no other, and its job is requeued. With --nodes=100 instead, the
+# loss of the first node ends all workers, and the allocation stays idle until it is cancelled.
 #
 #SBATCH --job-name=shunter-workers
 #SBATCH --ntasks-per-node=1

@@ -38,7 +38,7 @@ pub(crate) fn get_free_bytes(directory: &Path) -> io::Result<u64> {
     if usage.f_blocks == 0 {
         return Err(io::Error::other("the file system reports no size"));
     }
-    let is_root = fs::metadata(directory)?.uid() == 0;
+    let is_root = rustix::process::geteuid().is_root();
     let block_count = if is_root { usage.f_bfree } else { usage.f_bavail };
     Ok(block_count.saturating_mul(usage.f_frsize))
 }
