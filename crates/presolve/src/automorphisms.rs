@@ -9,14 +9,14 @@ use crate::working::WorkingProblem;
 pub type Coloring = Vec<u64>;
 
 /// The finalizer of SplitMix64. Sums of its values identify multisets.
-fn mix_bits(first: u64, second: u64) -> u64 {
+pub fn mix_bits(first: u64, second: u64) -> u64 {
     let mut bits = (first.rotate_left(29) ^ second).wrapping_add(0x9e37_79b9_7f4a_7c15);
     bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     bits ^ bits >> 31
 }
 
-fn hash_numbers(numbers: impl IntoIterator<Item = f64>) -> u64 {
+pub fn hash_numbers(numbers: impl IntoIterator<Item = f64>) -> u64 {
     numbers.into_iter().fold(0, |hash, number| mix_bits(hash, (number + 0.0).to_bits()))
 }
 
@@ -24,6 +24,14 @@ fn sort_by_color(columns: impl Iterator<Item = usize>, colors: &Coloring) -> Vec
     let mut sorted: Vec<_> = columns.map(|column| (colors[column], column)).collect();
     sorted.sort_unstable();
     sorted
+}
+
+impl WorkingProblem<'_> {
+    /// Returns what an automorphism must keep of `column`, apart from its entries.
+    pub fn get_attributes(&self, column: usize) -> [f64; 4] {
+        let state = &self.columns[column];
+        [state.cost, state.lower, state.upper, f64::from(state.kind as u8)]
+    }
 }
 
 pub struct AutomorphismSearch<'a> {
@@ -59,15 +67,10 @@ impl<'a> AutomorphismSearch<'a> {
         })
     }
 
-    fn get_attributes(&self, column: usize) -> [f64; 4] {
-        let state = &self.problem.columns[column];
-        [state.cost, state.lower, state.upper, f64::from(state.kind as u8)]
-    }
-
     pub fn create_coloring(&mut self) -> Option<Coloring> {
         self.refine_colors(
             (0..self.problem.columns.len())
-                .map(|column| hash_numbers(self.get_attributes(column)))
+                .map(|column| hash_numbers(self.problem.get_attributes(column)))
                 .collect(),
         )
     }
@@ -153,12 +156,10 @@ impl<'a> AutomorphismSearch<'a> {
                 },
             )
         };
-        pairs
-            .iter()
-            .all(|&(column, image)| self.get_attributes(column) == self.get_attributes(image))
-            && self.rows.iter().all(|&row| {
-                self.problem.iterate_row(row).all(|entry| images[entry.0] == entry.0)
-                    || has_image(row)
-            })
+        pairs.iter().all(|&(column, image)| {
+            self.problem.get_attributes(column) == self.problem.get_attributes(image)
+        }) && self.rows.iter().all(|&row| {
+            self.problem.iterate_row(row).all(|entry| images[entry.0] == entry.0) || has_image(row)
+        })
     }
 }

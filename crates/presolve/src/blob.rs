@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shunter_model::{Array, BlobReader, BlobWriter, DecodeError, Problem, compress_blob};
+use shunter_model::{Array, BlobReader, BlobWriter, DecodeError, Problem};
 
 use crate::Presolved;
 
@@ -38,7 +38,7 @@ impl PresolveOutcome {
                 writer.write_optional_list(&presolved.row_blocks);
             }
         }
-        compress_blob(writer.into_bytes())
+        writer.into_bytes()
     }
 
     /// The arrays of the problem share the memory of `bytes`, which may be a mapped file.

@@ -38,7 +38,7 @@ impl Extender<'_> {
 
 impl WorkingProblem<'_> {
     /// Returns the literals if `sign * a x <= side` says exactly that at most one of them is true.
-    fn get_clique_literals(&self, row: usize, sign: f64) -> Option<Vec<Literal>> {
+    pub fn get_clique_literals(&self, row: usize, sign: f64) -> Option<Vec<Literal>> {
         let mut side = self.rows[row].get_side(sign);
         if !(1.0 - f64::from(self.rows[row].length)..=1.0).contains(&side) {
             return None;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use shunter_model::Problem;
+use shunter_model::{Problem, SparseVector};
 use shunter_parallel::{get_thread_count, map_items, split_by_nonzeros};
 
 use crate::activity::Sum;
@@ -203,6 +203,11 @@ fn extract_row_cliques(problem: &Problem, rows: Range<usize>) -> Vec<Vec<Literal
             if side.is_infinite() {
                 continue;
             }
+            // In a long clause or covering row, the first few terms already leave room for any two.
+            let entries = problem.get_row(row);
+            if entries.len() > 8 && has_room_for_two(problem, entries, sign, side) {
+                continue;
+            }
             weights.clear();
             let mut slack = Sum::from(side);
             for (column, value) in problem.get_row(row).iter() {
@@ -220,6 +225,21 @@ fn extract_row_cliques(problem: &Problem, rows: Range<usize>) -> Vec<Vec<Literal
         }
     }
     cliques
+}
+
+/// Returns whether the first terms of a side with unit coefficients leave a slack of 2.
+fn has_room_for_two(problem: &Problem, entries: SparseVector, sign: f64, side: f64) -> bool {
+    let get_room = |(column, value): (usize, f64)| {
+        -sign
+            * value
+            * if sign * value > 0.0 {
+                problem.column_lower[column]
+            } else {
+                problem.column_upper[column]
+            }
+    };
+    side + entries.iter().take(8).map(get_room).sum::<f64>() >= 2.0
+        && entries.values.iter().fold(true, |all, value| all & (value.abs() == 1.0))
 }
 
 fn extract_knapsack_cliques(

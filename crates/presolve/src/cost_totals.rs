@@ -71,6 +71,9 @@ fn list_candidates(problem: &Problem) -> Vec<(usize, usize)> {
             .filter_map(move |column| Some((column, find_long_row(column, Some(row))?)))
     };
     let mut candidates = Vec::new();
+    if !(0..problem.row_count()).any(|row| is_long(&row)) {
+        return candidates;
+    }
     let has_cost = |&column: &usize| problem.objective[column] != 0.0;
     for column in (0..problem.column_count()).filter(has_cost).filter(can_be_total) {
         let is_short = |&row: &usize| problem.get_row(row).len() <= MAX_TOTAL_COUNT;

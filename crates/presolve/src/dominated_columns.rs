@@ -37,11 +37,16 @@ struct Search {
 
 impl WorkingProblem<'_> {
     /// Returns the signature of `column`, and the hash of its entries in two-sided rows if it has any.
-    fn compute_signature(&self, column: usize) -> (Signature, Option<u64>) {
+    fn compute_signature(
+        &self,
+        column: usize,
+        finite_sides: &[[bool; 2]],
+    ) -> (Signature, Option<u64>) {
         let mut signature = Signature { cost: self.columns[column].cost, ..Default::default() };
         let (mut hasher, mut has_two_sided_row) = (FxHasher::default(), false);
         for (row, value) in self.iterate_column(column) {
-            let locks = [1.0, -1.0].map(|direction| self.is_locked_by(row, value, direction));
+            let locks =
+                [value > 0.0, value < 0.0].map(|is_upper| finite_sides[row][usize::from(is_upper)]);
             signature.up_locks |= u64::from(locks[0]) << (row % 64);
             signature.down_locks |= u64::from(locks[1]) << (row % 64);
             if locks == [true, true] {
@@ -53,7 +58,12 @@ impl WorkingProblem<'_> {
     }
 
     pub fn fix_dominated_columns(&mut self, work_limit: u64) {
-        let results = map_indices(self.columns.len(), |column| self.compute_signature(column));
+        // Unlike the rows, this fits into the cache.
+        let finite_sides = map_indices(self.rows.len(), |row| {
+            [self.rows[row].lower, self.rows[row].upper].map(f64::is_finite)
+        });
+        let results =
+            map_indices(self.columns.len(), |column| self.compute_signature(column, &finite_sides));
         let (mut hashes, mut inequality_columns) = (Vec::new(), Vec::new());
         for column in self.list_active_columns() {
             match results[column].1 {
@@ -81,7 +91,7 @@ impl WorkingProblem<'_> {
     fn scan_inequality_columns(&mut self, columns: &[usize], search: &mut Search) {
         let scans = map_indices(columns.len(), |index| {
             let column = columns[index];
-            let is_worse = self.is_locked(column, -1.0);
+            let is_worse = search.signatures[column].down_locks != 0;
             let direction = if is_worse { -1.0 } else { 1.0 };
             let locks = self
                 .iterate_column(column)

@@ -26,6 +26,7 @@ mod dominated_columns;
 mod dominated_rows;
 mod dual_substitution;
 mod explanation;
+mod identical_parts;
 mod implied_integers;
 mod input;
 mod lattice;

@@ -11,10 +11,13 @@ use crate::{CliqueTable, Literal};
 
 /// The general merging of cliques has the time for fewer pairs, and lets other reductions see them first.
 const MIN_PAIR_COUNT: usize = 20_000;
-/// Adjacency entries that a component may visit for each that it has.
+/// The lookups that a component may make for each of its adjacency entries.
 const WORK_PER_ENTRY: usize = 500;
-/// A binary search of one neighbor costs as much as a scan of this many.
-const SEARCH_COST: usize = 16;
+/// The cost of a binary search for one neighbor, in lookups of a matrix.
+const SEARCH_COST: usize = 4;
+/// A component gets a matrix of positions if that has at most this many elements for each edge.
+const MAX_MATRIX_RATIO: usize = 100;
+const NO_POSITION: u16 = u16::MAX;
 /// A clique has at most this many literals for each pair that it is the first to cover.
 const MAX_LITERALS_PER_PAIR: usize = 4;
 
@@ -94,7 +97,7 @@ impl PairCover {
             }
         }
         let covers = map_items(components, |(members, edges)| {
-            let (cliques, replaced_rows) = Graph::new(members.len(), &edges).cover_edges();
+            let (cliques, replaced_rows) = Graph::new(members.len(), &edges).cover_edges(&edges);
             let get_literal = |vertex: u32| members[vertex as usize].1;
             let convert_clique = |(row, vertices): Clique| {
                 (row, Vec::from_iter(vertices.into_iter().map(get_literal)))
@@ -126,11 +129,10 @@ struct Neighbor {
 
 /// A connected component of the conflicts.
 struct Graph {
-    /// Ascending. A pair that several rows state has an entry for each.
+    /// Strictly ascending.
     neighbors: Vec<Vec<Neighbor>>,
-    /// Scratch space by vertex. Values below `stamp` are stale.
-    marks: Vec<u64>,
-    stamp: u64,
+    /// By pair of vertices: the position of one among the neighbors of the other. Empty in a sparse graph.
+    positions: Vec<u16>,
     work: usize,
 }
 
@@ -143,12 +145,26 @@ impl Graph {
             neighbors[first as usize].push(Neighbor { vertex: second, row, is_covered: false });
             neighbors[second as usize].push(Neighbor { vertex: first, row, is_covered: false });
         }
-        update_elements(&mut neighbors, |_, list| list.sort_by_key(|neighbor| neighbor.vertex));
-        Self { neighbors, marks: vec![0; vertex_count], stamp: 0, work: 0 }
+        update_elements(&mut neighbors, |_, list| {
+            list.sort_by_key(|neighbor| neighbor.vertex);
+            list.dedup_by_key(|neighbor| neighbor.vertex);
+        });
+        let mut positions = Vec::new();
+        if vertex_count.pow(2) <= MAX_MATRIX_RATIO * edges.len()
+            && neighbors.iter().all(|list| list.len() < NO_POSITION.into())
+        {
+            positions = vec![NO_POSITION; vertex_count.pow(2)];
+            for (list, positions) in neighbors.iter().zip(positions.chunks_mut(vertex_count)) {
+                for (position, neighbor) in list.iter().enumerate() {
+                    positions[neighbor.vertex as usize] = position as u16;
+                }
+            }
+        }
+        Self { neighbors, positions, work: 0 }
     }
 
     /// Returns cliques of three or more vertices, and the rows that they imply.
-    fn cover_edges(mut self) -> (Vec<Clique>, Vec<u32>) {
+    fn cover_edges(mut self, edges: &[([u32; 2], u32)]) -> (Vec<Clique>, Vec<u32>) {
         let work_limit = WORK_PER_ENTRY * self.neighbors.iter().map(Vec::len).sum::<usize>();
         // The cliques of a vertex with few neighbors are in every cover.
         let mut order = Vec::from_iter(0..self.neighbors.len());
@@ -166,8 +182,11 @@ impl Graph {
                 }
             }
         }
-        let covered = self.neighbors.iter().flatten().filter(|neighbor| neighbor.is_covered);
-        (cliques, covered.map(|neighbor| neighbor.row).collect())
+        let is_covered = |&&([first, second], _): &&([u32; 2], u32)| {
+            let position = self.find_position(first as usize, second);
+            position.is_some_and(|position| self.neighbors[first as usize][position].is_covered)
+        };
+        (cliques, edges.iter().filter(is_covered).map(|edge| edge.1).collect())
     }
 
     /// Extends an edge, each time by the common neighbor that covers the most new edges.
@@ -189,57 +208,46 @@ impl Graph {
         clique
     }
 
+    /// Returns the position of `other` among the neighbors of `vertex`.
+    #[inline]
+    fn find_position(&self, vertex: usize, other: u32) -> Option<usize> {
+        if let Some(&position) = self.positions.get(vertex * self.neighbors.len() + other as usize)
+        {
+            return (position != NO_POSITION).then_some(position.into());
+        }
+        let position = self.neighbors[vertex].partition_point(|neighbor| neighbor.vertex < other);
+        (self.neighbors[vertex].get(position)?.vertex == other).then_some(position)
+    }
+
+    fn count_lookups(&mut self, count: usize) {
+        self.work += if self.positions.is_empty() { SEARCH_COST * count } else { count };
+    }
+
     fn retain_neighbors(&mut self, vertex: usize, candidates: &mut Vec<(u32, u32)>) {
-        self.stamp += 2;
-        let vertices = candidates.iter().map(|candidate| candidate.0);
-        self.work += visit_neighbors(&mut self.neighbors[vertex], vertices, |neighbor| {
-            self.marks[neighbor.vertex as usize] = self.stamp + u64::from(!neighbor.is_covered);
-        });
+        self.count_lookups(candidates.len());
+        // Unlike `retain`, this loop has no unpredictable branch.
         let mut count = 0;
-        for position in 0..candidates.len() {
-            let (candidate, gain) = candidates[position];
-            let mark = self.marks[candidate as usize];
-            candidates[count] = (candidate, gain + (mark % 2) as u32);
-            count += usize::from(mark >= self.stamp);
+        for index in 0..candidates.len() {
+            candidates[count] = candidates[index];
+            count += usize::from(self.find_position(vertex, candidates[index].0).is_some());
         }
         candidates.truncate(count);
+        for (candidate, gain) in candidates {
+            let position = self.find_position(vertex, *candidate).expect("it was retained");
+            *gain += u32::from(!self.neighbors[vertex][position].is_covered);
+        }
     }
 
     fn mark_covered(&mut self, clique: &[u32]) {
-        self.stamp += 2;
-        clique.iter().for_each(|&vertex| self.marks[vertex as usize] = self.stamp);
-        for &vertex in clique {
-            self.work += visit_neighbors(
-                &mut self.neighbors[vertex as usize],
-                clique.iter().copied(),
-                |neighbor| {
-                    neighbor.is_covered |= self.marks[neighbor.vertex as usize] == self.stamp;
-                },
-            );
+        self.count_lookups(clique.len().pow(2));
+        for vertex in clique.iter().map(|&vertex| vertex as usize) {
+            for &other in clique {
+                if let Some(position) = self.find_position(vertex, other) {
+                    self.neighbors[vertex][position].is_covered = true;
+                }
+            }
         }
     }
-}
-
-/// Visits at least those of `neighbors` that are among `vertices`, and returns the work.
-#[inline]
-fn visit_neighbors(
-    neighbors: &mut [Neighbor],
-    vertices: impl ExactSizeIterator<Item = u32>,
-    mut visit: impl FnMut(&mut Neighbor),
-) -> usize {
-    let search_work = SEARCH_COST * vertices.len();
-    if neighbors.len() <= search_work {
-        neighbors.iter_mut().for_each(visit);
-        return neighbors.len() + vertices.len();
-    }
-    for vertex in vertices {
-        let start = neighbors.partition_point(|neighbor| neighbor.vertex < vertex);
-        neighbors[start..]
-            .iter_mut()
-            .take_while(|neighbor| neighbor.vertex == vertex)
-            .for_each(&mut visit);
-    }
-    search_work
 }
 
 #[cfg(test)]

@@ -36,6 +36,9 @@ const TOTAL_WORK_LIMIT: u64 = 40_000_000;
 /// The work that the probes of a screened problem earn with each bound or equivalence.
 const WORK_PER_FIXING: u64 = 30_000;
 
+/// Each holds 34 bytes for a row and 16 for a column.
+const MAX_PROPAGATOR_COUNT: usize = 8;
+
 /// Longer rows are rarely redundant in a probe.
 const STRENGTHENED_ROW_LENGTH_LIMIT: u32 = 50;
 /// Relative to the coefficient, a smaller slack is not worth a change.
@@ -95,10 +98,12 @@ impl WorkingProblem<'_> {
             return Ok(());
         }
         // Columns in many short rows imply the most for the least work.
+        let row_scores =
+            map_indices(self.rows.len(), |row| (1000 / self.rows[row].length.max(1)) as u16);
         let mut keys = map_indices(candidates.len(), |index| {
             let column = candidates[index];
             let score: u32 =
-                self.iterate_column(column).map(|(row, _)| 1000 / self.rows[row].length).sum();
+                self.iterate_column(column).map(|(row, _)| u32::from(row_scores[row])).sum();
             (state.probe_counts[column], u32::MAX - score, column as u32)
         });
         sort_unstable(&mut keys);
@@ -139,9 +144,10 @@ impl WorkingProblem<'_> {
     ) -> Outcome<(Findings, Vec<(f64, f64)>)> {
         // All have the same bounds between two batches.
         let mut propagators = vec![Propagator::new(self)];
-        propagators.extend(map_items(1..self.get_batch_size(get_thread_count()), |_| {
-            propagators[0].clone()
-        }));
+        propagators.extend(map_items(
+            1..self.get_batch_size(get_thread_count().min(MAX_PROPAGATOR_COUNT)),
+            |_| propagators[0].clone(),
+        ));
         let (mut total, mut work_limit, mut batch_size) = (Findings::default(), budget, 1);
         while candidates.len() > 0
             && total.work <= work_limit.min(max_work)

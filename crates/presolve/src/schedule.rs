@@ -81,9 +81,14 @@ impl WorkingProblem<'_> {
             if self.steps.len() > first_step {
                 self.propagate_changes()?;
             }
-            if self.break_symmetry() {
+            self.log_step("rays");
+            let has_fixed_columns = self.break_symmetry();
+            self.log_step("symmetry");
+            if has_fixed_columns {
                 self.propagate_changes()?;
-                self.run_rounds(&mut probing)?;
+                if !self.is_screened() {
+                    self.run_rounds(&mut probing)?;
+                }
             }
         }
         Ok(probing.implications)

@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     automorphisms::{AutomorphismSearch, Coloring},
+    schedule::LARGE_NONZERO_COUNT,
     working::{Kind, WorkingProblem},
 };
 
@@ -14,7 +15,7 @@ const WORK_LIMIT: u64 = 10_000_000;
 const WORK_PER_NONZERO: u64 = 1000;
 /// Granted with the first automorphism.
 const EXTRA_WORK: u64 = 60_000_000;
-/// A larger problem would use up the work before the first automorphism.
+/// A larger problem would use up the work before the first automorphism, so only its identical parts count.
 const NONZERO_LIMIT: u64 = 200_000;
 
 /// The moved `(column, image)` pairs of an automorphism.
@@ -25,14 +26,19 @@ impl WorkingProblem<'_> {
     /// fix all earlier leaders. Every solution has a symmetric copy that meets these rows. Returns
     /// whether that fixed a column.
     pub fn break_symmetry(&mut self) -> bool {
-        let nonzero_count: u64 = self.rows.iter().map(|row| u64::from(row.length)).sum();
-        if nonzero_count > NONZERO_LIMIT {
-            return false;
-        }
+        let nonzero_count = self.count_active_nonzeros();
         self.compact_entries();
-        self.nonzero_count = nonzero_count;
-        let (last_leaders, excluded) = self.find_orders();
-        for (column, leader) in last_leaders.into_iter().take(10 + self.list_active_rows().len()) {
+        let (orders, excluded) =
+            if nonzero_count >= LARGE_NONZERO_COUNT || self.should_stop(u64::MAX) {
+                return false;
+            } else if nonzero_count > NONZERO_LIMIT || self.assumes_large_problem {
+                self.order_identical_parts()
+            } else {
+                self.nonzero_count = nonzero_count;
+                let (last_leaders, excluded) = self.find_orders();
+                (Vec::from_iter(last_leaders), Vec::from_iter(excluded))
+            };
+        for (column, leader) in orders.into_iter().take(10 + self.list_active_rows().len()) {
             let source = self.iterate_column(leader).next().map_or(0, |entry| entry.0);
             self.add_row(0.0, f64::INFINITY, [(leader, 1.0), (column, -1.0)].into_iter(), source);
         }

@@ -49,13 +49,18 @@ pub(crate) fn append_sum_columns(presolved: &mut Presolved, sums: &[SparseVector
 /// A branch on one of them can leave the LP's objective unchanged for ever, and one on the sum cannot.
 pub(crate) fn append_unbounded_sums(presolved: &mut Presolved) {
     let Presolved { problem, is_implied_integer, row_blocks, cardinality_column, .. } = presolved;
+    let mut wide_counts = vec![0u32; problem.row_count()];
+    for column in (0..problem.column_count()).filter(|&column| is_wide(problem, column)) {
+        problem.get_column(column).iter().for_each(|(row, _)| wide_counts[row] += 1);
+    }
     let find_sum = |row| Some((row, find_unbounded_sum(problem, is_implied_integer, row)?));
     // The objective bounds a cost total, and a sum would hide its terms from the relaxation.
     let relaxation = relax_cost_totals(problem);
     let is_total = |(column, _): (usize, f64)| {
         relaxation.as_ref().is_some_and(|relaxation| relaxation.is_total(column))
     };
-    let rows = (0..problem.row_count()).filter(|&row| !problem.get_row(row).iter().any(is_total));
+    let rows = (0..problem.row_count())
+        .filter(|&row| wide_counts[row] > 1 && !problem.get_row(row).iter().any(is_total));
     let mut row_sums = Vec::from_iter(rows.clone().filter_map(find_sum));
     let balance_sums = rows.filter_map(|row| Some((row, find_balance_sum(problem, row)?)));
     let balance_sums = Vec::from_iter(balance_sums.filter(|&(row, _)| find_sum(row).is_none()));
@@ -80,6 +85,11 @@ pub(crate) fn append_unbounded_sums(presolved: &mut Presolved) {
         }
         append_definitions(presolved, sums);
     }
+}
+
+fn is_wide(problem: &Problem, column: usize) -> bool {
+    problem.is_integer[column]
+        && problem.column_upper[column] - problem.column_lower[column] >= MIN_WIDE_RANGE
 }
 
 /// Returns the coprime terms of the sum, unless the rest of `row` already makes it integral.
@@ -118,11 +128,8 @@ fn find_unbounded_sum(problem: &Problem, is_implied_integer: &[bool], row: usize
 /// meet its side. A branch on one of them only moves the fraction to the next, for each of its values.
 fn find_balance_sum(problem: &Problem, row: usize) -> Option<Sum> {
     problem.is_narrow_row(row).then_some(())?;
-    let is_wide = |&(column, _): &(usize, f64)| {
-        problem.is_integer[column]
-            && problem.column_upper[column] - problem.column_lower[column] >= MIN_WIDE_RANGE
-    };
-    let (terms, others): (Terms, Terms) = problem.get_row(row).iter().partition(is_wide);
+    let (terms, others): (Terms, Terms) =
+        problem.get_row(row).iter().partition(|entry| is_wide(problem, entry.0));
     let weight = terms.get(1)?.1.abs();
     (terms.iter().all(|term| term.1.abs() == weight)
         && !is_integer(problem.row_upper[row] / weight)

@@ -48,6 +48,7 @@ pub(crate) async fn presolve_job(
     let stop = StopOnDrop(Arc::new(AtomicBool::new(is_minimal)));
     let prepare_job = async {
         let model = blobs.get_expanded_blob(job.model_blob).await?;
+        tracing::debug!("starting the presolve");
         backend.prepare_job(model, job.cutoff_rule.is_counting, stop.0.clone()).await
     };
     match prepare_job.await {
@@ -56,6 +57,7 @@ pub(crate) async fn presolve_job(
             Some(ToCoordinator::PresolveInfeasible { run_id, conflict })
         }
         Ok(PreparedJob::Presolved { blob, lattice }) => {
+            tracing::debug!(bytes = blob.len(), "finished the presolve");
             let (hash, blob) = run_blocking(move || (BlobHash::hash_bytes(&blob), blob)).await;
             blobs.insert_blob(hash, blob.clone()).await;
             let blob = PackedBlob::from_plain(hash, blob);

@@ -60,7 +60,7 @@ impl SearchBackend for SolverBackend {
                     PreparedJob::Infeasible(Conflict { message, rows })
                 }
                 None => PreparedJob::Presolved {
-                    blob: prepared.encode().into(),
+                    blob: Bytes::from_owner(shunter_model::compress_blob(prepared.encode())),
                     lattice: prepared.get_lattice(),
                 },
             })

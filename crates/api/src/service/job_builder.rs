@@ -83,7 +83,7 @@ pub fn build_job(
     let model_blob = model.encode_blob_with_blocks(&row_blocks);
     let model_blob = add_optional_lists(model_blob, &row_blocks, &model.literal_sides, &keys);
     Ok(BuiltJob {
-        model_blob: compress_blob(model_blob).into(),
+        model_blob: Bytes::from_owner(compress_blob(model_blob)),
         summary,
         warnings,
         starts,

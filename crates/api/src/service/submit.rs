@@ -2,7 +2,7 @@
 
 use shunter_client::{ApiError, ErrorCode, JobOptions, JobStatus, generate_request_id};
 use shunter_ledger::{self as ledger, BlobHash, JobId, JobSpec, Ledger, NewJob, Operation, Reply};
-use shunter_model::{Array, decode_variable_keys};
+use shunter_model::{Array, decode_variable_keys, read_compression_header};
 use shunter_transport::run_blocking;
 
 use super::{
@@ -25,6 +25,17 @@ enum StoredSolution {
     UseAsStart,
     /// Never reports a worse solution, if this one is valid.
     Keep,
+}
+
+/// Keeps a new model expanded until its job has had time to start, which decodes it in this process.
+fn retain_expansion(model_blob: bytes::Bytes) {
+    const RETENTION: std::time::Duration = std::time::Duration::from_millis(500);
+    if read_compression_header(Array::from_owner(model_blob.clone())).is_some() {
+        tokio::spawn(async move {
+            tokio::time::sleep(RETENTION).await;
+            drop(model_blob);
+        });
+    }
 }
 
 fn get_limits(options: &JobOptions) -> (f64, Option<f64>, Option<u64>) {
@@ -180,7 +191,8 @@ impl Service {
         }
         warnings.extend(starts.iter().flat_map(|start| start.warnings.clone()));
         *findings = starts.last().map(StartFindings::new);
-        let model = self.put_blob(model_blob).await?;
+        let model = self.put_blob(model_blob.clone()).await?;
+        retain_expansion(model_blob);
         summary.hash = model.to_string();
         let metadata = JobMetadata {
             model: summary,

@@ -35,7 +35,8 @@ fn canonicalize_blob(blob: Array<u8>) -> Result<Vec<u8>, DecodeError> {
         canonicalize_model(&mut model.linear, &mut Default::default(), &Default::default());
     model.linear.problem = model.linear.problem.round_integer_rows();
     let blob = model.encode_blob_with_blocks(&row_blocks);
-    Ok(shunter_model::compress_blob(add_optional_lists(blob, &row_blocks, &literal_sides, &keys)))
+    Ok(shunter_model::compress_blob(add_optional_lists(blob, &row_blocks, &literal_sides, &keys))
+        .to_vec())
 }
 
 impl Service {

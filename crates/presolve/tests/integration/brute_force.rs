@@ -14,7 +14,7 @@ use shunter_model::{Problem, ProblemBuilder, apply_allowances};
 use shunter_presolve::{Infeasible, Mode, Options, Presolved, presolve};
 
 fn get_seed_count() -> u64 {
-    std::env::var("SHUNTER_SEED_COUNT").map_or(1500, |text| text.parse().unwrap())
+    std::env::var("SHUNTER_SEED_COUNT").map_or(2100, |text| text.parse().unwrap())
 }
 
 fn generate_problems(allows_continuous: bool) -> impl Iterator<Item = (String, Problem)> {

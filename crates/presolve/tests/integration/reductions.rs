@@ -298,3 +298,33 @@ fn equality_cancels_its_columns_in_a_longer_row() {
         2 a + 3 b + 5 c + 7 x + 11 y <= 710; general; a b c x y";
     assert_eq!(run_presolve(text, Mode::Full).unwrap().problem.nonzero_count(), 5);
 }
+
+#[test]
+fn selected_value_needs_the_residue_of_its_equation() {
+    let text = "min; x; st; 3 a + 4 b + 5 c + 6 d + 7 e - x - y = 0; a + b + c + d + e = 1;
+        x - 3 u - 3 v = 0; y - 3 u + 3 v = 0; bounds; x <= 9; y <= 9; -9 <= u <= 9; -9 <= v <= 9;
+        general; x y u v; binary; a b c d e";
+    let reduced = run_presolve(text, Mode::ColumnPreserving).unwrap();
+    let columns = (0..reduced.problem.column_count())
+        .filter_map(|column| reduced.postsolve.get_original_column(column));
+    assert_eq!(Vec::from_iter(columns.filter(|column| (1..=5).contains(column))), [1, 4]);
+}
+
+#[test]
+fn first_item_is_fixed_to_the_first_of_identical_bins() {
+    let mut builder = ProblemBuilder::default();
+    (0..21).for_each(|column| _ = builder.add_column(-f64::from(5 + column / 3), 0.0, 1.0, true));
+    for item in 0..7 {
+        builder.add_row(f64::NEG_INFINITY, 1.0, (0..3).map(|bin| (3 * item + bin, 1.0)));
+    }
+    for bin in 0..3 {
+        builder.add_row(
+            f64::NEG_INFINITY,
+            13.0,
+            (0..7).map(|item| (3 * item + bin, 3.0 + item as f64)),
+        );
+    }
+    let options = Options { assumes_large_problem: true, ..Options::new(Mode::Full) };
+    let reduced = presolve(&builder.build(), &options, &AtomicBool::new(false)).unwrap().problem;
+    assert_eq!(reduced.column_count(), 21 - 2 - 1);
+}

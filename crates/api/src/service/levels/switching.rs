@@ -204,7 +204,7 @@ impl Service {
                 row_blocks.resize(derived.linear.problem.row_count(), None);
             }
             Ok::<_, ApiError>((
-                shunter_model::compress_blob(derived.encode_blob_with_blocks(&row_blocks)),
+                shunter_model::compress_blob(derived.encode_blob_with_blocks(&row_blocks)).to_vec(),
                 derived.linear.problem,
             ))
         };

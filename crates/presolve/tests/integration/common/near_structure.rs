@@ -82,6 +82,36 @@ impl Draft {
         }
     }
 
+    /// For identical parts without a packing row: equal machines have a switch, and share a demand.
+    fn add_symmetric_machines(&mut self) {
+        let [fixed_cost, cost, capacity, demand] =
+            [4, 2, 2, 5].map(|limit| self.draw_integer(1, limit));
+        for column in (0..COLUMN_COUNT).step_by(2) {
+            (self.columns[column].cost, self.columns[column + 1].cost) = (cost, fixed_cost);
+            self.columns[column].upper = 2.0;
+            self.add_row(-INFINITY, 0.0, [(column, 1.0), (column + 1, -capacity)]);
+        }
+        self.add_row(
+            demand,
+            demand + 1.0,
+            (0..COLUMN_COUNT).step_by(2).map(|column| (column, 1.0)),
+        );
+    }
+
+    /// For congruences with a clique: literals select the value of a sum of multiples.
+    fn add_selected_values(&mut self) {
+        (self.columns[0].upper, self.columns[1].upper, self.columns[2].lower) = (7.0, 2.0, -1.0);
+        let [modulus, residue, side] =
+            [(2, 3), (0, 1), (-2, 4)].map(|(lower, upper)| self.draw_integer(lower, upper));
+        self.add_row(residue, residue, [(0, 1.0), (1, -modulus), (3, modulus)]);
+        let (lower, upper) = *[(1.0, 1.0), (-INFINITY, 1.0), (3.0, 3.0), (3.0, INFINITY)]
+            .choose(&mut self.rng)
+            .unwrap();
+        self.add_row(lower, upper, (4..8).map(|column| (column, 1.0)));
+        let values = Vec::from_iter((4..8).map(|column| (column, self.draw_integer(-2, 5))));
+        self.add_row(side, side, values.into_iter().chain([(0, -1.0), (2, modulus)]));
+    }
+
     /// For sparsification: rows contain a multiple of an equality.
     fn add_multiples(&mut self) {
         self.columns[0].upper = 3.0;
@@ -158,6 +188,8 @@ pub fn generate_near_structure(seed: u64, allows_continuous: bool) -> Problem {
         Draft::add_multiples,
         Draft::add_time_windows,
         Draft::add_switches,
+        Draft::add_symmetric_machines,
+        Draft::add_selected_values,
     ];
     structures[seed as usize % structures.len()](&mut draft);
     for _ in 0..draft.rng.random_range(0..=2) {
