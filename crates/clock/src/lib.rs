@@ -27,6 +27,22 @@ pub fn count_work(nanoseconds: usize) {
     WORK_NANOSECONDS.set(WORK_NANOSECONDS.get().wrapping_add(nanoseconds as u64));
 }
 
+/// Counts estimates that include work which a callee may have counted itself.
+pub struct WorkMeter(u64);
+
+impl WorkMeter {
+    pub fn start() -> Self {
+        Self(WORK_NANOSECONDS.get())
+    }
+
+    /// Raises the work since the previous call to at least `nanoseconds`.
+    #[inline]
+    pub fn count_total(&mut self, nanoseconds: usize) {
+        self.0 = WORK_NANOSECONDS.get().max(self.0.wrapping_add(nanoseconds as u64));
+        WORK_NANOSECONDS.set(self.0);
+    }
+}
+
 /// Instants from before this call, or from other threads, are not reproducible relative to later ones.
 pub fn start_work_clock() {
     WORK_ORIGIN.set(Some(Instant::now()));

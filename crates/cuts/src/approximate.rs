@@ -92,6 +92,19 @@ impl SeparationMethod {
     }
 }
 
+const POINT_NANOSECONDS_PER_NONZERO: usize = 20;
+
+impl SeparationMethod {
+    /// Returns the work between two polls for a stop request.
+    fn estimate_poll_nanoseconds(self) -> usize {
+        match self {
+            Self::LocalHulls { .. } | Self::ProbingHulls { .. } => 200_000,
+            Self::Products | Self::Splits { .. } => 2000,
+            _ => 8000,
+        }
+    }
+}
+
 impl Separator<'_> {
     /// Returns a selection of the cuts that `method` finds, the best first. They are valid however
     /// inaccurate `solution` is.
@@ -102,6 +115,11 @@ impl Separator<'_> {
         random: &mut impl Rng,
         should_stop: &dyn Fn() -> bool,
     ) -> Vec<Cut> {
+        let should_stop = &|| {
+            shunter_clock::count_work(method.estimate_poll_nanoseconds());
+            should_stop()
+        };
+        shunter_clock::count_work(POINT_NANOSECONDS_PER_NONZERO * solution.problem.nonzero_count());
         let (point, work_budget) =
             (self.create_approximate_point(solution), WORK_FACTOR * self.get_work_budget());
         let mut generator =

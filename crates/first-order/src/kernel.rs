@@ -3,8 +3,11 @@
 
 use crate::sliced_matrix::{LANE_COUNT, Lanes, SlicedMatrix};
 
+const GATHER_NANOSECONDS: usize = 7;
+
 /// Writes the products of `source` with the blocks of `matrix`.
 pub fn multiply(matrix: &SlicedMatrix, source: &[f32], products: &mut [Lanes]) {
+    shunter_clock::count_work(GATHER_NANOSECONDS * matrix.estimate_work());
     if matrix.get_source_length() == 0 {
         return products.fill([0.0; LANE_COUNT]);
     }

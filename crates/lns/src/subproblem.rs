@@ -8,6 +8,8 @@ use crate::{Move, Violation, WorkingPoint, point::TOLERANCE};
 
 /// The work of a sub-MIP for each matrix entry, at 1,000 entries.
 const WORK_PER_ENTRY: f64 = 40.0;
+/// For selecting, building and presolving one entry.
+const ENTRY_NANOSECONDS: usize = 400;
 /// A single move changes the marginal cost of a shorter row.
 const MIN_PRICED_ROW_LENGTH: usize = 50;
 /// The price of a row rises over twice this many unit changes of a large coefficient.
@@ -103,6 +105,7 @@ impl Subproblem {
             builder.add_column(cost, lower, upper, model.is_integer[column]);
             builder.objective_offset -= cost * start_value;
         }
+        shunter_clock::count_work(ENTRY_NANOSECONDS * matrix_entries.len());
         matrix_entries.sort_by_key(|entry| entry.0);
         let (mut row_indices, mut entries) = (Vec::new(), Vec::new());
         for row_entries in matrix_entries.chunk_by(|first, second| first.0 == second.0) {

@@ -23,18 +23,22 @@ pub(crate) struct Synchronization {
     /// The search thread, while it is synchronized.
     thread_id: Option<ThreadId>,
     pub is_requested: bool,
+    /// Whether the search ignores the assignments of the leader.
+    pub allocates_itself: bool,
+    pub committed_objective: Option<f64>,
     pub awaits_start: bool,
     pub awaits_checkpoint: bool,
 }
 
-/// Returns whether a solution with `objective` and the bounds of the held nodes end the job.
-fn is_final_objective(state: &State, objective: f64) -> bool {
+/// Returns whether a solution with `objective` and the bound of a task or of the held nodes end the job.
+fn is_final_objective(shared: &Shared, state: &State, objective: f64) -> bool {
     let (rule, frontier) = (&state.cutoff_rule, &state.frontier);
     let is_pruned = |bound| rule.get_cutoff(Some(objective)).prunes(rule.round_bound(bound));
     // The last test visits all nodes.
     !rule.is_counting
-        && is_pruned(frontier.get_lowest_bound())
-        && is_pruned(frontier.get_lowest_open_bound())
+        && (shared.job.as_ref().is_some_and(|job| is_pruned(job.get_bound()))
+            || is_pruned(frontier.get_lowest_bound())
+                && is_pruned(frontier.get_lowest_open_bound()))
 }
 
 fn is_synchronized_thread(state: &State) -> bool {
@@ -52,7 +56,24 @@ impl Shared {
                     && !state.synchronization.awaits_start
                     && state.best_solution.is_some() == state.incumbent_objective.is_some()
             });
+            if state.synchronization.allocates_itself {
+                self.start_own_policy(&mut state);
+            }
         }
+    }
+
+    /// Returns whether a solution with `objective` or better is committed.
+    pub fn wait_for_commit(&self, state: &mut MutexGuard<State>, objective: f64) -> bool {
+        let is_committed = |state: &State| {
+            state
+                .synchronization
+                .committed_objective
+                .is_some_and(|committed| committed <= objective)
+        };
+        if is_synchronized_thread(state) {
+            self.wait_until(state, is_committed);
+        }
+        is_committed(state)
     }
 
     /// Commits the bound and the statistics before a solution with `objective` whose commit ends the job.
@@ -60,7 +81,7 @@ impl Shared {
         let mut state = self.lock_state();
         if is_synchronized_thread(&state)
             && state.accepts_objective(objective)
-            && is_final_objective(&state, objective)
+            && is_final_objective(self, &state, objective)
         {
             state.synchronization.awaits_checkpoint = true;
             self.emit_event(SearchEvent::GapReached);
@@ -71,7 +92,9 @@ impl Shared {
     /// Pauses the search thread if the commit of `state` ends the job.
     pub fn wait_if_result_is_final(&self, state: &mut MutexGuard<State>) {
         let is_final = |state: &State| {
-            state.incumbent_objective.is_some_and(|objective| is_final_objective(state, objective))
+            state
+                .incumbent_objective
+                .is_some_and(|objective| is_final_objective(self, state, objective))
         };
         if is_synchronized_thread(state) && is_final(state) {
             self.emit_event(SearchEvent::GapReached);
@@ -88,7 +111,9 @@ impl Shared {
                 || state.frontier.get_transfer_count() > 0
                 || Instant::now() >= deadline
             {
-                state.synchronization = Synchronization::default();
+                let committed_objective = state.synchronization.committed_objective;
+                state.synchronization =
+                    Synchronization { committed_objective, ..Default::default() };
                 return;
             }
             self.wakeup.wait_for(state, POLL_INTERVAL);

@@ -54,6 +54,7 @@ impl SearchPool {
         {
             let synchronization = &mut shared.lock_state().synchronization;
             (synchronization.is_requested, synchronization.awaits_start) = (true, awaits_start);
+            synchronization.allocates_itself = true;
         }
         let spawn_thread = |index| {
             let shared = shared.clone();
@@ -82,7 +83,10 @@ impl SearchPool {
         let mut state = self.shared.lock_state();
         let job =
             self.shared.job.as_ref().filter(|_| sources::are_sources_due(&self.shared, &state))?;
-        let (usage, node_count) = state.sources.as_mut()?.take_usage();
+        let (usage, node_count) = match state.synchronization.allocates_itself {
+            true => Default::default(),
+            false => state.sources.as_mut()?.take_usage(),
+        };
         let is_interim =
             state.formulation.as_ref().is_some_and(|formulation| formulation.is_interim);
         let cpu_time = read_process_cpu_time();
@@ -106,6 +110,12 @@ impl SearchPool {
     }
 
     pub fn set_assignment(&self, assignment: Assignment) {
+        let mut state = self.shared.lock_state();
+        state.synchronization.allocates_itself &= assignment.cluster_thread_count == 1;
+        if state.synchronization.allocates_itself {
+            return;
+        }
+        drop(state);
         self.shared.job.iter().for_each(|job| job.set_assignment(assignment));
         self.root_schedule.start_due_jobs(&self.shared);
         self.root_exchange.schedule_step(&self.shared, assignment.job_bound);

@@ -169,12 +169,15 @@ struct LazySource {
 
 impl PoolSource for LazySource {
     fn get_demand(&self, state: &State) -> usize {
-        // Sources follow the clock, so a job on one thread has them only where it cannot do without.
-        let is_reproducible =
-            || self.job.get_assignment().cluster_thread_count == 1 && !is_unraced(&self.problem);
+        // On one thread, a small problem with a solution gains more from its tree.
+        let is_left_to_tree = || {
+            self.job.get_assignment().cluster_thread_count == 1
+                && !is_large(&self.problem)
+                && state.incumbent_objective.is_some()
+        };
         match self.source.get() {
             Some(None) => 0,
-            _ if !are_due(&self.problem, state) || is_reproducible() => 0,
+            _ if !are_due(&self.problem, state) || is_left_to_tree() => 0,
             Some(Some(source)) => source.get_demand(),
             None => 1,
         }

@@ -44,7 +44,9 @@ pub(crate) fn enqueue_start_solution(shared: &Arc<Shared>, values: Vec<Option<f6
         });
     }
     let job = move |context: &mut ThreadContext| {
-        if !try_accept_start(context.shared, &values) {
+        if !try_accept_start(context.shared, &values)
+            && let Some(values) = offer_to_construction(context.shared, values)
+        {
             repair_start(context, values);
         }
     };
@@ -92,10 +94,7 @@ fn offer_to_construction(
     values: Vec<Option<f64>>,
 ) -> Option<Vec<Option<f64>>> {
     let problem = shared.prepared.get_problem();
-    let is_large = match shared.thread_count {
-        1 => sources::is_unraced(problem),
-        _ => sources::is_large(problem),
-    };
+    let is_large = sources::is_large(problem);
     let Some(job) =
         shared.job.as_ref().filter(|_| is_large && shared.lock_state().sources.is_some())
     else {

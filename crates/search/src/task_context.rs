@@ -55,6 +55,7 @@ impl TaskContext for ThreadContext<'_> {
         if let Some(job) = &self.shared.job {
             job.queue_offer(offer);
         }
+        self.shared.wait_if_result_is_final(&mut self.shared.lock_state());
     }
 
     fn record_gain(&self, gain: f64) {

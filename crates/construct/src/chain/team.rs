@@ -11,6 +11,8 @@ use super::{
     search::{ChainSearch, ColumnMove},
 };
 
+const VISIT_NANOSECONDS: usize = 15;
+
 #[derive(Clone, Copy)]
 enum Update {
     Value { column: u32, value: f64 },
@@ -71,7 +73,9 @@ impl<'a> SearchTeam<'a> {
             run_thread(first);
         });
         threads.iter_mut().for_each(TeamThread::fetch_updates);
-        self.searches.iter_mut().map(|search| std::mem::take(&mut search.work)).sum()
+        let work = self.searches.iter_mut().map(|search| std::mem::take(&mut search.work)).sum();
+        shunter_clock::count_work(VISIT_NANOSECONDS * work);
+        work
     }
 }
 

@@ -31,6 +31,8 @@ const NOISE: f32 = 0.015;
 const CORE_LIMIT: f32 = 0.7;
 /// Nor does one that is not among this many best of a covering row.
 const CORE_ROW_LENGTH: usize = 30;
+/// For one entry in one sweep.
+const ENTRY_NANOSECONDS: usize = 4;
 const SWEEPS_PER_SHUFFLE: usize = 10;
 const SWEEPS_PER_SIDE_UPDATE: usize = 4;
 
@@ -99,7 +101,8 @@ impl ChoiceSearch {
         should_stop: &dyn Fn() -> bool,
     ) -> Vec<Vec<(u32, f64)>> {
         self.start_lanes(values, bonus);
-
+        let entry_count: usize = self.rows.choice_rows.iter().map(|row| row.columns.len()).sum();
+        shunter_clock::count_work(ENTRY_NANOSECONDS * entry_count * sweep_count);
         match method {
             ChoiceMethod::BeliefPropagation { temperature } => {
                 self.propagate_beliefs(temperature, sweep_count, should_stop)

@@ -107,7 +107,11 @@ impl Shared {
     /// Returns the objective of `presolved_values` if it is an inaccurate improvement on a large model.
     fn find_slow_objective(&self, presolved_values: &[f64]) -> Option<f64> {
         let problem = &self.original;
-        if self.settings.has_parent || !is_large(problem) || !problem.is_integer.contains(&false) {
+        if self.settings.has_parent
+            || shunter_clock::is_work_clock_running()
+            || !is_large(problem)
+            || !problem.is_integer.contains(&false)
+        {
             return None;
         }
         let values = self.prepared.restore_solution(presolved_values.to_vec());

@@ -11,7 +11,7 @@ use std::{
 
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_clock::Instant;
+use shunter_clock::{Instant, WorkMeter};
 use shunter_defects::Defect;
 use shunter_engine::{Request, SearchContext, Submission};
 use shunter_task::TaskKind;
@@ -102,6 +102,7 @@ pub(crate) struct ThreadContext<'a> {
     pub(super) task: Option<ActiveTask>,
     pub(super) statistics: Statistics,
     pub(super) work: f64,
+    meter: WorkMeter,
     /// Interrupts the current task, job or heuristic.
     pub(super) work_limit: f64,
     pub(super) is_preemptible: bool,
@@ -133,6 +134,7 @@ impl<'a> ThreadContext<'a> {
             task: None,
             statistics: Statistics::default(),
             work: 0.0,
+            meter: WorkMeter::start(),
             work_limit: f64::INFINITY,
             is_preemptible: false,
             pass_threshold: None,
@@ -143,6 +145,7 @@ impl<'a> ThreadContext<'a> {
     /// Charges `work`, in estimated microseconds, to the current task, job or heuristic.
     pub fn add_work(&mut self, work: f64) {
         self.work += work;
+        self.meter.count_total((1e3 * work) as usize);
     }
 
     /// Returns the work charged since the current task, job or heuristic began.

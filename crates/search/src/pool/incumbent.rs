@@ -81,6 +81,11 @@ impl Shared {
         });
         if is_accepted {
             self.share_incumbent(objective, &values);
+            // No solution ends a counting job, so its last checkpoint could overtake this one.
+            let state = &mut self.lock_state();
+            if state.cutoff_rule.is_counting {
+                self.wait_for_commit(state, objective);
+            }
         }
         Submission::Feasible { objective }
     }
@@ -108,6 +113,13 @@ impl Shared {
         }
     }
 
+    pub(super) fn share_committed_objective(&self, state: &State, objective: Option<f64>) {
+        if let Some(job) = self.job.as_ref().filter(|_| objective.is_some()) {
+            let rule = CutoffRule { gap: 0.0, ..state.cutoff_rule };
+            job.lower_committed_threshold(rule.get_cutoff(objective).threshold);
+        }
+    }
+
     /// Adopts a committed incumbent.
     pub fn set_incumbent(&self, objective: f64, values: Option<Arc<[f64]>>) {
         let values = values.filter(|values| values.len() == self.original.column_count());
@@ -115,9 +127,10 @@ impl Shared {
         self.update_state(|state| {
             let lowest = state.incumbent_objective.map_or(objective, |best| best.min(objective));
             state.incumbent_objective = Some(lowest);
-            if let Some(job) = &self.job {
-                let rule = CutoffRule { gap: 0.0, ..state.cutoff_rule };
-                job.lower_committed_threshold(rule.get_cutoff(Some(objective)).threshold);
+            let committed = &mut state.synchronization.committed_objective;
+            *committed = Some(committed.map_or(objective, |best| best.min(objective)));
+            if !state.synchronization.allocates_itself {
+                self.share_committed_objective(state, Some(objective));
             }
             if let Some(values) = values
                 && state.best_solution.as_ref().is_none_or(|best| objective < best.objective)

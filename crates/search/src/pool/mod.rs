@@ -3,6 +3,7 @@
 mod background;
 mod context;
 mod incumbent;
+mod own_policy;
 mod pass;
 mod schedule;
 mod shared;

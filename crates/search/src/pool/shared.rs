@@ -20,6 +20,7 @@ use shunter_tree::{Cutoff, CutoffRule, Frontier, GuardedBound, Statistics, TaskI
 use super::{
     PoolConfig, SearchEvent, SourceTable, ThreadContext,
     background::SubmissionQueue,
+    own_policy::OwnPolicy,
     pass::PassSchedule,
     schedule::{Attempt, Funding, HeuristicSchedule, Incumbent},
 };
@@ -66,6 +67,7 @@ pub(crate) struct State {
     pub heuristics: HeuristicSchedule,
     pub passes: PassSchedule,
     pub sources: Option<SourceTable>,
+    pub(super) own_policy: Option<OwnPolicy>,
     /// The jobs whose threads serve a source for the moment.
     pub interrupted_job_count: usize,
     pub threads: Vec<ThreadState>,
@@ -107,7 +109,8 @@ impl State {
         let is_depth_first = self.formulation.as_ref().is_some_and(|formulation| {
             !formulation.is_best_first || self.frontier.queued_count() >= self.max_open_node_count
         });
-        self.frontier.tighten_cutoff(match is_depth_first {
+        // The ledger prunes by the gap at each checkpoint, which a reproducible search has to anticipate.
+        self.frontier.tighten_cutoff(match is_depth_first || self.synchronization.is_requested {
             true => self.cutoff_rule.get_cutoff(self.incumbent_objective),
             false => self.get_exact_cutoff(),
         });
@@ -267,6 +270,7 @@ impl Shared {
             frontier: Frontier::default(),
             jobs: VecDeque::new(),
             sources: None,
+            own_policy: None,
             interrupted_job_count: 0,
             shared_steps: Vec::new(),
             formulation: None,

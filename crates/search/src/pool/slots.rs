@@ -82,6 +82,7 @@ impl ThreadContext<'_> {
         if now >= self.next_check_at.get() {
             self.next_check_at.set(now + CHECK_INTERVAL);
             let mut state = self.shared.lock_state();
+            self.shared.poll_own_policy(&mut state);
             if let Some(allocator) = state.update_allocator() {
                 allocator.preempt_tasks();
                 self.is_preempted.set(allocator.is_preempted(self.thread_index));

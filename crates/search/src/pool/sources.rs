@@ -48,6 +48,10 @@ impl SourceTable {
         }
     }
 
+    pub fn restart_clock(&mut self) {
+        self.started_at = Instant::now();
+    }
+
     pub fn get_age(&self) -> Duration {
         self.started_at.elapsed()
     }

@@ -113,6 +113,7 @@ impl<'a> PoolThread<'a> {
         while let Some(work) = self.acquire_work(&mut state) {
             shared.publish_state(&mut state);
             shared.wait_if_result_is_final(&mut state);
+            shared.poll_own_policy(&mut state);
             drop(state);
             self.context.columns = None;
             self.was_idle_heuristic = self.is_idle && matches!(work, Work::Heuristic(_));

@@ -8,8 +8,6 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pytest
-
 from support.base import describe_result, require
 from support.commands import run_shunter
 
@@ -17,7 +15,6 @@ MODEL_PATH = Path(__file__).parent / "data/checkpoint_timing_changes_one_thread_
 RUN_COUNT = 8
 
 
-@pytest.mark.xfail(reason="The ledger prunes by the gap at each checkpoint", raises=AssertionError)
 def test_checkpoint_timing_changes_one_thread_plan(directory, is_control):
     core = min(os.sched_getaffinity(0))
 

@@ -7,8 +7,6 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pytest
-
 from support.base import describe_result, require
 from support.solves import solve_model
 
@@ -16,7 +14,6 @@ DATA_DIRECTORY = Path(__file__).parent / "data/one_thread_count_races_with_start
 RUN_COUNT = 100
 
 
-@pytest.mark.xfail(reason="The repair races with the last checkpoint", raises=AssertionError)
 def test_one_thread_count_races_with_start_repair(directory, is_control):
     options = [] if is_control else ["--start", DATA_DIRECTORY / "start.sol"]
     cores = sorted(os.sched_getaffinity(0))
