@@ -11,7 +11,7 @@ pub mod random;
 mod set_cover;
 
 pub use knapsack::{Correlation, KnapsackOptions};
-pub use railway::{CrewOptions, RailOptions, TimetableOptions};
+pub use railway::{CrewOptions, PairingOptions, RailOptions, TimetableOptions};
 pub use set_cover::SetCoverOptions;
 use shunter_model::Model;
 
@@ -27,6 +27,8 @@ pub enum Generator {
     SetCover(SetCoverOptions),
     /// Crew duties over a synthetic timetable, with depot capacities
     Crew(CrewOptions),
+    /// Crew pairings as pure set cover, with very many columns
+    Pairings(PairingOptions),
     /// Weekly crew and locomotive plan
     Rail(RailOptions),
 }
@@ -37,6 +39,7 @@ impl Generator {
             Self::Knapsack(options) => options.generate_model(),
             Self::SetCover(options) => options.generate_model(),
             Self::Crew(options) => options.generate_model(),
+            Self::Pairings(options) => options.generate_model(),
             Self::Rail(options) => options.generate_model(),
         }
     }

@@ -6,12 +6,14 @@
 mod crew;
 mod duties;
 mod locomotives;
+mod pairings;
 mod timetable;
 
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::{Model, Sense};
 
+pub use self::pairings::PairingOptions;
 use self::{crew::Staffing, duties::DutyPool, timetable::Timetable};
 use crate::{GenerateError, builder::ModelBuilder, check_range};
 
