@@ -99,6 +99,9 @@ impl Simplex {
             self.publish_basic_values();
             if self.objective.is_finite() { status } else { self.reset_to_logical_basis() }
         };
+        if status == LpStatus::Optimal && !budget.limits.is_estimate {
+            self.record_basic_column_count();
+        }
         *self.status.insert(status)
     }
 

@@ -23,6 +23,10 @@ const MINIMUM_REDUCTION: usize = 7;
 const LONG_COLUMN_LENGTH: usize = 25;
 const LONG_COLUMN_PARAMETERS: (usize, usize) = (2, 3);
 
+/// After an optimal solve, these replace both values. The slack rows of that basis need no columns.
+const COLUMNS_PER_BASIC_COLUMN: usize = 3;
+const WARM_MINIMUM_REDUCTION: usize = 4;
+
 /// The least number of pivots between two refreshes.
 const REFRESH_INTERVAL: usize = 80;
 
@@ -66,6 +70,8 @@ pub struct Sifting {
     /// By column: the reduced cost, or infinity for a fixed column.
     keys: Vec<f32>,
     pub has_parked_columns: bool,
+    /// That of the last optimal basis.
+    pub basic_column_count: Option<usize>,
     /// The iteration count at which the selection is refreshed.
     pub due_iteration: u64,
     /// The refreshes of this solve that found violations. Each enlarges the working set, which
@@ -74,17 +80,29 @@ pub struct Sifting {
 }
 
 impl Simplex {
-    /// Returns the columns per row, and the minimum reduction.
+    /// Returns the size of the working set, and the minimum reduction.
     fn get_sifting_parameters(&self) -> (usize, usize) {
-        match self.scaled.problem.nonzero_count() > LONG_COLUMN_LENGTH * self.column_count() {
-            true => LONG_COLUMN_PARAMETERS,
-            false => (COLUMNS_PER_ROW, MINIMUM_REDUCTION),
+        let (columns_per_row, reduction) =
+            match self.scaled.problem.nonzero_count() > LONG_COLUMN_LENGTH * self.column_count() {
+                true => LONG_COLUMN_PARAMETERS,
+                false => (COLUMNS_PER_ROW, MINIMUM_REDUCTION),
+            };
+        let size = columns_per_row * self.basic_variables.len();
+        match self.sifting.basic_column_count {
+            Some(count) => (size.min(COLUMNS_PER_BASIC_COLUMN * count), WARM_MINIMUM_REDUCTION),
+            None => (size, reduction),
         }
     }
 
+    /// Is called after an optimal solve.
+    pub(super) fn record_basic_column_count(&mut self) {
+        let is_column = |&&variable: &&u32| (variable as usize) < self.column_count();
+        self.sifting.basic_column_count =
+            Some(self.basic_variables.iter().filter(is_column).count());
+    }
+
     pub(super) fn get_sifting_size(&self) -> usize {
-        let size = (self.get_sifting_parameters().0 * self.basic_variables.len())
-            .max(MINIMUM_COLUMN_COUNT);
+        let size = self.get_sifting_parameters().0.max(MINIMUM_COLUMN_COUNT);
         size + size * self.sifting.violation_round_count / 64
     }
 
@@ -219,6 +237,11 @@ impl Simplex {
             }
         }
         for row in (0..coverage.len()).filter(|_| threshold < f32::MAX) {
+            if self.sifting.basic_column_count.is_some()
+                && self.basis.is_basic.contains(self.column_lower.len() + row)
+            {
+                continue;
+            }
             while coverage[row] < ROW_COVERAGE {
                 let candidates = self.scaled.problem.get_row(row).indices.iter();
                 let best =

@@ -117,8 +117,8 @@ impl Simplex {
         let iteration_count = (self.iteration_count - self.accounted_iteration_count) as usize;
         self.accounted_iteration_count = self.iteration_count;
         let mut columns = std::mem::take(&mut self.column_list);
-        let is_sifting =
-            self.is_sifting_worthwhile() && columns.len() > self.get_sifting_size() / 4;
+        let is_sifting = self.is_sifting_worthwhile()
+            && (columns.len() > self.get_sifting_size() / 4 || !self.sifting.has_parked_columns);
         if is_sifting {
             columns.retain(|&column| !self.can_park(column as usize));
         }

@@ -148,6 +148,7 @@ impl Simplex {
             (self.iteration_count, self.iteration_count);
         (new.objective, new.random_state) = (self.objective, self.random_state);
         (new.race, new.approximation_cycles) = (self.race, self.approximation_cycles);
+        new.sifting.basic_column_count = self.sifting.basic_column_count;
         new
     }
 
