@@ -12,6 +12,7 @@ from random_models import create_block_model, create_job
 
 from auditcheck.export import AuditError, read_export
 from auditcheck.main import Options, check_export
+from auditcheck.model import read_presolved_model
 
 CHECKER = Path(__file__).parents[1] / "check_audit.py"
 KNAPSACK = "knapsack --rows 3 --items 30"
@@ -120,3 +121,28 @@ def test_root_bound_is_confirmed_in_exact_arithmetic(run_command, tmp_path):
     export.dual_certificates[0]["bound"] += 0.01
     with pytest.raises(AuditError, match="sums to"):
         check_export(export, limits)
+
+
+def test_branches_on_sums_are_confirmed(run_command, tmp_path):
+    """The export appends a column and an equation for each sum."""
+    model_path, export_path = tmp_path / "model.mps", tmp_path / "audit.jsonl"
+    run_command("generate", "rail", "--variables", "4000", "--output", model_path)
+    job_id = run_command("submit", model_path, "--audit")["job_id"]
+    deadline = time.monotonic() + 300
+    while True:
+        time.sleep(0.5)
+        run_command("audit", job_id, "--output", export_path)
+        export = read_export(export_path)
+        if export.refinements and has_branch_on_sum(export):
+            break
+        assert time.monotonic() < deadline, "no export has a branch on a sum"
+    run_command("cancel", job_id)
+    limits = Options(sample_size=2, time_limit_seconds=1, is_original_skipped=True)
+    assert check_export(export, limits)["refinements"] == len(export.refinements)
+
+
+def has_branch_on_sum(export):
+    model = read_presolved_model(export.header["presolved_mps"])
+    columns = {node.get("column") for entry in export.refinements for node in entry["nodes"]}
+    is_sum = model.columns[-1] == [(len(model.row_names) - 1, -1)] and model.costs[-1] == 0
+    return is_sum and len(model.columns) - 1 in columns
