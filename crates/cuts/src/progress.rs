@@ -16,7 +16,7 @@ const TYPICAL_GAP: f64 = 0.01;
 const EFFORT_LIMIT: f64 = 8.0;
 /// A concurrent loop goes on until this many rounds, or this many microseconds, close less than this
 /// share of the gap. The share grows with the time spent.
-const CONVERGENCE_ROUND_COUNT: usize = 15;
+const CONVERGENCE_ROUND_COUNT: f64 = 15.0;
 const CONVERGENCE_WORK: f64 = 1e6;
 const CONVERGENCE_SHARE: f64 = 0.005;
 
@@ -64,9 +64,11 @@ impl Progress {
     }
 
     /// A test over more rounds than [`Self::has_stalled`], because a degenerate LP gains in steps.
-    pub fn has_converged(&self, objective_limit: f64, work: f64) -> bool {
+    pub fn has_converged(&self, objective_limit: f64, work: f64, budget_factor: f64) -> bool {
+        let work = work / budget_factor;
         let affordable_count = (CONVERGENCE_WORK * self.get_round_count() as f64 / work) as usize;
-        let round_count = affordable_count.clamp(2, CONVERGENCE_ROUND_COUNT);
+        let round_count =
+            affordable_count.clamp(2, (budget_factor * CONVERGENCE_ROUND_COUNT) as usize);
         let share = CONVERGENCE_SHARE * (1.0 + 0.5 * work / CONVERGENCE_WORK);
         round_count <= self.get_round_count()
             && self.get_gain(round_count) <= share * self.estimate_gap(objective_limit)

@@ -27,6 +27,8 @@ pub struct RootLoopOptions {
     pub kinds: CutKinds,
     /// Whether other threads search meanwhile, so that the loop can afford slow progress.
     pub is_concurrent: bool,
+    /// A concurrent loop accepts this multiple of the rounds and the work for the same gain.
+    pub budget_factor: f64,
     /// Valid cuts from other threads, which join the pool before each round.
     pub external_cuts: Option<Receiver<Cut>>,
     /// The LP gets only the cuts that these allow.
@@ -42,6 +44,7 @@ impl Default for RootLoopOptions {
             work_limit: 30e6,
             kinds: CutKinds::ALL,
             is_concurrent: false,
+            budget_factor: 1.0,
             external_cuts: None,
             ray_columns: RayColumns::default(),
         }
@@ -87,7 +90,11 @@ impl Separator<'_> {
             && self.work < options.work_limit
             && (!progress.has_stalled(options.objective_limit, self.work)
                 || options.is_concurrent
-                    && !progress.has_converged(options.objective_limit, self.work))
+                    && !progress.has_converged(
+                        options.objective_limit,
+                        self.work,
+                        options.budget_factor,
+                    ))
         {
             self.effort = progress.choose_effort();
             (options.external_cuts.iter().flat_map(Receiver::try_iter))

@@ -1,5 +1,7 @@
 //! Runs the cut loop on the root relaxation.
 
+use std::time::Duration;
+
 use shunter_cuts::RootLoopOptions;
 use shunter_engine::SearchContext;
 use shunter_relax::{Certificate, LpStatus, RayColumns, Simplex};
@@ -9,7 +11,7 @@ use crate::{
     domain::{Domain, Infeasible},
     pool::{Shared, ThreadContext},
     relaxation::{Relaxation, apply_reduced_costs},
-    sources::{is_large, is_unraced},
+    sources::{get_search_age, is_large, is_unraced},
 };
 
 /// The work for the cuts of a sub-MIP in simplex iterations, which is a few dozen nodes.
@@ -24,6 +26,8 @@ const SEPARATION_THREAD_SHARE: f64 = 0.4;
 const MAX_SEPARATION_THREAD_COUNT: usize = 12;
 /// A concurrent loop then hands its root to the tree, and later loops continue from that.
 const CONCURRENT_WORK_LIMIT: f64 = 3e6;
+/// The budgets of such a loop grow by their initial size with each such time of the search.
+const BUDGET_GROWTH_INTERVAL: Duration = Duration::from_secs(20);
 
 /// Adds rounds of cuts, and publishes the bound and applies the reduced costs after each.
 /// `on_round` sees the solution of each round, and returns whether to go on.
@@ -60,7 +64,10 @@ pub(super) fn separate_cuts(
     let shared = context.shared;
     let mut sources = options.is_concurrent.then(|| {
         let (sources, receiver) = CutSources::new(shared, input, choose_job_count(shared));
-        (options.external_cuts, options.work_limit) = (Some(receiver), CONCURRENT_WORK_LIMIT);
+        options.budget_factor += get_search_age(shared).div_duration_f64(BUDGET_GROWTH_INTERVAL);
+        options.round_limit *= options.budget_factor as usize;
+        (options.external_cuts, options.work_limit) =
+            (Some(receiver), options.budget_factor * CONCURRENT_WORK_LIMIT);
         sources
     });
     run_rounds(context, input, relaxation, &options, &mut |lp, domain, certificate| {
