@@ -10,7 +10,7 @@ use shunter_tree::Side;
 use super::{
     history::{Forecast, History, ScoreWeights},
     lockstep::GroupProber,
-    mobility::estimate_unit_gains,
+    mobility::estimate_gain_factors,
     probing::{Child, Outcome, Prober, SharedProbes, WarmStart},
 };
 use crate::{
@@ -37,6 +37,8 @@ const MAX_LOCKSTEP_ITERATION_COUNT: f64 = 48.0;
 const FULL_PROBING_ITERATION_COUNT: f64 = 20.0;
 /// Below this density of the inverse, a node's own pivots are much cheaper than the dense lanes.
 const FULL_PROBING_DENSITY: f64 = 0.2;
+/// With nodes this expensive, each one estimates mobilities, also without strong branching.
+const MOBILITY_ITERATION_COUNT: f64 = 30.0;
 /// Cheaper strong branching, in estimated microseconds per node, is not worth a copy of the LP.
 const MIN_SHARED_WORK: f64 = 1000.0;
 /// Beyond this fraction of zero reduced costs, branches rarely change the objective. Strong branching
@@ -125,7 +127,12 @@ impl Brancher {
             secondary_factor: if is_degenerate { DEGENERATE_SECONDARY_FACTOR } else { 1.0 },
         };
         self.is_top_node = depth < TOP_DEPTH && !is_degenerate && self.can_afford_top_probing();
+        // Threads without a node probe for free.
+        let has_helpers = !is_degenerate
+            && self.shared.signals.idle_count.load(Relaxed) > 0
+            && self.mean_node_iteration_count * relaxation.get_iteration_work() > MIN_SHARED_WORK;
         let is_probing_fully = self.is_top_node
+            || has_helpers
             || (uses_lockstep
                 && !is_degenerate
                 && self.mean_node_iteration_count >= FULL_PROBING_ITERATION_COUNT
@@ -144,8 +151,19 @@ impl Brancher {
             child_starts: [None, None],
         };
         self.ranking.clear();
-        for &fractional in fractionals {
-            let forecast = self.history.get_forecast(fractional, overall);
+        let is_unreliable = |&&fractional: &&Fractional| {
+            self.history.get_forecast(fractional, overall).get_sample_count() < reliability
+        };
+        let uses_mobility = !is_degenerate
+            && (self.mean_node_iteration_count >= MOBILITY_ITERATION_COUNT
+                || fractionals.iter().filter(is_unreliable).nth(LOOKAHEAD).is_some());
+        let factors = uses_mobility.then(|| {
+            let step = self.history.choose_objective_step(relaxation, context.get_threshold());
+            estimate_gain_factors(relaxation, fractionals, step)
+        });
+        for (index, &fractional) in fractionals.iter().enumerate() {
+            let mut forecast = self.history.get_forecast(fractional, overall);
+            factors.iter().for_each(|factors| forecast.blend_gains(fractional, factors[index]));
             let score = self.compute_score(fractional, &forecast, activity);
             if forecast.get_sample_count() < reliability {
                 self.ranking.push((score, fractional));
@@ -154,9 +172,6 @@ impl Brancher {
             }
         }
         if !self.ranking.is_empty() {
-            if self.ranking.len() > LOOKAHEAD {
-                self.rank_by_mobility(relaxation, activity, context.get_threshold());
-            }
             self.ranking.sort_unstable_by(|first, second| second.0.total_cmp(&first.0));
             let work = relaxation.get_work();
             let is_tightened = self.branch_strongly(
@@ -183,29 +198,6 @@ impl Brancher {
             child_starts.map(|start| start.map(|start| self.adopt_warm_start(start)));
         let first_side = self.history.get_forecast(fractional, overall).choose_first_side();
         Ok(Some(Choice { fractional, first_side, child_bounds, child_starts }))
-    }
-
-    /// Replaces the scores of `ranking` with those from the pseudocosts and the mobilities together.
-    fn rank_by_mobility(
-        &mut self,
-        relaxation: &mut Relaxation,
-        activity: &ConflictActivity,
-        threshold: f64,
-    ) {
-        let (mut ranking, overall) =
-            (std::mem::take(&mut self.ranking), self.history.get_overall_estimate());
-        let step = self.history.choose_objective_step(relaxation, threshold);
-        let factors =
-            estimate_unit_gains(relaxation, ranking.iter().map(|entry| entry.1.column), step);
-        // The mean pseudocost comes from the candidates that were good enough to probe.
-        let reference =
-            factors.iter().map(|factor| factor * factor).sum::<f64>() / factors.iter().sum::<f64>();
-        for ((score, fractional), factor) in ranking.iter_mut().zip(factors) {
-            let mut forecast = self.history.get_forecast(*fractional, overall);
-            forecast.blend_gains(*fractional, factor / reference);
-            *score = self.compute_score(*fractional, &forecast, activity);
-        }
-        self.ranking = ranking;
     }
 
     /// Counts the saved pivots toward the mean, which measures how hard a node is.

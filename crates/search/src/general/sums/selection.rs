@@ -4,7 +4,7 @@ use ordered_float::OrderedFloat;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    general::mobility::{Direction, compute_mobility},
+    general::mobility::{Direction, compute_mobility, compute_mobility_offset},
     relaxation::{Fractional, Relaxation},
     restriction::Restriction,
     sum_columns::{Attribute, SumCatalog},
@@ -17,7 +17,7 @@ const MIN_FRACTION: f64 = 0.01;
 const MAX_PAIR_COUNT: usize = 4_000_000;
 const MAX_CANDIDATE_COUNT: usize = 100_000;
 /// In estimated microseconds.
-const PAIR_WORK: f64 = 0.008;
+const PAIR_WORK: f64 = 0.02;
 
 /// The part of a sum that the moving columns make up.
 #[derive(Clone, Copy, Default)]
@@ -63,12 +63,9 @@ pub(super) fn select_sums(
     let candidates = (candidates.iter().filter(|(_, sum)| sum.member_count > 1))
         .map(|(attributes, sum)| (Some(*attributes), sum))
         .chain(singles.map(|(_, single)| (None, single)));
-    let mut mobilities =
+    let mobilities =
         Vec::from_iter(candidates.clone().map(|(_, sum)| compute_mobility(&sum.direction)));
-    let Some(middle) = mobilities.len().checked_sub(1).map(|last| last / 2) else {
-        return Vec::new();
-    };
-    let min_mobility = 1e-9 + 0.02 * *mobilities.select_nth_unstable_by(middle, f64::total_cmp).1;
+    let min_mobility = compute_mobility_offset(mobilities.clone());
     let rank = |(attributes, sum): (_, &Candidate)| {
         (sum.compute_score(min_mobility), sum.signature, attributes)
     };
