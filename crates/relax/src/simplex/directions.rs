@@ -16,9 +16,11 @@ vectorized! {
         let (price_factor, mut changes) = (scaled.objective_scale / objective_step, Vec::new());
         for (slot, variable) in working_set.iter() {
             let scale = scaled.scales[variable].abs();
-            let length = 1.0 / (price_factor * working_set.reduced_costs[slot].abs() + scale);
             let is_column = variable < column_values.len();
-            if working_set.directions[slot] == 0.0 || is_column && length * scale < MIN_STEP_LENGTH {
+            // Only an integer column has a natural unit. The others take theirs from the scaling.
+            let inverse_unit = if is_column && scaled.problem.is_integer[variable] { scale } else { 1.0 };
+            let length = 1.0 / (price_factor * working_set.reduced_costs[slot].abs() + inverse_unit);
+            if working_set.directions[slot] == 0.0 || is_column && length * inverse_unit < MIN_STEP_LENGTH {
                 continue;
             }
             *random_state = super::dual::advance_random_state(*random_state);
@@ -38,7 +40,7 @@ vectorized! {
 
 impl Simplex {
     /// Returns `N <= 32` random changes of each moving column and basic row activity. Each nonbasic variable moves with a
-    /// random sign, by about as much as costs `objective_step`, and at most by 1. Call it after a solve.
+    /// random sign, by about as much as costs `objective_step`, and at most by one unit. Call it after a solve.
     ///
     /// The changes of a linear form estimate the norm of its tableau row, weighted by the reduced costs.
     pub fn sample_directions<const N: usize>(

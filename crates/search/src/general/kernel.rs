@@ -116,7 +116,7 @@ fn search_kernel(
     let Relaxation { problem, lp, domain, .. } = &mut relaxation;
     let values = lp.get_column_values();
     let is_free = |&column: &usize| problem.is_integer[column] && !domain.is_fixed(column);
-    let mut candidates = Vec::from_iter((0..values.len()).filter(is_free));
+    let mut candidates = Vec::from_iter((0..columns.get_column_count()).filter(is_free));
     candidates.sort_by_cached_key(|&column| {
         let distance = (values[column] - values[column].round()).abs();
         let priority =

@@ -18,6 +18,9 @@ use crate::{
 const MAX_OPTIONAL_COUNT: usize = 200;
 const MAX_OPTIONAL_ENTRY_SHARE: f64 = 0.5;
 
+/// Each fixed member changes a bound of its sum, and so rescans the equation. Only the LP has a longer one.
+const MAX_PROPAGATED_LENGTH: usize = 100;
+
 /// A sum in the columns of a root.
 struct Sum {
     id: u32,
@@ -124,7 +127,19 @@ impl SumSet {
         };
         let extended = insert_sums(problem);
         let lp = lp.create_extension(&insert_sums(lp.get_problem()));
-        Relaxation::from_parts(&extended, lp, Domain::new(&extended))
+        let (mut row_lower, mut row_upper) =
+            (extended.row_lower.to_vec(), extended.row_upper.to_vec());
+        for (row, sum) in (problem.row_count()..).zip(self.sums.iter()) {
+            if sum.members.len() > MAX_PROPAGATED_LENGTH {
+                (row_lower[row], row_upper[row]) = (f64::NEG_INFINITY, f64::INFINITY);
+            }
+        }
+        let propagated = Problem {
+            row_lower: row_lower.into(),
+            row_upper: row_upper.into(),
+            ..extended.clone()
+        };
+        Relaxation::from_parts(&extended, lp, Domain::new(&propagated))
     }
 }
 
