@@ -437,7 +437,7 @@ pub struct WorkerArguments {
     /// [default: ~/.cache/shunter]
     #[arg(long, value_name = "DIR", visible_alias = "data-dir", env = "SHUNTER_CACHE_DIR")]
     pub cache_dir: Option<PathBuf>,
-    /// Serve cached models to other workers on this address; port 0 picks a free port
+    /// Exchange models and task data with other workers on this address; port 0 picks a free port
     #[arg(long, value_name = "HOST:PORT")]
     pub listen: Option<String>,
     /// The address at which other workers reach --listen [default for 0.0.0.0: the host name]
@@ -450,6 +450,9 @@ pub struct WorkerArguments {
     /// Replaces the default of --memory-limit, which refuses no job. Fault tests set it
     #[arg(long, hide = true)]
     pub default_memory_limit: Option<bytesize::ByteSize>,
+    /// Neither lend threads to other small workers of this machine, nor borrow theirs
+    #[arg(long)]
+    pub isolated: bool,
     /// Exit after this many seconds without a job, or suspended without a leader
     #[arg(long, value_name = "SECONDS", num_args = 0..=1, default_missing_value = "10")]
     pub exit_when_idle: Option<u32>,

@@ -140,6 +140,8 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
             .map(|limit| limit.as_u64())
             .or(defaults.memory_limit_bytes),
         is_memory_limit_enforced: arguments.memory_limit.is_some(),
+        lends_threads: !arguments.isolated,
+        machine_memory_bytes: defaults.memory_limit_bytes,
         exit_when_idle: arguments.exit_when_idle.map(|seconds| Duration::from_secs(seconds.into())),
         ..defaults
     };

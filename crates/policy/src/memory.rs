@@ -65,9 +65,13 @@ impl MemoryController {
         self.usable_thread_count = Some(count.max(min_count).clamp(1, self.thread_count));
     }
 
+    pub fn limit_threads(&mut self, thread_count: usize) {
+        self.thread_count = thread_count.clamp(1, self.thread_count);
+    }
+
     /// Returns how many threads may run. Those with a higher index are parked.
     pub fn get_usable_thread_count(&self) -> usize {
-        self.usable_thread_count.unwrap_or(self.thread_count)
+        self.usable_thread_count.unwrap_or(usize::MAX).min(self.thread_count)
     }
 
     pub fn get_max_open_node_count(&self) -> usize {

@@ -26,6 +26,8 @@ pub enum SharingReport {
     /// The link to this neighbour is silent or slow, or cannot be opened.
     LinkFailed(PeerId),
     Traffic(PeerTraffic),
+    /// Until its next status, another worker of the same machine searches with the threads of this one.
+    ThreadsLent,
     /// Only the combiner of the tree is heard.
     RestartTree,
     /// Follows [`crate::Request::StoreCertificate`]. [`SharingUpdate::ReleaseCertificate`] answers it.

@@ -79,6 +79,9 @@ pub struct Load {
     pub is_root_solved: bool,
     /// Running and queued nodes.
     pub open_node_count: u32,
+    /// The threads of the search, with those that it has borrowed.
+    #[serde(default)]
+    pub thread_count: u32,
     /// Threads for which the worker has no node.
     pub idle_thread_count: u32,
     /// Leaves that the worker asks for in order to queue them.

@@ -154,6 +154,11 @@ impl SearchPool {
         });
     }
 
+    /// Parks the threads beyond `thread_count` for the rest of the search.
+    pub fn limit_threads(&self, thread_count: usize) {
+        self.shared.update_state(|state| state.memory.limit_threads(thread_count));
+    }
+
     /// Makes the threads return their depth-first stacks. [`SearchEvent::Flushed`] follows.
     pub fn request_flush(&self) {
         self.shared.update_state(|state| {

@@ -103,6 +103,9 @@ struct JobState {
     candidates: VecDeque<Solution>,
     mailboxes: ByKind<Mailbox>,
     states: ByKind<Option<PublishedState>>,
+    /// The kinds that have called [`Job::is_state_requested`] since their last publication.
+    has_unpublished_state: ByKind<bool>,
+    is_state_requested: ByKind<bool>,
     is_audited: bool,
     offer: Option<BoundOffer>,
     spare_memory_bytes: u64,
@@ -284,6 +287,16 @@ impl Job {
     /// replaces one that is still on its way.
     pub fn publish_state(&self, kind: TaskKind, bound: f64, payload: Bytes) {
         (self.on_event)(JobEvent::PublishState { kind, bound, payload });
+        let state = &mut *self.state.lock();
+        (state.has_unpublished_state[kind], state.is_state_requested[kind]) = (false, false);
+    }
+
+    /// Returns whether this process is about to exit, and waits briefly for [`Self::publish_state`]. A combiner
+    /// polls it while it has unpublished progress.
+    pub fn is_state_requested(&self, kind: TaskKind) -> bool {
+        let mut state = self.state.lock();
+        state.has_unpublished_state[kind] = true;
+        state.is_state_requested[kind]
     }
 
     /// Asks the leader to discard the tree of the job. It may refuse.
@@ -324,6 +337,8 @@ impl Job {
             candidates: VecDeque::new(),
             mailboxes: ByKind::default(),
             states: ByKind::default(),
+            has_unpublished_state: ByKind::default(),
+            is_state_requested: ByKind::default(),
             is_audited: false,
             offer: None,
             spare_memory_bytes: u64::MAX,
@@ -347,6 +362,18 @@ impl Job {
         if current.as_ref().is_none_or(|current| incumbent.objective < current.objective) {
             *current = Some(incumbent);
         }
+    }
+
+    /// See [`Self::is_state_requested`].
+    pub fn request_states(&self) {
+        let state = &mut *self.state.lock();
+        state.is_state_requested = state
+            .has_unpublished_state
+            .map(|kind, has_state| has_state && state.assignment.is_combiner[kind]);
+    }
+
+    pub fn has_state_request(&self) -> bool {
+        self.state.lock().is_state_requested.values().any(|&is_requested| is_requested)
     }
 
     pub fn set_audited(&self, is_audited: bool) {
@@ -418,6 +445,21 @@ impl Job {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_combiner_with_unpublished_progress_is_asked_for_its_state() {
+        for is_combiner in [false, true] {
+            let job = Job::new(1, is_combiner, |_| {});
+            assert!(!job.is_state_requested(TaskKind::Relax));
+            job.request_states();
+            assert_eq!(
+                [TaskKind::Relax, TaskKind::Improve].map(|kind| job.is_state_requested(kind)),
+                [is_combiner, false]
+            );
+            job.publish_state(TaskKind::Relax, 0.0, Bytes::new());
+            assert!(!job.has_state_request());
+        }
+    }
 
     #[test]
     fn kind_is_congested_until_its_payloads_are_released() {

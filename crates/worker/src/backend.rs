@@ -108,6 +108,9 @@ pub trait Search: Send + 'static {
     /// Fits the frontier and the threads to the memory limit, as [`Self::take_statistics`] also does.
     fn adapt_to_memory(&self) {}
 
+    /// Parks the threads beyond `thread_count` for the rest of the search.
+    fn limit_threads(&self, _thread_count: usize) {}
+
     fn export_hints(&self) -> Option<Vec<u8>>;
 
     fn import_hints(&self, hints: &[u8]);

@@ -20,6 +20,10 @@ pub struct WorkerConfig {
     pub memory_limit_bytes: Option<u64>,
     /// Whether the worker leaves a job that exceeds that limit all the same.
     pub is_memory_limit_enforced: bool,
+    /// Whether the small workers of this machine search a large model in one of their processes.
+    pub lends_threads: bool,
+    /// Caps the sum of their memory limits.
+    pub machine_memory_bytes: Option<u64>,
     /// Is told periodically whether memory is low. The allocator then has to keep no free pages.
     pub release_free_memory: fn(bool),
     /// The worker exits after this long without a running job, or with its search suspended.
@@ -42,6 +46,8 @@ impl WorkerConfig {
             peer_advertise: None,
             memory_limit_bytes: None,
             is_memory_limit_enforced: false,
+            lends_threads: false,
+            machine_memory_bytes: None,
             release_free_memory: |_| {},
             exit_when_idle: None,
             seed,

@@ -17,14 +17,18 @@ use shunter_transport::run_blocking;
 use shunter_tree::ObjectiveLattice;
 use tokio::time::{sleep, timeout};
 
-use crate::{EventSender, PreparedJob, Search, SearchBackend, SearchSetup, blob_store::BlobStore};
+use crate::{
+    EventSender, PreparedJob, Search, SearchBackend, SearchSetup, blob_store::BlobStore,
+    lending::Resources, shell::ResourceRequest,
+};
 
 const SUBMIT_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Covers copying a large blob to the replicas.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) enum TaskResult<S> {
-    SearchStarted(Result<S, String>),
+    /// With its thread count.
+    SearchStarted(Result<(S, usize), String>),
     StartFetched(BlobHash, Bytes),
 }
 
@@ -90,7 +94,7 @@ pub(crate) async fn start_search<B: SearchBackend>(
     backend: B,
     blobs: BlobStore,
     (job, presolved_blob): (JobDescription, BlobHash),
-    (thread_count, memory_limit_bytes): (usize, Option<u64>),
+    resources: ResourceRequest,
     events: EventSender,
 ) -> TaskResult<B::Search> {
     let model = blobs.get_expanded_blob(job.model_blob);
@@ -101,6 +105,8 @@ pub(crate) async fn start_search<B: SearchBackend>(
     tracing::info!(job = job.run_id.job_id.0, "has the model");
     blobs.send_message(ToCoordinator::BlobStored(presolved_blob));
     let JobDescription { cutoff_rule, seed, bound, single_thread_run, .. } = job;
+    let Resources { thread_count, memory_limit_bytes } =
+        resources.wait_for_resources(model.len()).await;
     let setup = SearchSetup {
         model,
         presolved,
@@ -114,5 +120,5 @@ pub(crate) async fn start_search<B: SearchBackend>(
     let search = backend.start_search(setup).await;
     tracing::debug!("started the search");
     search.iter().filter_map(Search::get_job).for_each(|job| job.set_committed_bound(bound));
-    TaskResult::SearchStarted(search)
+    TaskResult::SearchStarted(search.map(|search| (search, thread_count)))
 }

@@ -13,6 +13,7 @@ mod blob_store;
 mod certificates;
 mod config;
 mod job_tasks;
+mod lending;
 mod link;
 mod members;
 mod memory;

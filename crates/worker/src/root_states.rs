@@ -56,6 +56,10 @@ impl RootStates {
         })
     }
 
+    pub fn is_uploading(&self) -> bool {
+        self.parts.values().any(|part| part.is_uploading)
+    }
+
     /// Only the combiner of `kind` publishes.
     pub fn publish_state(&mut self, kind: TaskKind, bound: f64, payload: Bytes) {
         self.parts[kind].queued = Some((bound, payload));

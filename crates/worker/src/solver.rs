@@ -153,6 +153,10 @@ impl Search for SolverSearch {
         }
     }
 
+    fn limit_threads(&self, thread_count: usize) {
+        self.pool.limit_threads(thread_count);
+    }
+
     fn export_hints(&self) -> Option<Vec<u8>> {
         self.pool.export_hints()
     }

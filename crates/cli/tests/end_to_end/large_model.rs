@@ -48,3 +48,30 @@ fn improve_across_failover(worker_command: &str, metric_name: &str) {
     cluster.run_json("solution 1 --solution rail.sol");
     assert_eq!(cluster.run_json("check rail.mps rail.sol")["objective"], objective);
 }
+
+#[test]
+fn one_of_several_small_workers_searches_with_the_threads_of_all() {
+    let cluster = Cluster::start(1, 0);
+    let start_worker =
+        |index| Some(cluster.spawn_node(&format!("worker --threads 1 --name {index}")));
+    let mut workers = [0, 1, 2].map(start_worker);
+    wait_until("three workers", || (cluster.run_json("status")["worker_count"] == 3).then_some(()));
+    cluster.run_json("generate rail --variables 50000 --output rail.mps");
+    cluster.run_json("submit rail.mps");
+    let leader = Replica::new(&cluster, 0);
+    for thread_count in [3, 2, 1] {
+        let borrower_index: usize = wait_until("one worker runs all threads", || {
+            let text = leader.build_request(Method::GET, "/v1/cluster").send().ok()?.text().ok()?;
+            let status: serde_json::Value = serde_json::from_str(&text).ok()?;
+            let mut listed = status["machines"].as_array()?.iter();
+            let borrower = listed.find(|worker| worker["busy_thread_count"] == thread_count)?;
+            borrower["name"]
+                .as_str()?
+                .parse()
+                .ok()
+                .filter(|&index: &usize| workers[index].is_some())
+        });
+        cluster.wait_for_status("1", |job| job["objective"].is_f64() && job["bound"].is_f64());
+        workers[borrower_index] = None;
+    }
+}

@@ -58,7 +58,8 @@ impl Archive {
             .mul_f64(INTERVAL_AGE_SHARE)
             .clamp(INTERVAL_LIMITS.0, INTERVAL_LIMITS.1);
         if !job.get_assignment().is_combiner[TaskKind::Improve]
-            || now < self.next_state_at.get_or_insert(*now + interval)
+            || (now < self.next_state_at.get_or_insert(*now + interval)
+                && !job.is_state_requested(TaskKind::Improve))
         {
             return;
         }

@@ -86,12 +86,12 @@ impl JobScheduler {
         let Some((Worker { description, .. }, thread_count)) = member else { return };
         match message {
             ToCoordinator::Load(_, load) => self.update_run(context, |run, context| {
-                run.add_searcher(connection, thread_count, context.now);
+                run.add_searcher(connection, thread_count.max(load.thread_count), context.now);
                 run.handle_load(connection, load, context);
             }),
             ToCoordinator::Checkpoint(_, report, load) => {
                 self.update_run(context, |run, context| {
-                    run.add_searcher(connection, thread_count, context.now);
+                    run.add_searcher(connection, thread_count.max(load.thread_count), context.now);
                     run.handle_checkpoint(connection, report, load, context);
                     run.relay.update_worker(connection, context.now, context.outbox);
                 })

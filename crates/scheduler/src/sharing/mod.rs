@@ -8,7 +8,7 @@ mod team;
 mod topology;
 mod vectors;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use shunter_ledger::{BlobHash, Incumbent, Job};
@@ -40,12 +40,19 @@ pub(crate) struct Sharing {
     messages: MessageRelay,
     vectors: VectorFeed,
     team: TeamState,
+    /// No claim waits for these workers to load the job.
+    lenders: BTreeSet<ConnectionId>,
 }
 
 impl Sharing {
     pub fn new(job: &Job, is_inherited: bool, now: Duration) -> Self {
         let team = TeamState::new(job, is_inherited, now);
-        Self { messages: MessageRelay::default(), vectors: VectorFeed::default(), team }
+        Self {
+            messages: MessageRelay::default(),
+            vectors: VectorFeed::default(),
+            team,
+            lenders: BTreeSet::new(),
+        }
     }
 
     pub fn handle_report(
@@ -59,7 +66,9 @@ impl Sharing {
             SharingReport::RequestVector { held_objective } => {
                 self.vectors.add_request(connection, held_objective);
             }
+            SharingReport::ThreadsLent => _ = self.lenders.insert(connection),
             SharingReport::Status(status) => {
+                self.lenders.remove(&connection);
                 self.team.update_member(connection, &status, now);
                 self.team.confirmations.add_member(connection, description.cache_id);
                 self.team.groups.add_member(connection, description);
@@ -91,6 +100,7 @@ impl Sharing {
     }
 
     pub fn remove_worker(&mut self, connection: ConnectionId, now: Duration) {
+        self.lenders.remove(&connection);
         self.messages.remove_worker(connection);
         self.vectors.remove_worker(connection);
         self.team.remove_member(connection, now);
@@ -108,7 +118,11 @@ impl Sharing {
             outbox.push_output(Output::EncodeVector(run_id, request));
         }
         metrics.sent_vector_bytes += self.vectors.answer_requests(now, outbox);
-        self.team.confirmations.advance(worker_count, now, outbox);
+        self.team.confirmations.advance(
+            worker_count.saturating_sub(self.lenders.len()),
+            now,
+            outbox,
+        );
         self.team.advance(job, blobs, now, outbox);
         metrics.relayed_task_bytes += self.messages.relay_messages(&self.team.groups, now, outbox);
     }

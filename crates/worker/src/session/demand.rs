@@ -72,6 +72,7 @@ impl DemandTracker {
             finished_release_serial: 0,
             is_root_solved: false,
             open_node_count,
+            thread_count,
             idle_thread_count: thread_count.saturating_sub(open_node_count),
             prefetch_count: if is_low { self.prefetch_target - queued_count } else { 0 },
             lowest_bound: frontier.get_lowest_bound(),

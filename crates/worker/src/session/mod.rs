@@ -21,7 +21,7 @@ use shunter_task::JobEvent;
 use shunter_tree::{Branch, Leaf, LeafId, Statistics};
 use tokio::time::Instant;
 
-use crate::{Search, SearchEvent, WorkerConfig};
+use crate::{Search, SearchEvent};
 use demand::DemandTracker;
 use findings::Findings;
 use sharing::SharingState;
@@ -94,7 +94,7 @@ impl<S: Search> Session<S> {
     pub fn new(
         search: S,
         job: JobDescription,
-        config: &WorkerConfig,
+        thread_count: usize,
         pacing: Pacing,
         seed: u64,
         loading_time: Duration,
@@ -102,7 +102,6 @@ impl<S: Search> Session<S> {
     ) -> Self {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let mut statistics = Statistics::default();
-        let thread_count = job.limit_thread_count(config.thread_count);
         statistics.thread_seconds.waiting = loading_time.as_secs_f64() * thread_count as f64;
         // A large cluster starts at longer intervals.
         let stretch =
@@ -196,6 +195,11 @@ impl<S: Search> Session<S> {
     /// The next connection resumes the search.
     pub fn suspend_search(&self) {
         self.search.set_suspended(true);
+    }
+
+    pub fn limit_threads(&mut self, thread_count: usize, now: Instant) {
+        (self.thread_count, self.inspect_at) = (self.thread_count.min(thread_count as u32), now);
+        self.search.limit_threads(thread_count);
     }
 
     pub fn adapt_to_memory(&self) {

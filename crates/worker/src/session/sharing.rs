@@ -206,7 +206,8 @@ impl<S: Search> Session<S> {
         let status = self.search.take_member_status();
         self.sharing.is_member = status.is_some();
         self.sharing.status_at = now + self.pacing.heartbeat_interval;
-        let Some(status) = status else { return };
+        let Some(mut status) = status else { return };
+        status.report.thread_count = status.report.thread_count.min(self.thread_count as usize);
         self.sharing.status_at = now + get_report_interval(self.sharing.process_count);
         self.send_sharing_report(SharingReport::Status(status.into()));
         let traffic = PeerTraffic {

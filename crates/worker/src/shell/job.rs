@@ -10,11 +10,12 @@ use shunter_task::{JobEvent as TaskEvent, PublishedState, TaskKind};
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Shell;
+use super::{Shell, resources::LendingHandle};
 use crate::{
     Search, SearchBackend, SearchEvent,
     certificates::Certificates,
     job_tasks::{self, TaskResult},
+    lending::Grant,
     memory::measure_memory,
     peers::{LinkEvent, PeerLinks},
     root_states::RootStates,
@@ -30,6 +31,9 @@ pub(super) struct JobState<S> {
     root_states: RootStates,
     certificates: Certificates,
     pub peers: PeerLinks,
+    lending: Option<LendingHandle>,
+    /// With what the worker has borrowed.
+    pub memory_limit_bytes: Option<u64>,
     /// Read only once `session` exists.
     events: mpsc::UnboundedReceiver<SearchEvent>,
     pub session: Option<Session<S>>,
@@ -41,6 +45,7 @@ pub(super) enum JobEvent<S> {
     Task(TaskResult<S>),
     RootState(TaskKind, PublishedState),
     Link(PeerId, LinkEvent),
+    Lending(Option<Grant>),
 }
 
 impl<B: SearchBackend> Shell<B> {
@@ -157,27 +162,20 @@ impl<B: SearchBackend> Shell<B> {
         // The model downloads while another worker presolves.
         drop(self.blobs.get_blob(model_blob));
         let (sender, events) = mpsc::unbounded_channel();
-        let mut tasks = JoinSet::new();
+        let (mut tasks, mut lending) = (JoinSet::new(), None);
         if let Some(presolved_blob) = presolved_blob {
             let (backend, blobs) = (self.backend.clone(), self.blobs.clone());
-            let thread_count = (self.memory_guard.as_ref())
-                .map_or(self.config.thread_count, |guard| {
-                    guard.get_thread_count(description.run_id.job_id)
-                });
-            let thread_count = description.limit_thread_count(thread_count);
+            let resources;
+            (resources, lending) = self.request_resources(&description);
             let job = (description.clone(), presolved_blob);
-            tasks.spawn(job_tasks::start_search(
-                backend,
-                blobs,
-                job,
-                (thread_count, self.config.memory_limit_bytes),
-                sender,
-            ));
+            tasks.spawn(job_tasks::start_search(backend, blobs, job, resources, sender));
         }
         self.job = Some(JobState {
             certificates: Certificates::new(description.run_id, self.blobs.clone()),
             root_states: RootStates::new(description.run_id, self.blobs.clone()),
             peers: PeerLinks::new(self.endpoint.clone(), PeerId(self.description.process_id)),
+            lending,
+            memory_limit_bytes: None,
             description,
             known_since,
             presolve_task: None,
@@ -211,14 +209,17 @@ impl<B: SearchBackend> Shell<B> {
                 let result = session.handle_search_event(event, now);
                 result.unwrap_or_else(|message| self.discard_search(message));
             }
+            (JobEvent::Lending(grant), _) => self.handle_grant(grant, now),
             (JobEvent::Presolved(Some(message)), _) => self.send_message(&message),
-            (JobEvent::Task(TaskResult::SearchStarted(Ok(search))), slot) => {
+            (JobEvent::Task(TaskResult::SearchStarted(Ok((search, thread_count)))), slot) => {
                 let (description, seed) = (job.description.clone(), self.random.random());
+                // A lender may have left meanwhile.
+                job.lending.iter_mut().for_each(LendingHandle::repeat_grant);
                 let loading_time = now - job.known_since;
                 let session = slot.insert(Session::new(
                     search,
                     description,
-                    &self.config,
+                    thread_count,
                     self.pacing,
                     seed,
                     loading_time,
@@ -250,6 +251,8 @@ impl<B: SearchBackend> Shell<B> {
             return;
         };
         guard.schedule_check(now);
+        let borrowed_limit = self.job.as_ref().and_then(|job| job.memory_limit_bytes);
+        guard.limit_bytes = borrowed_limit.or(self.config.memory_limit_bytes).unwrap_or(u64::MAX);
         let usage = measure_memory(Some(guard.limit_bytes));
         (self.config.release_free_memory)(
             usage.is_some_and(|x| x.resident_bytes > x.limit_bytes / 2),
@@ -298,6 +301,21 @@ impl<S: Search> JobState<S> {
         }
     }
 
+    /// A new leader has another topology, and has to learn of lent threads.
+    pub fn handle_connection(&mut self) {
+        self.peers.close_links();
+        self.lending.iter_mut().for_each(LendingHandle::repeat_grant);
+    }
+
+    /// A source sends its event before it ends the request, so a state is always in one of the three stages.
+    pub fn has_uncommitted_state(&self) -> bool {
+        let Some(job) = self.session.as_ref().and_then(|session| session.get_search().get_job())
+        else {
+            return false;
+        };
+        job.has_state_request() || !self.events.is_empty() || self.root_states.is_uploading()
+    }
+
     pub fn send_peer_messages(&mut self, now: Instant) {
         while let Some((peer, message)) = self.session.as_mut().and_then(Session::poll_peer_message)
         {
@@ -332,6 +350,9 @@ impl<S: Search> JobState<S> {
                     // An offer may have arrived during the submission.
                     let event = result.map_or_else(SearchEvent::Failed, |()| SearchEvent::Task(TaskEvent::BoundOffered));
                     return JobEvent::Search(event);
+                }
+                Some(grant) = OptionFuture::from(self.lending.as_mut().map(LendingHandle::receive_grant)) => {
+                    return JobEvent::Lending(grant);
                 }
                 Some((peer, event)) = self.peers.receive_event() => return JobEvent::Link(peer, event),
                 else => std::future::pending::<()>().await,

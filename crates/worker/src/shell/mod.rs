@@ -1,7 +1,9 @@
 //! The event loop of a worker: it connects the link, the job's tasks and the session.
 
+mod handover;
 mod job;
 mod preemption;
+mod resources;
 mod resumption;
 
 use std::{io, time::Duration};
@@ -13,7 +15,7 @@ use futures::{
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_protocol::{
-    JobShare, Pacing, Registration, ToCoordinator, ToWorker, WorkerDescription,
+    JobShare, Pacing, Registration, RunId, ToCoordinator, ToWorker, WorkerDescription,
 };
 use shunter_transport::{Endpoint, split_address};
 use tokio::{
@@ -33,10 +35,8 @@ use crate::{
     session::Session,
 };
 use job::{JobEvent, JobState};
+pub(crate) use resources::ResourceRequest;
 
-/// Preemptible machines get about 30 s of notice.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
-const SHUTDOWN_FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 const GOODBYE_TIMEOUT: Duration = Duration::from_millis(500);
 
 struct Shell<B: SearchBackend> {
@@ -62,6 +62,9 @@ struct Shell<B: SearchBackend> {
     suspend_at: Option<Instant>,
     idle_since: Option<Instant>,
     shutdown_limit: Option<Instant>,
+    handover_limit: Option<Instant>,
+    /// How often the lending of threads has restarted the search of this run.
+    lending_restarts: Option<(RunId, u32)>,
     /// Set while the worker leaves its job for another one.
     leave_limit: Option<Instant>,
 }
@@ -132,6 +135,8 @@ pub async fn run_worker(
         suspend_at: None,
         idle_since: Some(Instant::now()),
         shutdown_limit: None,
+        handover_limit: None,
+        lending_restarts: None,
         leave_limit: None,
     };
     shell.run_loop(messages, incoming_links, shutdown).await
@@ -200,6 +205,7 @@ impl<B: SearchBackend> Shell<B> {
         while let Some(event) = self.job.as_mut().and_then(JobState::try_receive_search_event) {
             self.handle_job_event(JobEvent::Search(event));
         }
+        self.finish_handover(now);
         self.get_session().into_iter().for_each(|session| session.advance(now));
         while let Some(message) = self.get_session().and_then(Session::poll_message) {
             self.send_message(&message);
@@ -233,6 +239,7 @@ impl<B: SearchBackend> Shell<B> {
                 memory_check_at,
                 self.suspend_at,
                 self.leave_limit,
+                self.handover_limit,
                 exit_at,
             ]
             .into_iter()
@@ -301,7 +308,7 @@ impl<B: SearchBackend> Shell<B> {
         self.last_leader = Some(link.leader_address.clone());
         (self.link, self.leader_search, self.suspend_at) = (Some(link), None, None);
         self.refusals.lock().clear();
-        self.job.iter_mut().for_each(|job| job.peers.close_links());
+        self.job.iter_mut().for_each(JobState::handle_connection);
         self.idle_since.take_if(|_| self.job.is_some());
         let presolving = self.job.as_ref().filter(|job| job.presolve_task.is_some());
         let mut registration = Registration {
@@ -351,14 +358,6 @@ impl<B: SearchBackend> Shell<B> {
 
     fn get_session(&mut self) -> Option<&mut Session<B::Search>> {
         self.job.as_mut()?.session.as_mut()
-    }
-
-    fn start_shutdown(&mut self) {
-        let now = Instant::now();
-        self.shutdown_limit = Some(now + SHUTDOWN_TIMEOUT);
-        self.get_session()
-            .into_iter()
-            .for_each(|session| session.start_shutdown(SHUTDOWN_FLUSH_TIMEOUT, now));
     }
 }
 
