@@ -29,7 +29,7 @@ run_worker() {
         trap 'rm -rf "$cache_directory"' EXIT
     fi
     shunter worker --cluster "$1" --cache-dir "$cache_directory" \
-        --listen 0.0.0.0:0 --exit-when-idle 120 &
+        --listen 0.0.0.0:0 --exit-when-idle 120 --wait-for-leader &
     worker_pid=$!
     trap 'kill -TERM "$worker_pid" 2>/dev/null' INT TERM
     # A `wait` that a signal interrupts just as the worker exits loses the exit code.

@@ -456,6 +456,9 @@ pub struct WorkerArguments {
     /// Exit after this many seconds without a job, or suspended without a leader
     #[arg(long, value_name = "SECONDS", num_args = 0..=1, default_missing_value = "10")]
     pub exit_when_idle: Option<u32>,
+    /// Do not count the time in which a job is suspended toward --exit-when-idle
+    #[arg(long, requires = "exit_when_idle")]
+    pub wait_for_leader: bool,
 }
 
 #[derive(Args)]

@@ -142,6 +142,7 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
         is_memory_limit_enforced: arguments.memory_limit.is_some(),
         lends_threads: !arguments.isolated,
         machine_memory_bytes: defaults.memory_limit_bytes,
+        waits_for_leader: arguments.wait_for_leader,
         exit_when_idle: arguments.exit_when_idle.map(|seconds| Duration::from_secs(seconds.into())),
         ..defaults
     };

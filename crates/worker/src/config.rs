@@ -28,6 +28,8 @@ pub struct WorkerConfig {
     pub release_free_memory: fn(bool),
     /// The worker exits after this long without a running job, or with its search suspended.
     pub exit_when_idle: Option<Duration>,
+    /// Whether a suspended search does not count toward `exit_when_idle`.
+    pub waits_for_leader: bool,
     /// Has to differ between boots, because the worker's ids derive from it.
     pub seed: u64,
     /// How long the search continues without a leader.
@@ -50,6 +52,7 @@ impl WorkerConfig {
             machine_memory_bytes: None,
             release_free_memory: |_| {},
             exit_when_idle: None,
+            waits_for_leader: false,
             seed,
             grace_period: Duration::from_secs(10),
         }

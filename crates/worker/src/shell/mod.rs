@@ -214,7 +214,9 @@ impl<B: SearchBackend> Shell<B> {
         self.finish_leaving(now);
         let link_timeout = self.maintain_link(now);
         if self.suspend_at.take_if(|suspend_at| now >= *suspend_at).is_some() {
-            self.idle_since.get_or_insert(now);
+            if !self.config.waits_for_leader {
+                self.idle_since.get_or_insert(now);
+            }
             if let Some(session) = self.get_session() {
                 tracing::warn!("no leader within the grace period; suspending the search");
                 session.suspend_search();
