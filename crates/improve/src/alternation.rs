@@ -42,7 +42,12 @@ pub(crate) fn alternate_sides(
     for (price, microseconds) in STAGES {
         let elastic = switches.extend_problem(problem, price * unit);
         let search = NeighbourhoodSearch {
-            selector: Selector { structure: &RowStructure::new(&elastic), guide, donors: &[] },
+            selector: Selector {
+                structure: &RowStructure::new(&elastic),
+                guide,
+                donors: &[],
+                owned_columns: &[],
+            },
             population: None,
         };
         let lineage = Lineage::new(WorkingPoint::new(&elastic, values), strategies.fork_table());

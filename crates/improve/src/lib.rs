@@ -14,6 +14,7 @@ mod lineage;
 mod message;
 mod methods;
 mod neighbourhood;
+mod ownership;
 mod population;
 mod region_context;
 mod repair;

@@ -8,6 +8,7 @@ use shunter_model::Problem;
 use shunter_task::{Job, Recipient, TaskKind};
 
 use crate::{
+    exchange::PointUpdate,
     population::ChallengerTerms,
     strategy::{StrategyIndex, StrategyStatistics, Usage},
 };
@@ -21,6 +22,8 @@ pub(crate) enum ImproveMessage {
     /// From the combiner: the attempts of all processes.
     Statistics(StrategyStatistics),
     Population(PopulationMessage),
+    /// From the combiner.
+    Update(PointUpdate),
 }
 
 #[derive(Serialize, Deserialize)]

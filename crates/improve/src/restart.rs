@@ -77,7 +77,7 @@ fn improve_point(
     for index in 0..MAX_PERIOD_COUNT {
         let donors = &donors[..usize::from(index > 0)];
         let search = NeighbourhoodSearch {
-            selector: Selector { structure, guide, donors },
+            selector: Selector { structure, guide, donors, owned_columns: &[] },
             population: None,
         };
         let period = dive_time.mul_f64(FIRST_PERIOD_SHARE) * (1 << index);

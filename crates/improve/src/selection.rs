@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use rand::{Rng, seq::IndexedRandom};
 use shunter_lns::{
-    ClassSet, Guide, Region, RowStructure, Shape, WorkingPoint, select_columns,
-    select_columns_around, select_difference,
+    ClassSet, Guide, Region, RowStructure, Shape, WorkingPoint, select_columns_around,
+    select_columns_from, select_difference,
 };
 
 /// Enough to contain a column in which two points differ.
@@ -28,6 +28,8 @@ pub(crate) struct Selector<'a> {
     pub guide: &'a Guide,
     /// Other solutions, for recombination.
     pub donors: &'a [Arc<[f64]>],
+    /// Where the neighbourhoods of this process start. If there are none, they start anywhere.
+    pub owned_columns: &'a [u32],
 }
 
 impl Selector<'_> {
@@ -40,7 +42,7 @@ impl Selector<'_> {
         seed: Option<(u32, Option<usize>)>,
         random: &mut impl Rng,
     ) -> Vec<u32> {
-        let Self { structure, guide, donors } = *self;
+        let Self { structure, guide, donors, owned_columns } = *self;
         let targets = match selection {
             Selection::Region(classes) => {
                 let shape = *Shape::ALL.choose(random).expect("there is a shape");
@@ -57,7 +59,9 @@ impl Selector<'_> {
                     Some(seed) => {
                         select_columns_around(point, guide, structure, region, seed, random)
                     }
-                    None => select_columns(point, guide, structure, region, random),
+                    None => {
+                        select_columns_from(point, guide, structure, region, owned_columns, random)
+                    }
                 };
             }
             Selection::RelaxationDifference => vec![guide.get_values()],
@@ -69,6 +73,9 @@ impl Selector<'_> {
         let seed_columns = match seed {
             Some((_, Some(row))) => point.get_problem().get_row(row).indices.to_vec(),
             Some((column, None)) => vec![column],
+            None if guide.seed_columns.is_empty() => {
+                owned_columns.choose_multiple(random, SEED_COLUMN_COUNT).copied().collect()
+            }
             None => guide.draw_seed_columns(SEED_COLUMN_COUNT, random),
         };
         select_difference(point, &targets, &seed_columns, structure, size, random)

@@ -17,11 +17,15 @@ use crate::{
     exchange::{Exchange, is_better},
     lineage::Lineage,
     neighbourhood::NeighbourhoodSearch,
+    ownership::Ownership,
     population::{Population, Update},
     repair::PlanRepair,
     selection::Selector,
     strategy::StrategyTable,
 };
+
+/// Until the next merge, all threads of the cluster can find gains that are already known.
+const MAX_UNMERGED_THREAD_SECONDS: f64 = 0.5;
 
 /// The source of [`shunter_task::TaskKind::Improve`] in one process.
 pub struct ImproveSource {
@@ -38,6 +42,8 @@ pub struct ImproveSource {
     /// The bits of the objective of an incumbent that is infeasible in the presolved problem.
     unusable_objective: AtomicU64,
     attempts: RunningAttempts,
+    /// Among all processes, and among those that share the challenger.
+    ownerships: [Ownership; 2],
     repair: PlanRepair,
 }
 
@@ -58,6 +64,7 @@ impl ImproveSource {
             relaxation: Mutex::default(),
             unusable_objective: AtomicU64::new(f64::NAN.to_bits()),
             attempts: RunningAttempts::default(),
+            ownerships: Default::default(),
         }
     }
 
@@ -113,14 +120,29 @@ impl ImproveSource {
         limits: AttemptLimits,
     ) {
         let (challenger, donors) = (self.population.get_challenger(), self.population.get_donors());
-        let mut search = NeighbourhoodSearch {
-            selector: Selector { structure: &self.structure, guide, donors: &donors },
-            population: None,
-        };
         let (due_challenger, started_at) = (
             challenger.as_ref().filter(|challenger| challenger.is_due_for_attempt()),
             Instant::now(),
         );
+        let assignment = self.job.get_assignment();
+        let processes = match due_challenger {
+            Some(_) => assignment.get_group(assignment.process_index),
+            None => 0..assignment.process_count,
+        };
+        let owned_part = self.ownerships[usize::from(due_challenger.is_some())].get_part(
+            (&self.problem, &self.structure),
+            (assignment.process_index, processes),
+            main.get_strategies().get_age(),
+        );
+        let mut search = NeighbourhoodSearch {
+            selector: Selector {
+                structure: &self.structure,
+                guide,
+                donors: &donors,
+                owned_columns: &owned_part.columns,
+            },
+            population: None,
+        };
         if let Some(challenger) = due_challenger {
             let incumbent = self
                 .job
@@ -143,10 +165,15 @@ impl ImproveSource {
         }
     }
 
-    /// Returns whether moves of other processes may arrive, or `main` is ahead of the incumbent.
-    fn is_exchange_expected(&self, main: &Lineage) -> bool {
+    /// Returns how long an exchange may be delayed, if moves of other processes may arrive or `main` is ahead of
+    /// the incumbent.
+    fn get_exchange_seconds(&self, main: &Lineage) -> Option<f64> {
+        let assignment = self.job.get_assignment();
         let is_ahead = |best: Solution| is_better(main.get_objective(), best.objective);
-        self.job.get_assignment().merges_moves() || self.job.get_incumbent().is_some_and(is_ahead)
+        match assignment.merges_moves() {
+            true => Some(MAX_UNMERGED_THREAD_SECONDS / assignment.cluster_thread_count as f64),
+            false => self.job.get_incumbent().is_some_and(is_ahead).then_some(f64::INFINITY),
+        }
     }
 }
 
@@ -178,9 +205,9 @@ impl TaskSource for ImproveSource {
             random: context.get_random(),
         }
         .update_population();
-        let (is_exchange_expected, age) =
-            (self.is_exchange_expected(&main), main.get_strategies().get_age());
-        self.attempts.run_within_limits(is_exchange_expected, age, |limits| {
+        let (exchange_seconds, age) =
+            (self.get_exchange_seconds(&main), main.get_strategies().get_age());
+        self.attempts.run_within_limits(exchange_seconds, age, |limits| {
             self.run_attempt(context, &main, guide, limits)
         });
         self.synchronize_lineage(context, &main);

@@ -40,7 +40,7 @@ pub use merging::MoveMerger;
 pub use network::{ResidualArc, ResidualNetwork};
 pub use point::{Move, WorkingPoint};
 pub use relaxation::GuidedRelaxation;
-pub use selection::{Region, Shape, select_columns, select_columns_around};
+pub use selection::{Region, Shape, select_columns, select_columns_around, select_columns_from};
 pub use trial::{TrialPoint, Violation};
 
 pub use structure::{ClassSet, RowStructure};

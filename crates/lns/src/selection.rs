@@ -8,7 +8,10 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 
 use fixedbitset::FixedBitSet;
 use ordered_float::OrderedFloat;
-use rand::{Rng, seq::IteratorRandom};
+use rand::{
+    Rng,
+    seq::{IndexedRandom, IteratorRandom},
+};
 
 use crate::{ClassSet, Guide, RowStructure, WorkingPoint, point::TOLERANCE};
 
@@ -18,6 +21,8 @@ const MAX_SAMPLE_COUNTS: (f64, f64) = (3000.0, 11.0);
 const UNPRICED_PROBABILITY: f64 = 0.35;
 /// The range of the limit on the duals of the rows that a column would cover twice, relative to its cost.
 const MAX_SURPLUS_SHARES: std::ops::Range<f64> = 0.2..0.7;
+/// Many owned columns have no row that the search crosses.
+const OWNED_DRAW_FACTOR: usize = 4;
 const FOCUS_PROBABILITY: f64 = 0.6;
 const MIN_COMPONENT_SIZE: usize = 2000;
 
@@ -50,6 +55,7 @@ struct Growth<'a, R> {
     guide: &'a Guide,
     structure: &'a RowStructure,
     region: Region,
+    owned_columns: &'a [u32],
     random: &'a mut R,
     price_limit: f64,
     open_rows: FixedBitSet,
@@ -69,7 +75,19 @@ pub fn select_columns(
     region: Region,
     random: &mut impl Rng,
 ) -> Vec<u32> {
-    grow_region(point, guide, structure, region, None, random)
+    select_columns_from(point, guide, structure, region, &[], random)
+}
+
+/// As [`select_columns`], for a region that starts at one of `owned_columns`, if there are any.
+pub fn select_columns_from(
+    point: &WorkingPoint,
+    guide: &Guide,
+    structure: &RowStructure,
+    region: Region,
+    owned_columns: &[u32],
+    random: &mut impl Rng,
+) -> Vec<u32> {
+    grow_region(point, guide, structure, region, None, owned_columns, random)
 }
 
 /// As [`select_columns`], for a region around the column of `seed`. Its row, if any, is crossed whatever
@@ -82,7 +100,7 @@ pub fn select_columns_around(
     seed: (u32, Option<usize>),
     random: &mut impl Rng,
 ) -> Vec<u32> {
-    grow_region(point, guide, structure, region, Some(seed), random)
+    grow_region(point, guide, structure, region, Some(seed), &[], random)
 }
 
 fn grow_region(
@@ -91,6 +109,7 @@ fn grow_region(
     structure: &RowStructure,
     region: Region,
     seed: Option<(u32, Option<usize>)>,
+    owned_columns: &[u32],
     random: &mut impl Rng,
 ) -> Vec<u32> {
     let target_size = region.size;
@@ -100,6 +119,7 @@ fn grow_region(
         guide,
         structure,
         region,
+        owned_columns,
         price_limit: if is_repairing || random.random_bool(UNPRICED_PROBABILITY) {
             f64::INFINITY
         } else {
@@ -171,9 +191,14 @@ impl<R: Rng> Growth<'_, R> {
         }
         // The best of a sample leans toward the parts that lose most against the relaxation.
         let max_count = if self.size == 0 { MAX_SAMPLE_COUNTS.0 } else { MAX_SAMPLE_COUNTS.1 };
-        let sample_count = max_count.powf(self.random.random()) as usize;
+        let mut sample_count = max_count.powf(self.random.random()) as usize;
         let mut best = (f64::NEG_INFINITY, 0);
         let mut seed_columns = self.guide.draw_seed_columns(sample_count, self.random);
+        if seed_columns.is_empty()
+            && let Some(columns) = self.draw_owned_columns(sample_count)
+        {
+            (sample_count, seed_columns) = (columns.len(), columns);
+        }
         for _ in 0..sample_count {
             let column = seed_columns.pop().map(|column| column as usize);
             let column =
@@ -186,6 +211,18 @@ impl<R: Rng> Growth<'_, R> {
             }
         }
         self.cross_column(best.1, 0.0);
+    }
+
+    /// Returns a sample that is as dense as one of `sample_count` among all columns, unless it is empty.
+    fn draw_owned_columns(&mut self, sample_count: usize) -> Option<Vec<u32>> {
+        let count = (sample_count * self.owned_columns.len()).div_ceil(self.point.values.len());
+        let count = count.max(sample_count.min(MAX_SAMPLE_COUNTS.1 as usize));
+        let draws =
+            (0..OWNED_DRAW_FACTOR * count).map_while(|_| self.owned_columns.choose(self.random));
+        let mut columns: Vec<u32> = draws.copied().collect();
+        columns.retain(|&column| self.has_crossed_row(column as usize));
+        columns.truncate(count);
+        (!columns.is_empty()).then_some(columns)
     }
 
     /// Returns the free columns, without the unused ones that mostly cover choice rows of fixed columns.

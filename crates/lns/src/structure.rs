@@ -186,7 +186,7 @@ impl RowStructure {
     }
 
     #[inline]
-    pub(crate) fn is_in_classes(&self, row: usize, classes: ClassSet) -> bool {
+    pub fn is_in_classes(&self, row: usize, classes: ClassSet) -> bool {
         self.class_bits[row] & classes.0 != 0
     }
 }

@@ -1,7 +1,7 @@
 //! Synchronizes the main lineage of a process with the incumbent of the job.
 //!
-//! The combiner merges the moves of all processes, and submits the result. Every other process
-//! continues from each incumbent, and sends its moves to the combiner. No move is acknowledged: one
+//! The combiner merges the moves of all processes, sends them the result and submits it. Every other process
+//! continues from each result, and sends its moves to the combiner. No move is acknowledged: one
 //! that still applies to a later incumbent is sent again, and one that does not was either merged or
 //! in conflict. A process whose moves get no answer submits its whole point.
 
@@ -18,8 +18,14 @@ use crate::{
     message::{ImproveMessage, PopulationMessage, take_messages},
 };
 
+mod merges;
+mod stream;
 #[cfg(test)]
 mod tests;
+
+use merges::MergeRecord;
+use stream::PointStream;
+pub(crate) use stream::PointUpdate;
 
 /// The least time between two submissions, as a multiple of the duration of one.
 const SUBMISSION_INTERVAL_FACTOR: u32 = 5;
@@ -32,9 +38,6 @@ const NEGLIGIBLE_VIOLATION: f64 = 5e-10;
 const MIN_FUSED_ENTRY_COUNT: usize = 100;
 const MAX_PENDING_COUNT: usize = 4096;
 const STATISTICS_INTERVAL: Duration = Duration::from_secs(2);
-/// One exchange merges the moves with the highest gain, up to this many entries. Early in a large
-/// cluster all processes find the same gains, and the senders repeat the moves that still apply.
-const MAX_MERGED_ENTRY_COUNT: usize = 100_000;
 
 pub(crate) struct Exchange {
     /// The objective of the latest incumbent that the lineage has produced or absorbed.
@@ -45,6 +48,10 @@ pub(crate) struct Exchange {
     waiting_since: Option<Instant>,
     /// Whether the verifier rejected the point of the lineage, so that the incumbent has to replace it.
     is_rejected: bool,
+    stream: PointStream,
+    merges: MergeRecord,
+    /// The objective of the latest incumbent or point of the combiner that the lineage has continued from.
+    base_objective: f64,
     next_submission_at: Instant,
     next_statistics_at: Instant,
 }
@@ -56,6 +63,9 @@ impl Exchange {
             pending_moves: Vec::new(),
             waiting_since: None,
             is_rejected: false,
+            stream: PointStream::default(),
+            merges: MergeRecord::default(),
+            base_objective: f64::INFINITY,
             next_submission_at: now,
             next_statistics_at: now,
         }
@@ -78,15 +88,21 @@ impl Exchange {
             if is_combiner {
                 self.pending_moves.clear();
             }
+            let (moves, messages) = receive_messages(job, state, &mut self.stream, is_combiner);
             self.absorb_incumbent(job, &mut state.merger, is_combiner, now, context.get_random());
+            self.merges.merge_moves(&mut state.merger, moves, now);
             self.resend_lost_moves(job, now);
             if now >= self.next_statistics_at && assignment.process_count > 1 {
                 self.next_statistics_at = now + STATISTICS_INTERVAL;
                 send_statistics(job, state, is_combiner);
+                self.merges.finish_interval(is_combiner, state.merger.get_point().get_objective());
             }
-            receive_messages(job, state, is_combiner)
+            messages
         });
         let point = lineage.get_point();
+        if is_combiner && assignment.process_count > 1 {
+            self.stream.send_update(job, point.clone(), now);
+        }
         if !is_better(point.get_objective(), self.known_objective) {
             self.waiting_since = None;
         } else if now >= self.next_submission_at
@@ -138,11 +154,26 @@ impl Exchange {
             self.pending_moves.clear();
             return merger.set_values(&incumbent.values);
         }
-        if incumbent.objective >= self.known_objective {
+        let is_new = incumbent.objective < self.known_objective;
+        if is_new {
+            (self.known_objective, self.waiting_since) = (incumbent.objective, None);
+        }
+        let streamed_values = self.stream.take_values(&incumbent, is_new).filter(|_| !is_combiner);
+        if !is_new && streamed_values.is_none() {
             return;
         }
-        (self.known_objective, self.waiting_since) = (incumbent.objective, None);
         let previous = merger.get_point().clone();
+        if let Some(values) = streamed_values {
+            merger.set_values(&values);
+            let point = merger.get_point();
+            if point.is_feasible()
+                && !is_better(self.base_objective.min(incumbent.objective), point.get_objective())
+            {
+                return self.replay_moves(job, merger, &previous, now, random);
+            } else if !is_new {
+                return merger.set_values(previous.get_values());
+            }
+        }
         merger.set_values(&incumbent.values);
         if !merger.get_point().is_feasible() {
             merger.set_values(previous.get_values());
@@ -153,14 +184,27 @@ impl Exchange {
                 merger.set_values(previous.get_values());
             }
         } else {
-            let has_large_move =
-                self.pending_moves.iter().any(|(_, step)| step.0.len() >= MIN_FUSED_ENTRY_COUNT);
-            self.pending_moves.retain(|(_, step)| merger.merge_move(step).is_some());
-            if has_large_move {
-                let step = find_fusion_move(merger.get_point(), previous.get_values(), random);
-                if merger.merge_move(&step).is_some() {
-                    self.send_moves(job, vec![step], now);
-                }
+            self.replay_moves(job, merger, &previous, now, random);
+        }
+    }
+
+    /// Adds the own gains of `previous` to the new point of `merger`.
+    fn replay_moves(
+        &mut self,
+        job: &Job,
+        merger: &mut MoveMerger,
+        previous: &WorkingPoint,
+        now: Instant,
+        random: &mut impl Rng,
+    ) {
+        self.base_objective = merger.get_point().get_objective();
+        let has_large_move =
+            self.pending_moves.iter().any(|(_, step)| step.0.len() >= MIN_FUSED_ENTRY_COUNT);
+        self.pending_moves.retain(|(_, step)| merger.merge_move(step).is_some());
+        if has_large_move {
+            let step = find_fusion_move(merger.get_point(), previous.get_values(), random);
+            if merger.merge_move(&step).is_some() {
+                self.send_moves(job, vec![step], now);
             }
         }
     }
@@ -199,20 +243,19 @@ fn send_statistics(job: &Job, state: &mut LineageState, is_combiner: bool) {
     }
 }
 
-/// Returns the messages for the population.
+/// Returns the moves to merge, and the messages for the population.
 fn receive_messages(
     job: &Job,
     state: &mut LineageState,
+    stream: &mut PointStream,
     is_combiner: bool,
-) -> Vec<PopulationMessage> {
+) -> (Vec<Move>, Vec<PopulationMessage>) {
     let (mut moves, mut others) = (Vec::new(), Vec::new());
     for message in take_messages(job) {
         match message {
             ImproveMessage::Population(message) => others.push(message),
-            ImproveMessage::Moves(steps) if is_combiner => {
-                let point = state.merger.get_point();
-                moves.extend(steps.into_iter().map(|step| (point.estimate_gain(&step), step)));
-            }
+            ImproveMessage::Moves(steps) if is_combiner => moves.extend(steps),
+            ImproveMessage::Update(update) if !is_combiner => stream.receive_update(update),
             ImproveMessage::Usage(usages) if is_combiner => {
                 usages
                     .into_iter()
@@ -225,16 +268,7 @@ fn receive_messages(
             _ => {}
         }
     }
-    moves.sort_by(|first, second| second.0.total_cmp(&first.0));
-    let mut entry_count = 0;
-    for (_, step) in moves {
-        state.merger.merge_move(&step);
-        entry_count += step.0.len();
-        if entry_count > MAX_MERGED_ENTRY_COUNT {
-            break;
-        }
-    }
-    others
+    (moves, others)
 }
 
 pub(crate) fn is_better(objective: f64, other: f64) -> bool {

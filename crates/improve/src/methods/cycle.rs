@@ -195,7 +195,7 @@ mod tests {
                 let trial = TrialPoint::new(point.clone());
                 let search = TrialSearch {
                     context,
-                    selector: Selector { structure, guide, donors: &[] },
+                    selector: Selector { structure, guide, donors: &[], owned_columns: &[] },
                     start: &point,
                     trial,
                     selection: Selection::Region(ClassSet::ALL),

@@ -198,6 +198,6 @@ impl Stage {
     }
 
     fn get_selector(&self) -> Selector<'_> {
-        Selector { structure: &self.structure, guide: &self.guide, donors: &[] }
+        Selector { structure: &self.structure, guide: &self.guide, donors: &[], owned_columns: &[] }
     }
 }
