@@ -21,7 +21,7 @@ pub const ADAPTATION_RANGE: f64 = 3e3;
 /// Maps the logarithms of that range to 8 bits.
 const LOGARITHM_SCALE: f32 = 15.0;
 
-/// New rows undo this part of each adaptation, geometrically.
+/// New rows undo this part of each adaptation, geometrically. Each restart undoes an eighth.
 const RESET_EXPONENT: f64 = 0.1;
 const NEW_ROW_FACTOR: f64 = 3.0;
 
@@ -92,6 +92,8 @@ impl Side {
             let ratio = (new[k] - old[k]) / (unit * *magnitude);
             let factor = ((ratio * ratio + floor * floor) / (1.0 + floor * floor)).sqrt().sqrt();
             let initial = self.initial_magnitudes[k];
+            // Otherwise a variable that has rested for many epochs needs as many to move again.
+            let factor = factor * (initial / *magnitude).sqrt().sqrt().sqrt();
             *magnitude =
                 (*magnitude * factor).clamp(initial / ADAPTATION_RANGE, initial * ADAPTATION_RANGE);
             []

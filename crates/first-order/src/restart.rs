@@ -8,6 +8,10 @@ const SUFFICIENT_DECAY: f64 = 0.2;
 const NECESSARY_DECAY: f64 = 0.5;
 /// or when the epoch is this share of all iterations.
 const EPOCH_SHARE_LIMIT: f64 = 0.15;
+/// An epoch of this length also ends if its last batch has kept this share of the error. The iterate then
+/// moves along a line, and only new step sizes make it faster (`journal/root-pipeline.md`).
+const DRIFT_EPOCH_LENGTH: u64 = 200;
+const DRIFT_DECAY: f64 = 0.85;
 
 /// One restart changes the primal weight by at most this factor.
 const WEIGHT_CHANGE_LIMIT: f64 = 10.0;
@@ -44,9 +48,12 @@ impl RestartPolicy {
         is_forced: bool,
     ) -> bool {
         let error = measures.fixed_point_error;
+        let is_drifting =
+            epoch_length == DRIFT_EPOCH_LENGTH && error > DRIFT_DECAY * self.previous_error;
         let has_risen = error > std::mem::replace(&mut self.previous_error, error);
         let total_count = self.finished_iteration_count + epoch_length;
         let is_due = is_forced
+            || is_drifting
             || error <= SUFFICIENT_DECAY * self.initial_error
             || (error <= NECESSARY_DECAY * self.initial_error && has_risen)
             || epoch_length as f64 >= EPOCH_SHARE_LIMIT * total_count as f64;

@@ -55,6 +55,9 @@ pub struct FirstOrderSolver {
     certification: Certification,
     /// Whether the bound accounts for `current`.
     is_certified: bool,
+    /// The highest dual objective without a residual since the last certification, and its duals. That
+    /// objective is not monotonic, and can be far lower at the end of a run.
+    best_duals: (f64, Vec<f64>),
     has_periodic_certification: bool,
 }
 
@@ -102,6 +105,7 @@ impl FirstOrderSolver {
             iteration_count: 0,
             certification,
             is_certified: false,
+            best_duals: (f64::NEG_INFINITY, Vec::new()),
             has_periodic_certification: true,
         };
         solver.set_iterate(&vec![0.0; problem.column_count()], &vec![0.0; problem.row_count()]);
@@ -326,6 +330,7 @@ impl FirstOrderSolver {
                 continue;
             }
             self.load_candidate();
+            self.record_best_duals();
             let used_count = self.iteration_count - first_iteration;
             if (next_certification..options.iteration_limit).contains(&used_count)
                 && !is_interrupted
@@ -449,6 +454,17 @@ impl FirstOrderSolver {
         self.is_certified = false;
     }
 
+    fn record_best_duals(&mut self) {
+        let Evaluation { dual_objective, dual_residual, .. } = self.evaluation;
+        if self.has_periodic_certification
+            && dual_residual == 0.0
+            && dual_objective > self.best_duals.0
+        {
+            self.best_duals.0 = dual_objective;
+            self.best_duals.1.clone_from(&self.current.duals);
+        }
+    }
+
     /// Certifies the current duals, and returns the best bound so far.
     pub fn certify(&mut self) -> CertifiedBound {
         let Self { problem, certification, current, .. } = self;
@@ -456,6 +472,10 @@ impl FirstOrderSolver {
             return certification.bound;
         }
         let bounds = (self.lower.as_slice(), self.upper.as_slice());
+        let best_objective = std::mem::replace(&mut self.best_duals.0, f64::NEG_INFINITY);
+        if best_objective > certification.bound.get_value().max(self.evaluation.dual_objective) {
+            certification.certify_duals(problem, bounds, (&current.primal, &self.best_duals.1));
+        }
         certification.certify_duals(problem, bounds, (&current.primal, &current.duals));
         self.certify_infeasibility();
         self.certification.bound

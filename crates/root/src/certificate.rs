@@ -40,8 +40,11 @@ impl RootCertificate {
     pub fn decode_payload(payload: &[u8], model: &Problem) -> Option<Self> {
         let packed: PackedCertificate =
             postcard::from_bytes(payload.strip_prefix(&FORMAT_TAG)?).ok()?;
-        let problem =
-            append_cuts(model, &Vec::from_iter(packed.cuts.iter().map(PackedCut::unpack_cut)));
+        let problem = append_cuts(
+            &Default::default(),
+            model,
+            &Vec::from_iter(packed.cuts.iter().map(PackedCut::unpack_cut)),
+        );
         let model_rows = accumulate_differences(&packed.row_differences).map(|row| row as usize);
         let rows = model_rows.chain(model.row_count()..problem.row_count());
         let mut multipliers = vec![0.0; problem.row_count()];
@@ -69,7 +72,7 @@ impl RootCertificate {
 pub fn create_offer(
     bound: CertifiedBound,
     model: Problem,
-    (cuts, objective_limit): (Arc<Vec<Cut>>, f64),
+    (cuts, objective_limit): (Arc<Vec<Arc<Cut>>>, f64),
     duals: Arc<DualCertificate>,
 ) -> BoundOffer {
     BoundOffer::new(bound.get_value(), move || {
@@ -82,7 +85,7 @@ pub fn create_offer(
     })
 }
 
-fn encode_certificate(duals: &DualCertificate, cuts: &[Cut], objective_limit: f64) -> Bytes {
+fn encode_certificate(duals: &DualCertificate, cuts: &[Arc<Cut>], objective_limit: f64) -> Bytes {
     let first_cut_row = (duals.multipliers.len() - cuts.len()) as u32;
     let entries = (0..).zip(duals.multipliers.iter().copied());
     let (rows, multipliers): (Vec<u32>, _) = entries.filter(|entry| entry.1 != 0.0).unzip();

@@ -61,28 +61,41 @@ impl<'a> Collection<'a> {
     }
 
     /// Separates the regions of the combiner on `thread_count` threads, so the loop advances even if no
-    /// task of [`TaskKind::Separate`] runs.
-    pub fn separate_regions(&self, context: &mut dyn TaskContext, thread_count: usize) {
+    /// task of [`TaskKind::Separate`] runs. The calling thread first runs `serial_work`.
+    pub fn separate_regions(
+        &self,
+        context: &mut dyn TaskContext,
+        thread_count: usize,
+        serial_work: impl FnOnce(),
+    ) {
         let mut random = Xoshiro256PlusPlus::from_rng(context.get_random());
         let (source, is_stopped) = (self.source, &AtomicBool::new(false));
         let deadline = self.started_at + self.duration + MAX_OVERRUN;
         let should_stop = || {
             if self.poll_messages() {
                 let is_combiner = source.job.get_assignment().is_combiner[TaskKind::Relax];
-                let is_late = Instant::now() > deadline;
+                let is_late = Instant::now() > deadline || self.state.borrow().missing_count == 0;
                 is_stopped.fetch_or(is_late || context.should_stop() || !is_combiner, Relaxed);
             }
             is_stopped.load(Relaxed)
         };
         let separate_until = |mut random: Xoshiro256PlusPlus, should_stop: &dyn Fn() -> bool| {
-            while source.separate_region(&mut random, should_stop) && !should_stop() {}
+            while source.count_usable_threads() > 0 {
+                if !source.separate_region(&mut random, should_stop) {
+                    std::thread::sleep(POLL_INTERVAL);
+                }
+                if should_stop() {
+                    break;
+                }
+            }
         };
         std::thread::scope(|scope| {
             let threads =
-                Vec::from_iter((1..thread_count.min(source.get_unclaimed_count())).map(|_| {
+                Vec::from_iter((1..thread_count.min(source.count_usable_threads())).map(|_| {
                     let random = Xoshiro256PlusPlus::from_rng(&mut random);
                     scope.spawn(move || separate_until(random, &|| is_stopped.load(Relaxed)))
                 }));
+            serial_work();
             separate_until(random, &should_stop);
             while !threads.iter().all(|thread| thread.is_finished()) && !should_stop() {
                 std::thread::sleep(POLL_INTERVAL);

@@ -1,12 +1,14 @@
 //! The cut loop for models whose LP is too large for the simplex method: rounds of a first-order
 //! method, each followed by separation at its approximate solution.
 
-use std::time::Duration;
+use std::{cell::OnceCell, sync::Arc, time::Duration};
 
-use rand::Rng;
-use shunter_cuts::{ApproximateSolution, Separator};
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_cuts::{ApproximateSolution, Cut, Separator, partition_rows};
 use shunter_first_order::{FirstOrderSolver, Progress, RunOptions, RunStatus};
 use shunter_model::Problem;
+
 use shunter_relax::CertifiedBound;
 use shunter_task::{BoundOffer, RootRelaxation};
 use shunter_tree::GuardedBound;
@@ -22,15 +24,27 @@ use crate::{
 };
 
 /// The rows of a region. More threads get smaller regions, and then overlapping ones.
-const MIN_REGION_SIZE: usize = 2000;
+const MIN_REGION_SIZE: usize = 1500;
 const MAX_REGION_SIZE: usize = 4000;
 const MAX_DIVISION_COUNT: usize = 3;
-/// Each thread that has separated recently gets this many regions, so that further threads find one.
-const REGIONS_PER_THREAD: f64 = 2.0;
-/// Keeps the regions and the cuts of a short round within the bandwidth of the relay.
-const MAX_REGION_COUNT: usize = 180;
+/// Regions overlap only once each would get this many threads, because all their cuts slow the whole LP.
+const THREADS_PER_OVERLAPPING_REGION: f64 = 3.0;
+const DIVISION_ITERATION_LIMIT: u64 = 1000;
+const MIN_LATE_VIOLATION: f64 = 1e-3;
 /// Cuts may assume that the objective is at most this many times the first bound above it.
 const OBJECTIVE_LIMIT_FACTOR: f64 = 100.0;
+
+/// Returns whether `model` is a single region.
+pub fn is_small(model: &Problem) -> bool {
+    model.row_count() <= MAX_REGION_SIZE
+}
+
+/// The threads that are expected to separate, and the processes that they belong to.
+#[derive(Clone, Copy, Default)]
+pub struct SeparationCapacity {
+    pub thread_count: f64,
+    pub process_count: usize,
+}
 
 /// A resumable root solve. Every getter describes the relaxation of the last round.
 pub struct FirstOrderRoot {
@@ -45,6 +59,10 @@ pub struct FirstOrderRoot {
     pub scores: MethodScores,
     /// What the cuts of the current round have cost.
     pub costs: MethodCosts,
+    /// The cuts that the last change of the LP has removed, until they enter the pool.
+    pub removed_cuts: Vec<Arc<Cut>>,
+    /// The rows of the last division. The others had no fractional column.
+    pub divided_row_count: usize,
 }
 
 impl FirstOrderRoot {
@@ -54,6 +72,8 @@ impl FirstOrderRoot {
 
     pub fn from_lp(lp: CutLp) -> Self {
         Self {
+            removed_cuts: Vec::new(),
+            divided_row_count: lp.model.row_count(),
             lp,
             bound: f64::NEG_INFINITY.into(),
             offered_bound: f64::NEG_INFINITY.into(),
@@ -150,8 +170,8 @@ impl FirstOrderRoot {
     /// Returns whether further rounds are unlikely to raise the bound. Those of a model with several
     /// regions go on with more effort, as long as they gain anything.
     pub fn has_stalled(&self) -> bool {
-        let is_small = self.lp.model.row_count() <= MAX_REGION_SIZE;
-        self.schedule.has_stalled(is_small) || self.get_bound().reaches(self.objective_limit)
+        self.schedule.has_stalled(is_small(&self.lp.model))
+            || self.get_bound().reaches(self.objective_limit)
     }
 
     /// Starts the rounds again under the higher `objective_limit`, for which the cuts do not hold.
@@ -171,11 +191,11 @@ impl FirstOrderRoot {
     }
 
     /// Credits the methods with the gains of the finished round, and divides its solution for
-    /// `thread_count` threads. Its iterations have taken `lp_duration`.
+    /// `capacity`. Its iterations have taken `lp_duration`.
     pub fn create_batch(
         &mut self,
         lp_duration: Duration,
-        thread_count: f64,
+        capacity: SeparationCapacity,
         random: &mut impl Rng,
     ) -> RegionBatch {
         let bound = self.bound.get_value();
@@ -183,6 +203,7 @@ impl FirstOrderRoot {
             let magnitude = (bound - self.lp.model.objective_offset).abs().max(1.0);
             self.objective_limit = bound + OBJECTIVE_LIMIT_FACTOR * magnitude;
         }
+        let divisions = self.divide_rows(capacity, Xoshiro256PlusPlus::from_rng(random));
         self.lp.update_idle_weight();
         let mut gains = [0.0; METHOD_COUNT];
         for index in 0..self.lp.cuts.len() {
@@ -199,48 +220,94 @@ impl FirstOrderRoot {
             step_limit: self.schedule.get_step_limit(),
             size_factor: self.schedule.get_size_factor(),
         };
-        let (row_count, region_count) = (
-            self.lp.model.row_count(),
-            ((REGIONS_PER_THREAD * thread_count) as usize)
-                .min(MAX_REGION_COUNT * settings.size_factor),
-        );
-        let region_size = settings.size_factor
-            * (row_count / region_count.max(1)).clamp(MIN_REGION_SIZE, MAX_REGION_SIZE);
-        let division_count = (region_count / row_count.div_ceil(region_size).max(1))
-            .clamp(1, MAX_DIVISION_COUNT * settings.size_factor);
         RegionBatch {
             duration: self.schedule.compute_separation_duration(lp_duration),
-            regions: pack_regions(&self.lp, region_size, division_count, random),
+            regions: pack_regions(&self.lp, &divisions),
             settings,
         }
     }
 
-    /// Starts the next round. It takes all cuts of the current `results`, because the later steps of a
-    /// region cut off points that the LP has not reached yet. Other cuts have to be violated.
-    pub fn start_round(&mut self, separator: &Separator, results: &[SeparationResult]) {
-        let (mut cuts, mut late_cuts) = (Vec::new(), Vec::new());
-        // A result for the regions of another combiner may assume more than this one does.
-        for result in results.iter().filter(|result| result.objective_limit >= self.objective_limit)
-        {
-            let unpacked = result.cuts.iter().map(|(cut, origin)| (cut.unpack_cut(), *origin));
-            if result.round_count == self.schedule.get_round_count() {
-                self.costs.add_multiple(&result.costs, 1.0);
-                cuts.extend(unpacked);
-            } else {
-                late_cuts.extend(unpacked.map(|entry| entry.0));
-            }
+    /// Returns one or more divisions of the rows. That takes one thread, so any others go on iterating.
+    fn divide_rows(
+        &mut self,
+        SeparationCapacity { thread_count, process_count }: SeparationCapacity,
+        mut random: Xoshiro256PlusPlus,
+    ) -> Vec<Vec<Vec<u32>>> {
+        let (row_count, size_factor) = (self.divided_row_count, self.schedule.get_size_factor());
+        // A process without a region is not measured, so there are more regions than measured threads.
+        let min_count = process_count.min((2.0 * thread_count) as usize).max(1);
+        let region_size = size_factor
+            * (row_count / min_count.max(thread_count as usize))
+                .clamp(MIN_REGION_SIZE, MAX_REGION_SIZE);
+        let threads_per_region =
+            if is_small(&self.lp.model) { 0.5 } else { THREADS_PER_OVERLAPPING_REGION };
+        let region_count = min_count.max((thread_count / threads_per_region) as usize);
+        let division_count = (region_count / row_count.div_ceil(region_size).max(1))
+            .clamp(1, MAX_DIVISION_COUNT * size_factor);
+        let CutLp { model, solver, .. } = &mut self.lp;
+        let (model, values) = (model.clone(), solver.get_primal_values().to_vec());
+        let receiver = solver.get_executor().spawn_task(move || {
+            let divide = |_| partition_rows(&model, &values, region_size, &mut random);
+            Vec::from_iter((0..division_count).map(divide))
+        });
+        let divisions = OnceCell::new();
+        let is_divided = || {
+            receiver.try_iter().for_each(|result| _ = divisions.set(result));
+            divisions.get().is_some()
+        };
+        if !is_divided() {
+            let options = RunOptions {
+                thread_count: solver.get_executor().get_thread_count(),
+                iteration_limit: DIVISION_ITERATION_LIMIT,
+                tolerance: 0.0,
+                should_stop: Some(&is_divided),
+            };
+            solver.run(&options, |_| {});
         }
+        let divisions = divisions.into_inner().or_else(|| receiver.recv().ok());
+        let divisions = divisions.expect("the division does not panic");
+        self.divided_row_count = divisions[0].iter().map(Vec::len).sum();
+        divisions
+    }
+
+    /// Returns the earlier cuts that the current solution violates. It can run while regions are separated.
+    pub fn select_pooled_cuts(&mut self, separator: &Separator) -> Vec<Cut> {
+        self.lp.add_to_pool(std::mem::take(&mut self.removed_cuts));
         let CutLp { model, solver, pool, .. } = &mut self.lp;
         let solution = ApproximateSolution {
             problem: model,
             values: solver.get_primal_values(),
             tolerance: 0.0,
         };
-        let pooled_cuts = separator.select_for_solution(pool, late_cuts, &solution);
-        cuts.extend(pooled_cuts.into_iter().map(|cut| (cut, None)));
+        separator.select_for_solution(pool, Vec::new(), &solution)
+    }
+
+    /// Starts the next round. It takes all cuts of the current `results`, because the later steps of a
+    /// region cut off points that the LP has not reached yet. Those of late results have to be violated.
+    /// The round `is_overlapped` if the LP goes on iterating during its separation.
+    pub fn start_round(
+        &mut self,
+        pooled_cuts: Vec<Cut>,
+        results: &[SeparationResult],
+        is_overlapped: bool,
+    ) {
+        let (solver, round_count) = (&self.lp.solver, self.get_round_count());
+        // A result for the regions of another combiner may assume more than this one does.
+        let results =
+            results.iter().filter(|result| result.objective_limit >= self.objective_limit);
+        let parts = solver.get_executor().map(results.clone(), |result| {
+            let cuts = result.cuts.iter().map(|(cut, origin)| (cut.unpack_cut(), *origin));
+            Vec::from_iter(cuts.filter(|(cut, _)| {
+                result.round_count == round_count
+                    || cut.compute_violation(solver.get_primal_values()) > MIN_LATE_VIOLATION
+            }))
+        });
+        results.for_each(|result| self.costs.add_multiple(&result.costs, 1.0));
+        let pooled_cuts = pooled_cuts.into_iter().map(|cut| (cut, None));
         self.lp.update_idle_weight();
-        self.lp.replace_cuts(0, cuts);
-        self.schedule.start_round();
+        self.removed_cuts =
+            self.lp.replace_cuts(0, parts.into_iter().flatten().chain(pooled_cuts).collect());
+        self.schedule.start_round(is_overlapped);
     }
 }
 
@@ -260,13 +327,12 @@ mod tests {
             builder.add_row(sign * DEMAND, f64::INFINITY, flows.map(|flow| (flow, sign)));
         }
         let problem = builder.build();
-        let separator = Separator::new(&problem, &Default::default(), &[], &[]).into_owned();
         let mut root = FirstOrderRoot::new(&problem);
         root.bound = 0.95.into();
         root.lp.solver.set_iterate(&[DEMAND, 0.0], &[1e5 + 3.0, 1e5]);
         for _ in 0..3 {
             root.run_iterations(1, &|| false, &mut |_| {});
-            root.start_round(&separator, &[]);
+            root.start_round(Vec::new(), &[], false);
         }
         let bound = root.get_bound().get_value();
         assert!((0.999..=3.0 * DEMAND).contains(&bound), "bound={bound}");

@@ -7,7 +7,10 @@ use shunter_cuts::{Cut, CutPool};
 use shunter_first_order::FirstOrderSolver;
 use shunter_model::Problem;
 
-use crate::{cut_rows::append_cuts, method_scores::CutOrigin};
+use crate::{
+    cut_rows::{append_cuts, divide_indices},
+    method_scores::CutOrigin,
+};
 
 /// A cut with at most this share of the mean weight is inactive.
 const IDLE_WEIGHT_SHARE: f64 = 0.02;
@@ -28,7 +31,7 @@ fn compute_idle_weight(mut weights: Vec<f64>) -> f64 {
 pub struct CutLp {
     pub model: Problem,
     /// The solver's rows after the model's.
-    pub cuts: Arc<Vec<Cut>>,
+    pub cuts: Arc<Vec<Arc<Cut>>>,
     /// By cut, until its method has been credited.
     pub origins: Vec<Option<CutOrigin>>,
     pub solver: FirstOrderSolver,
@@ -39,12 +42,12 @@ pub struct CutLp {
 
 impl CutLp {
     pub fn new(model: &Problem, cuts: Vec<Cut>) -> Self {
-        let solver = FirstOrderSolver::new(&append_cuts(model, &cuts));
+        let solver = FirstOrderSolver::new(&append_cuts(&Default::default(), model, &cuts));
         Self {
             model: model.clone(),
             solver,
             origins: vec![None; cuts.len()],
-            cuts: cuts.into(),
+            cuts: Arc::new(cuts.into_iter().map(Arc::new).collect()),
             pool: CutPool::default(),
             idle_weight: 0.0,
         }
@@ -64,8 +67,23 @@ impl CutLp {
 
     /// A first-order method spreads small duals over the many tight cuts that the bound does not need.
     pub fn update_idle_weight(&mut self) {
-        let weights = (0..self.cuts.len()).map(|index| self.compute_weight(index));
-        self.idle_weight = compute_idle_weight(weights.collect());
+        self.idle_weight = compute_idle_weight(self.map_cuts(|index| self.compute_weight(index)));
+    }
+
+    /// Returns `get_value` of the index of each cut, computed on the threads of the solver.
+    pub fn map_cuts<Value: Send>(&self, get_value: impl Fn(usize) -> Value + Sync) -> Vec<Value> {
+        self.map_indices(self.cuts.len(), get_value)
+    }
+
+    fn map_indices<Value: Send>(
+        &self,
+        count: usize,
+        get_value: impl Fn(usize) -> Value + Sync,
+    ) -> Vec<Value> {
+        let executor = self.solver.get_executor();
+        let parts = executor
+            .map(divide_indices(executor, count), |range| Vec::from_iter(range.map(&get_value)));
+        parts.into_iter().flatten().collect()
     }
 
     /// Returns whether cut `index` is active, or is cheap and likely to become active again.
@@ -79,31 +97,45 @@ impl CutLp {
             || cut.indices.len() <= MAX_SHORT_LENGTH && is_nearly_tight()
     }
 
-    /// Moves the useless cuts after the first `kept_count` to the pool, and adds the distinct `new_cuts`.
-    pub fn replace_cuts(&mut self, kept_count: usize, new_cuts: Vec<(Cut, Option<CutOrigin>)>) {
+    /// Adds the distinct `new_cuts`. Removes and returns the useless cuts after the first `kept_count`.
+    pub fn replace_cuts(
+        &mut self,
+        kept_count: usize,
+        new_cuts: Vec<(Cut, Option<CutOrigin>)>,
+    ) -> Vec<Arc<Cut>> {
+        let compute_key =
+            |cut: &Cut| cut.compute_hash().wrapping_add((cut.upper * 1e6).round() as i64 as u64);
+        let kept_keys = self.map_cuts(|index| {
+            (index < kept_count || self.is_cut_useful(index))
+                .then(|| compute_key(&self.cuts[index]))
+        });
+        let new_keys = self.map_indices(new_cuts.len(), |index| compute_key(&new_cuts[index].0));
+        let mut keys = FxHashSet::default();
+        keys.reserve(kept_keys.len() + new_keys.len());
         let mut old_rows: Vec<_> = (0..self.model.row_count()).map(Some).collect();
-        let is_kept = Vec::from_iter(
-            (0..self.cuts.len()).map(|index| index < kept_count || self.is_cut_useful(index)),
-        );
-        let (mut cuts, old_cuts) =
-            (Vec::new(), Arc::unwrap_or_clone(std::mem::take(&mut self.cuts)));
-        for (index, cut) in old_cuts.into_iter().enumerate() {
-            if is_kept[index] {
+        let (mut cuts, mut removed_cuts) = (Vec::new(), Vec::new());
+        let old_cuts = Arc::unwrap_or_clone(std::mem::take(&mut self.cuts));
+        for (index, (cut, key)) in old_cuts.into_iter().zip(kept_keys).enumerate() {
+            if let Some(key) = key {
+                keys.insert(key);
                 cuts.push((cut, self.origins[index]));
                 old_rows.push(Some(self.model.row_count() + index));
             } else {
-                self.pool.add_cut(cut);
+                removed_cuts.push(cut);
             }
         }
-        let compute_key =
-            |(cut, _): &(Cut, _)| (cut.compute_hash(), (cut.upper * 1e6).round() as i64);
-        let mut keys = FxHashSet::from_iter(cuts.iter().map(compute_key));
-        cuts.extend(new_cuts.into_iter().filter(|cut| keys.insert(compute_key(cut))));
+        let distinct_cuts = new_cuts.into_iter().zip(new_keys).filter(|entry| keys.insert(entry.1));
+        cuts.extend(distinct_cuts.map(|((cut, origin), _)| (Arc::new(cut), origin)));
         let (cuts, origins) = cuts.into_iter().unzip();
         (self.cuts, self.origins) = (Arc::new(cuts), origins);
-        let problem = append_cuts(&self.model, &self.cuts);
+        let problem = append_cuts(self.solver.get_executor(), &self.model, &self.cuts);
         old_rows.resize(problem.row_count(), None);
         self.solver.replace_rows(&problem, &old_rows);
+        removed_cuts
+    }
+
+    pub fn add_to_pool(&mut self, cuts: Vec<Arc<Cut>>) {
+        cuts.into_iter().for_each(|cut| self.pool.add_cut(Arc::unwrap_or_clone(cut)));
     }
 }
 

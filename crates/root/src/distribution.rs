@@ -1,5 +1,5 @@
 //! Divides the regions of a round among the processes, by the threads that each has recently spent on
-//! them, and sends them within the bandwidth of the leader's relay.
+//! them.
 
 use std::time::Duration;
 
@@ -8,9 +8,6 @@ use shunter_task::{Job, Recipient, TaskKind};
 
 use crate::{packing::encode_payload, separate_source::RegionBatch};
 
-const BYTES_PER_SECOND: f64 = 16e6;
-/// Unused bandwidth accumulates for at most this long.
-const MAX_BURST_DURATION: Duration = Duration::from_millis(900);
 /// A process counts as having at least this many threads, so that it is tried again.
 const MIN_THREAD_COUNT: f64 = 0.25;
 /// The first rounds guide the first dives, and are too short to wait for the threads of other processes.
@@ -33,19 +30,15 @@ pub struct Distributor {
     /// With the index of their process.
     unsent_shares: Vec<(usize, RegionBatch)>,
     divided_at: Instant,
-    /// When the bytes so far are paid for.
-    paid_at: Instant,
 }
 
 impl Distributor {
     pub fn new() -> Self {
-        let now = Instant::now();
         Self {
             loads: Vec::new(),
             thread_count: 0.0,
             unsent_shares: Vec::new(),
-            divided_at: now,
-            paid_at: now,
+            divided_at: Instant::now(),
         }
     }
 
@@ -95,14 +88,11 @@ impl Distributor {
 
     /// Sends as many shares as the bandwidth allows now, each with the time that is left of the round.
     pub fn send_shares(&mut self, job: &Job) {
-        self.paid_at += self.paid_at.elapsed().saturating_sub(MAX_BURST_DURATION);
-        while self.paid_at <= Instant::now()
+        while !job.is_congested(TaskKind::Separate)
             && let Some((index, mut share)) = self.unsent_shares.pop()
         {
             share.duration = share.duration.saturating_sub(self.divided_at.elapsed());
-            let payload = encode_payload(&share);
-            self.paid_at += Duration::from_secs_f64(payload.len() as f64 / BYTES_PER_SECOND);
-            job.send_message(TaskKind::Separate, Recipient::Process(index), payload);
+            job.send_message(TaskKind::Separate, Recipient::Process(index), encode_payload(&share));
         }
     }
 

@@ -1,10 +1,10 @@
 //! A region: a few thousand connected rows with their cuts and their part of the solution. It is all
 //! that a process needs to separate them, and it fits the cache of one core.
 
-use rand::{Rng, SeedableRng};
-use rand_xoshiro::Xoshiro256PlusPlus;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
-use shunter_cuts::{Cut, Separator, partition_rows};
+use shunter_cuts::{Cut, Separator};
 use shunter_model::{Array, Problem, ProblemBuilder};
 
 use crate::{
@@ -38,17 +38,8 @@ fn decode_cost(code: i8) -> f64 {
     ((f32::from(code).abs() / 4.0).exp_m1() / 1e3).copysign(code.into()).into()
 }
 
-/// Divides `lp` into regions of about `row_count` rows, in `division_count` different ways.
-pub fn pack_regions(
-    lp: &CutLp,
-    row_count: usize,
-    division_count: usize,
-    random: &mut impl Rng,
-) -> Vec<PackedRegion> {
-    let generators = (0..division_count).map(|_| Xoshiro256PlusPlus::from_rng(random));
-    let divisions = lp.solver.get_executor().map(generators, |mut random| {
-        partition_rows(&lp.model, lp.solver.get_primal_values(), row_count, &mut random)
-    });
+/// Returns a region for each set of rows in each of `divisions`.
+pub fn pack_regions(lp: &CutLp, divisions: &[Vec<Vec<u32>>]) -> Vec<PackedRegion> {
     let adaptations = lp.solver.export_step_adaptations();
     divisions.iter().flat_map(|parts| pack_division(lp, parts, &adaptations)).collect()
 }
@@ -59,7 +50,7 @@ fn pack_division(lp: &CutLp, parts: &[Vec<u32>], adaptations: &[i8]) -> Vec<Pack
         (solver.get_primal_values(), solver.get_estimated_reduced_costs());
     solver.get_executor().map(parts.iter().zip(assign_cuts(lp, parts)), |(rows, cut_indices)| {
         let rows = &add_enclosed_rows(model, rows);
-        let cuts = cut_indices.iter().map(|&index| &cuts[index]);
+        let cuts = cut_indices.iter().map(|&index| &*cuts[index]);
         let columns = ColumnMap::new(model, rows, cuts.clone()).columns;
         let columns = columns.iter().map(|&column| column as usize);
         let cut_rows = cut_indices.iter().map(|index| model.row_count() + index);
@@ -106,11 +97,11 @@ fn assign_cuts(lp: &CutLp, parts: &[Vec<u32>]) -> Vec<Vec<usize>> {
     for (part, rows) in (0u32..).zip(parts) {
         rows.iter().for_each(|&row| row_parts[row as usize] = Some(part));
     }
-    let cuts = Vec::from_iter((0..lp.cuts.len()).filter(|&index| {
-        lp.is_cut_useful(index) && lp.cuts[index].indices.len() <= CUT_LENGTH_LIMIT
-    }));
     // A cut goes to the median part of the rows of its fractional columns.
-    let find_part = |&index: &usize| {
+    let find_part = |index: usize| {
+        if !lp.is_cut_useful(index) || lp.cuts[index].indices.len() > CUT_LENGTH_LIMIT {
+            return None;
+        }
         let columns = lp.cuts[index].indices.iter().map(|&column| column as usize);
         let fractional = columns.filter(|&column| values[column] != values[column] as i64 as f64);
         let rows = fractional.flat_map(|column| model.get_column(column).indices.iter().take(2));
@@ -118,11 +109,8 @@ fn assign_cuts(lp: &CutLp, parts: &[Vec<u32>]) -> Vec<Vec<usize>> {
         parts.sort_unstable();
         parts.get(parts.len() / 2).copied()
     };
-    let executor = lp.solver.get_executor();
-    let cut_parts =
-        executor.map(cuts.chunks(256), |cuts| Vec::from_iter(cuts.iter().map(find_part)));
     let mut part_cuts = vec![Vec::new(); parts.len()];
-    for (&cut, part) in cuts.iter().zip(cut_parts.into_iter().flatten()) {
+    for (cut, part) in lp.map_cuts(find_part).into_iter().enumerate() {
         part.inspect(|&part| part_cuts[part as usize].push(cut));
     }
     part_cuts
@@ -162,7 +150,7 @@ pub struct Region {
     /// Its objective prices the rows outside the region at their duals, so the solution is optimal for it.
     pub lp: CutLp,
     pub reduced_costs: Array<f64>,
-    pub separator: Separator<'static>,
+    pub separator: Arc<Separator<'static>>,
 }
 
 impl Region {
@@ -195,7 +183,8 @@ impl Region {
         lp.solver.disable_periodic_certification();
         Self {
             separator: separator
-                .restrict_to(&rows, &map.columns, |column| map.get_position(column)),
+                .restrict_to(&rows, &map.columns, |column| map.get_position(column))
+                .into(),
             columns: map.columns,
             lp,
             reduced_costs: problem.objective,
@@ -222,6 +211,7 @@ fn add_row_prices(problem: &Problem, cuts: &[Cut], duals: &[f64]) -> Array<f64> 
 
 #[cfg(test)]
 mod tests {
+    use shunter_cuts::partition_rows;
     use shunter_first_order::RunOptions;
 
     use super::*;
@@ -230,7 +220,8 @@ mod tests {
     #[test]
     fn solution_of_the_whole_lp_is_optimal_for_each_region() {
         let RootFixture { root, separator, mut random } = RootFixture::new();
-        let (model, regions) = (&root.lp.model, pack_regions(&root.lp, 200, 1, &mut random));
+        let (model, values) = (&root.lp.model, root.lp.solver.get_primal_values());
+        let regions = pack_regions(&root.lp, &[partition_rows(model, values, 200, &mut random)]);
         assert!(regions.len() > 1);
         for packed in &regions {
             let Region { mut lp, .. } = Region::unpack_region(packed, model, &separator);

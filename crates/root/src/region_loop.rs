@@ -2,15 +2,17 @@
 //!
 //! The whole LP takes seconds to react to new cuts, whatever the size of the cluster. That of a region
 //! takes milliseconds and moves in a similar way, so its steps replace many rounds
-//! (`journal/region-loops.md`).
+//! (`journal/region-loops.md`). One thread owns the LP. Further threads may separate its latest solution, and
+//! no thread waits for another (`journal/root-pipeline.md`).
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shunter_clock::Instant;
-use shunter_cuts::{ApproximateSolution, Cut, SeparationMethod};
+use shunter_cuts::{ApproximateSolution, Cut, SeparationMethod, Separator};
 use shunter_first_order::RunOptions;
 use shunter_model::Problem;
 
@@ -27,6 +29,7 @@ const SEPARATION_FACTOR: f64 = 5.0;
 const METHOD_TIMEOUT: Duration = Duration::from_millis(200);
 /// A repetition of a method on one solution is expected to gain this many times less.
 const REPETITION_PENALTY: f64 = 6.0;
+const MAX_PENALTY: f64 = 1e9;
 
 /// What all regions of a round share.
 #[derive(Clone, Serialize, Deserialize)]
@@ -46,21 +49,105 @@ pub struct SeparationResult {
     pub round_count: usize,
     pub objective_limit: f64,
     pub step_count: usize,
-    /// Includes the LP.
+    /// Of all threads, the LP included.
     pub seconds: f64,
     pub costs: MethodCosts,
     pub cuts: Vec<(PackedCut, Option<CutOrigin>)>,
 }
 
-pub struct RegionLoop<'a> {
-    region: Region,
-    settings: &'a RoundSettings,
+/// A solution of the LP of a region. The objective of `problem` has the reduced costs.
+struct StepSolution {
+    problem: Problem,
+    values: Vec<f64>,
+}
+
+impl StepSolution {
+    fn from_region(Region { lp, reduced_costs, .. }: &Region) -> Arc<Self> {
+        let problem =
+            Problem { objective: reduced_costs.clone(), ..lp.solver.get_problem().clone() };
+        Arc::new(Self { problem, values: lp.solver.get_primal_values().to_vec() })
+    }
+
+    fn get_solution(&self) -> ApproximateSolution<'_> {
+        ApproximateSolution {
+            problem: &self.problem,
+            values: &self.values,
+            tolerance: SLACK_TOLERANCE,
+        }
+    }
+}
+
+struct StepState {
+    /// `None` once the loop has ended.
+    solution: Option<Arc<StepSolution>>,
+    /// The base methods that have started. Only the first solution gets them.
+    base_method_count: usize,
+    penalties: [f64; METHOD_COUNT],
+    /// Found since the last selection, and the thread time that this took.
+    cuts: Vec<(Cut, CutOrigin)>,
+    duration: Duration,
     costs: MethodCosts,
 }
 
-impl<'a> RegionLoop<'a> {
-    pub fn new(region: Region, settings: &'a RoundSettings) -> Self {
-        Self { region, settings, costs: MethodCosts::default() }
+/// The part of a [`RegionLoop`] that any thread can work on.
+pub struct SharedSeparation {
+    separator: Arc<Separator<'static>>,
+    settings: RoundSettings,
+    state: Mutex<StepState>,
+}
+
+impl SharedSeparation {
+    /// Runs the next method on the latest solution. Returns false if the loop has ended.
+    pub fn run_method(&self, random: &mut impl Rng, should_stop: &dyn Fn() -> bool) -> bool {
+        let mut state = self.state.lock();
+        let Some(solution) = state.solution.clone() else { return false };
+        let method = match state.base_method_count {
+            index @ ..BASE_METHOD_COUNT => {
+                state.base_method_count += 1;
+                index
+            }
+            _ => self.settings.scores.choose_method(&state.penalties, random),
+        };
+        state.penalties[method] = MAX_PENALTY.min(REPETITION_PENALTY * state.penalties[method]);
+        drop(state);
+        let (started_at, size_factor) = (Instant::now(), self.settings.size_factor);
+        let timeout = METHOD_TIMEOUT * size_factor.pow(2) as u32;
+        let cuts = self.separator.separate_solution(
+            &solution.get_solution(),
+            SeparationMethod::ALL[method].scale_size(size_factor),
+            random,
+            &|| started_at.elapsed() > timeout || should_stop(),
+        );
+        let cuts = Vec::from_iter(cuts.into_iter().map(|cut| {
+            let violation = cut.get_integer_scale() * cut.compute_violation(&solution.values);
+            (cut, CutOrigin { method, violation: violation as f32 })
+        }));
+        let (duration, mut state) = (started_at.elapsed(), self.state.lock());
+        state.cuts.extend(cuts);
+        state.duration += duration;
+        state.costs.seconds[method] += duration.as_secs_f64();
+        state.costs.call_counts[method] += 1.0;
+        true
+    }
+}
+
+pub struct RegionLoop {
+    region: Region,
+    pub separation: Arc<SharedSeparation>,
+}
+
+impl RegionLoop {
+    pub fn new(region: Region, settings: RoundSettings) -> Self {
+        let state = Mutex::new(StepState {
+            solution: Some(StepSolution::from_region(&region)),
+            base_method_count: 0,
+            penalties: [1.0; METHOD_COUNT],
+            cuts: Vec::new(),
+            duration: Duration::ZERO,
+            costs: MethodCosts::default(),
+        });
+        let separation = SharedSeparation { separator: region.separator.clone(), settings, state };
+        Self { region, separation: Arc::new(separation) }
     }
 
     /// Runs one step, and further ones until about the deadline. The result has the
@@ -72,25 +159,31 @@ impl<'a> RegionLoop<'a> {
         get_deadline: &dyn Fn() -> Instant,
         should_stop: &dyn Fn() -> bool,
     ) -> SeparationResult {
+        let RoundSettings { round_count, objective_limit, step_limit, .. } =
+            self.separation.settings;
         let (old_cut_count, mut step_count) = (self.region.lp.cuts.len(), 1);
-        let mut step_started_at = started_at;
+        let (mut step_started_at, mut total_lp_duration) = (started_at, Duration::ZERO);
         let last_cuts = loop {
-            let remaining_count = 1 + self.settings.step_limit - step_count;
-            let duration = (get_deadline().saturating_duration_since(Instant::now())
-                / remaining_count as u32)
-                .max(step_started_at.elapsed().mul_f64(SEPARATION_FACTOR));
-            let deadline = get_deadline().min(Instant::now() + duration);
-            let base_count = if step_count == 1 { BASE_METHOD_COUNT } else { 0 };
-            let cuts = self.separate_solution(base_count, deadline, random, should_stop);
+            let lp_duration = step_started_at.elapsed();
+            total_lp_duration += lp_duration;
+            self.separate_solution(
+                lp_duration,
+                1 + step_limit - step_count,
+                get_deadline(),
+                random,
+                should_stop,
+            );
+            let cuts = self.select_cuts();
             let step_duration = std::mem::replace(&mut step_started_at, Instant::now()).elapsed();
-            if step_count == self.settings.step_limit
+            if step_count == step_limit
                 || Instant::now() + step_duration / 2 > get_deadline()
                 || should_stop()
             {
                 break cuts;
             }
             step_count += 1;
-            self.region.lp.replace_cuts(old_cut_count, cuts);
+            let removed_cuts = self.region.lp.replace_cuts(old_cut_count, cuts);
+            self.region.lp.add_to_pool(removed_cuts);
             let options = RunOptions {
                 iteration_limit: ITERATIONS_PER_STEP,
                 tolerance: 0.0,
@@ -98,15 +191,23 @@ impl<'a> RegionLoop<'a> {
                 ..RunOptions::default()
             };
             self.region.lp.solver.run(&options, |_| {});
+            let solution = StepSolution::from_region(&self.region);
+            let state = &mut *self.separation.state.lock();
+            (state.solution, state.penalties) = (Some(solution), [1.0; METHOD_COUNT]);
+        };
+        let costs = {
+            let mut state = self.separation.state.lock();
+            state.solution = None;
+            std::mem::take(&mut state.costs)
         };
         let last_cuts = last_cuts.iter().map(|(cut, origin)| (self.region.pack_cut(cut), *origin));
         SeparationResult {
-            round_count: self.settings.round_count,
-            objective_limit: self.settings.objective_limit,
+            round_count,
+            objective_limit,
             step_count,
-            costs: self.costs.clone(),
             cuts: self.list_useful_cuts(old_cut_count).chain(last_cuts).collect(),
-            seconds: started_at.elapsed().as_secs_f64(),
+            seconds: total_lp_duration.as_secs_f64() + costs.seconds.iter().sum::<f64>(),
+            costs,
         }
     }
 
@@ -119,49 +220,50 @@ impl<'a> RegionLoop<'a> {
         indices.map(|index| (self.region.pack_cut(&lp.cuts[index]), lp.origins[index]))
     }
 
-    /// Runs the first `base_count` methods, then the most promising ones until `deadline`, and returns a
-    /// selection of their cuts.
+    /// Runs methods until they outweigh `lp_duration`, and for this step's part of the time until `deadline`.
     fn separate_solution(
-        &mut self,
-        base_count: usize,
+        &self,
+        lp_duration: Duration,
+        remaining_step_count: usize,
         deadline: Instant,
         random: &mut impl Rng,
         should_stop: &dyn Fn() -> bool,
-    ) -> Vec<(Cut, Option<CutOrigin>)> {
-        let Region { lp, reduced_costs, separator, .. } = &mut self.region;
-        let (values, size_factor) = (lp.solver.get_primal_values(), self.settings.size_factor);
-        let problem =
-            &Problem { objective: reduced_costs.clone(), ..lp.solver.get_problem().clone() };
-        let solution = ApproximateSolution { problem, values, tolerance: SLACK_TOLERANCE };
-        let mut origins = FxHashMap::default();
-        let (mut cuts, mut penalties) = (Vec::new(), [1.0; METHOD_COUNT]);
-        for index in (0..METHOD_COUNT)
-            .take_while(|&index| index < base_count.max(1) || Instant::now() < deadline)
-        {
-            let method = if index < base_count {
-                index
-            } else {
-                self.settings.scores.choose_method(&penalties, random)
-            };
-            let (started_at, timeout) =
-                (Instant::now(), METHOD_TIMEOUT * size_factor.pow(2) as u32);
-            let should_stop = || started_at.elapsed() > timeout || should_stop();
-            let scaled_method = SeparationMethod::ALL[method].scale_size(size_factor);
-            for cut in separator.separate_solution(&solution, scaled_method, random, &should_stop) {
-                let violation = (cut.get_integer_scale() * cut.compute_violation(values)) as f32;
-                origins.entry(cut.compute_hash()).or_insert(CutOrigin { method, violation });
-                cuts.push(cut);
+    ) {
+        let now = Instant::now();
+        let earliest_end = now + (deadline - now) / remaining_step_count as u32;
+        let is_method_due = || {
+            let (state, now) = (self.separation.state.lock(), Instant::now());
+            state.base_method_count < BASE_METHOD_COUNT
+                || now < deadline
+                    && (now < earliest_end
+                        || state.duration < lp_duration.mul_f64(SEPARATION_FACTOR))
+        };
+        for _ in 0..METHOD_COUNT {
+            self.separation.run_method(random, should_stop);
+            if !is_method_due() {
+                break;
             }
-            penalties[method] *= REPETITION_PENALTY;
-            self.costs.seconds[method] += started_at.elapsed().as_secs_f64();
-            self.costs.call_counts[method] += 1.0;
         }
-        let selected = separator.select_for_solution(&mut lp.pool, cuts, &solution).into_iter();
+    }
+
+    /// Returns the best cuts for the current solution, among the new and the pooled ones.
+    fn select_cuts(&mut self) -> Vec<(Cut, Option<CutOrigin>)> {
+        let (cuts, solution) = {
+            let mut state = self.separation.state.lock();
+            state.duration = Duration::ZERO;
+            (std::mem::take(&mut state.cuts), state.solution.clone().expect("the loop is running"))
+        };
+        let origins = FxHashMap::from_iter(
+            cuts.iter().rev().map(|(cut, origin)| (cut.compute_hash(), *origin)),
+        );
+        let Region { lp, separator, .. } = &mut self.region;
+        let cuts = cuts.into_iter().map(|entry| entry.0).collect();
+        let selected = separator.select_for_solution(&mut lp.pool, cuts, &solution.get_solution());
         let add_origin = |cut: Cut| {
             let origin = origins.get(&cut.compute_hash()).copied();
             (cut, origin)
         };
-        selected.map(add_origin).collect()
+        selected.into_iter().map(add_origin).collect()
     }
 }
 
@@ -178,7 +280,7 @@ mod tests {
         let region = Region::unpack_region(&batch.regions[0], &root.lp.model, separator);
         let settings = RoundSettings { step_limit, ..batch.settings };
         let get_deadline = || Instant::now() + Duration::from_secs(3600);
-        let result = RegionLoop::new(region, &settings).run_steps(
+        let result = RegionLoop::new(region, settings).run_steps(
             Instant::now(),
             random,
             &get_deadline,
@@ -186,7 +288,7 @@ mod tests {
         );
         assert_eq!(result.step_count, step_limit);
         let old_bound = root.get_bound().get_value();
-        root.start_round(separator, &[result]);
+        root.start_round(Vec::new(), &[result], false);
         root.run_solver(1, 10_000, &|| false, &mut |_| {});
         root.get_bound().get_value() - old_bound
     }

@@ -7,13 +7,13 @@ use parking_lot::Mutex;
 use shunter_clock::Instant;
 use shunter_first_order::RunStatus;
 use shunter_presolve::Presolved;
-use shunter_relax::CertifiedBound;
+use shunter_relax::{CertifiedBound, Certifier};
 use shunter_task::{Job, PublishedState, TaskContext, TaskKind, TaskSource};
 
 use crate::{
     SeparateSource,
     collection::{Collection, POLL_INTERVAL},
-    cut_loop::FirstOrderRoot,
+    cut_loop::{FirstOrderRoot, SeparationCapacity, is_small},
     distribution::Distributor,
     packing::{decode_payload, encode_payload},
     snapshot::RootSnapshot,
@@ -30,6 +30,10 @@ const MAX_SEPARATION_RATIO: f64 = 3.5;
 /// two intervals and one separation phase.
 const MIN_PUBLICATION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PUBLICATION_INTERVAL: Duration = Duration::from_secs(7);
+/// A round that proves no more than the column bounds is followed by a pause of this multiple of its time.
+/// The optimum of such a model is often that bound, so that only its solution is missing.
+const PAUSE_FACTOR: u32 = 15;
+const TRIVIAL_BOUND_TOLERANCE: f64 = 1e-4;
 /// The share of its thread time that a process may spend on decoding states.
 const DECODING_SHARE: f64 = 0.02;
 const THREAD_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -42,6 +46,8 @@ pub struct RelaxSource {
     job: Arc<Job>,
     presolved: Arc<Presolved>,
     separation: Arc<SeparateSource>,
+    /// The bound that follows from the column bounds alone.
+    column_bound: f64,
     /// Locked by the running task.
     state: Mutex<SourceState>,
 }
@@ -58,6 +64,8 @@ struct SourceState {
     divergence_count: usize,
     /// The time of the current round outside the separation.
     lp_duration: Duration,
+    /// See [`PAUSE_FACTOR`].
+    paused_until: Instant,
 }
 
 impl RelaxSource {
@@ -71,9 +79,15 @@ impl RelaxSource {
             distributor: Distributor::new(),
             divergence_count: 0,
             lp_duration: Duration::ZERO,
+            paused_until: Instant::now(),
         };
         let (job, presolved) = (separation.job.clone(), separation.presolved.clone());
-        Self { job, presolved, separation, state: Mutex::new(state) }
+        let problem = &presolved.problem;
+        let duals = vec![0.0; problem.row_count()];
+        let column_bound = Certifier::new(problem)
+            .certify_duals(&problem.column_lower, &problem.column_upper, &duals)
+            .get_value();
+        Self { job, presolved, separation, column_bound, state: Mutex::new(state) }
     }
 
     fn is_combiner(&self) -> bool {
@@ -94,6 +108,20 @@ impl RelaxSource {
         root.is_separation_due()
             && (root.has_stalled() || is_overtaken)
             && self.find_higher_limit(root).is_none()
+    }
+
+    fn is_round_due(&self, root: &FirstOrderRoot, state: &SourceState) -> bool {
+        Instant::now() >= state.paused_until && !self.is_finished(root)
+    }
+
+    /// Returns whether the LP of a large model has converged to about [`Self::column_bound`].
+    fn is_bound_trivial(&self, root: &FirstOrderRoot) -> bool {
+        let tolerance = TRIVIAL_BOUND_TOLERANCE
+            * (self.column_bound - self.presolved.problem.objective_offset).abs().max(1.0);
+        let objectives =
+            [root.get_bound().get_value(), root.get_solver().get_progress().primal_objective];
+        !is_small(&self.presolved.problem)
+            && objectives.iter().all(|objective| (objective - self.column_bound).abs() < tolerance)
     }
 
     /// Returns the objective limit that `root` needs, once its own keeps the job's bound from reaching the
@@ -134,15 +162,22 @@ impl RelaxSource {
         let (thread_count, started_at) = (self.reserve_threads(context), Instant::now());
         let lp_duration = std::mem::take(&mut state.lp_duration);
         let separating_thread_count = state.distributor.get_thread_count();
-        let batch = root.create_batch(lp_duration, separating_thread_count, context.get_random());
+        let capacity = SeparationCapacity {
+            thread_count: separating_thread_count,
+            process_count: self.job.get_assignment().process_count,
+        };
+        let batch = root.create_batch(lp_duration, capacity, context.get_random());
         let (region_count, packing_duration) = (batch.regions.len(), started_at.elapsed());
-        // In a large cluster, further iterations are worth more than a few more separating threads, and
-        // the many cuts of a round need more of them.
+        // In a large cluster, further iterations are worth more than a few more separating threads.
         let is_separating = separating_thread_count < MAX_SEPARATION_RATIO * thread_count as f64;
         let own_thread_count = if is_separating { thread_count } else { 0 };
         let collection =
             Collection::new(&self.separation, &mut state.distributor, batch, own_thread_count);
-        collection.separate_regions(context, thread_count);
+        let (separator, mut pooled_cuts) =
+            (self.separation.get_separator(root.objective_limit), Vec::new());
+        collection.separate_regions(context, own_thread_count, || {
+            pooled_cuts = root.select_pooled_cuts(&separator)
+        });
         let should_stop =
             || collection.is_complete() || context.should_stop() || !self.is_combiner();
         if !should_stop() {
@@ -154,10 +189,9 @@ impl RelaxSource {
             std::thread::sleep(POLL_INTERVAL);
         }
         let (results, collected_at) = (collection.take_results(), Instant::now());
-        root.start_round(&self.separation.get_separator(root.objective_limit), &results);
-        if !is_separating {
-            root.schedule.remaining_iteration_count *= 2;
-        }
+        root.start_round(pooled_cuts, &results, !is_separating);
+        // The new cuts have not yet disturbed the iterate, which guides the other processes.
+        self.publish_state_if_due(root, state);
         state.lp_duration = packing_duration + collected_at.elapsed();
         tracing::debug!(
             "LP {lp_duration:.2?}, packing {packing_duration:.2?}, separation {:.2?}, rebuilding {:.2?}; {} of {region_count} regions, {} steps, {:.1} thread-seconds",
@@ -187,7 +221,7 @@ impl RelaxSource {
         // New cuts disturb the iterate, so a state waits for the end of the round, up to one more interval.
         let mut export_at = state.next_publication_at;
         if root.get_round_count() > 0 {
-            export_at = export_at.max(started_at) + MAX_PUBLICATION_INTERVAL;
+            export_at = export_at.max(started_at) + state.publication_interval;
         }
         let context = &*context;
         let should_stop = || context.should_stop() || !self.is_combiner();
@@ -259,9 +293,11 @@ impl RelaxSource {
             || has_doubled_rounds
             || self.is_finished(root);
         if is_due && self.is_combiner() {
-            let (bound, payload) =
-                (root.get_bound().get_value(), encode_payload(&root.export_snapshot()));
-            self.job.publish_state(TaskKind::Relax, bound, payload);
+            let (job, bound, finish_snapshot) =
+                (self.job.clone(), root.get_bound().get_value(), root.start_snapshot());
+            root.get_solver().get_executor().spawn_task(move || {
+                job.publish_state(TaskKind::Relax, bound, encode_payload(&finish_snapshot()));
+            });
             state.publication_interval =
                 MAX_PUBLICATION_INTERVAL.min(2 * state.publication_interval);
             state.next_publication_at = Instant::now() + state.publication_interval;
@@ -283,7 +319,8 @@ impl TaskSource for RelaxSource {
         let Some(state) = self.state.try_lock() else { return 1 };
         let has_unread_state = self.get_unread_state(&state).is_some();
         usize::from(if self.is_combiner() {
-            has_unread_state || state.root.as_ref().is_none_or(|root| !self.is_finished(root))
+            has_unread_state
+                || state.root.as_ref().is_none_or(|root| self.is_round_due(root, &state))
         } else {
             has_unread_state && Instant::now() >= state.next_decoding_at
         })
@@ -302,8 +339,13 @@ impl TaskSource for RelaxSource {
                 state.next_publication_at = Instant::now() + state.publication_interval;
                 root
             });
-            while !self.is_finished(&root) {
+            while self.is_round_due(&root, &state) {
+                let started_at = Instant::now();
                 self.run_round(context, &mut root, &mut state);
+                if root.is_separation_due() && self.is_bound_trivial(&root) {
+                    state.paused_until =
+                        Instant::now() + PAUSE_FACTOR * started_at.elapsed().max(state.lp_duration);
+                }
                 // Between two tasks, other kinds would take the reserved threads for seconds.
                 if root.get_solver().get_executor().get_thread_count() == 1
                     || context.should_stop()

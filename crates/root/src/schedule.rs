@@ -9,6 +9,7 @@ const FIRST_ITERATION_LIMIT: u64 = 2000;
 /// whenever a round raises the bound by less than the relative `SLOW_GAIN`.
 const SHORT_ITERATION_LIMIT: u64 = 1000;
 const LONG_ITERATION_LIMIT: u64 = 3000;
+const OVERLAPPED_ITERATION_LIMIT: u64 = 800;
 const SLOW_GAIN: f64 = 1e-4;
 const GROWTH: f64 = 1.25;
 /// A round is extended by half, up to this often, while its bound lags the primal objective by more than
@@ -35,10 +36,11 @@ const SEPARATION_FACTOR: f64 = 3.0;
 const MAX_SEPARATION_DURATION: Duration = Duration::from_secs(8);
 /// On few threads, the limit is this multiple of the LP time instead.
 const SLOW_LP_FACTOR: f64 = 1.2;
-/// The early rounds move the duals too far for the LP of a region to predict the solution. So a region
-/// gets one step for each completed round, up to this limit.
-const MAX_STEP_COUNT: usize = 24;
-const STEPS_PER_LP_DURATION: f64 = 4.0;
+/// The early rounds move the duals too far for the LP of a region to predict the solution. So the steps
+/// of a region grow with this power of the completed rounds, and its time in proportion to them.
+const STEP_COUNT_EXPONENT: f64 = 1.6;
+const MAX_STEP_COUNT: usize = 48;
+const ROUNDS_PER_LP_DURATION: f64 = 3.0;
 /// Another bound is out of reach if it leads by this multiple of what those rounds have gained.
 const OVERTAKING_FACTOR: f64 = 3.0;
 /// The shorter history and the higher relative gain that apply beside a simplex tree.
@@ -80,7 +82,8 @@ impl RoundSchedule {
 
     /// Returns the time for the regions, after a round whose iterations have taken `lp_duration`.
     pub fn compute_separation_duration(&self, lp_duration: Duration) -> Duration {
-        let factor = SEPARATION_FACTOR.min(self.get_step_limit() as f64 / STEPS_PER_LP_DURATION);
+        let factor = SEPARATION_FACTOR
+            .min((self.effort as usize * self.get_round_count()) as f64 / ROUNDS_PER_LP_DURATION);
         let limit =
             (self.effort * MAX_SEPARATION_DURATION).max(lp_duration.mul_f64(SLOW_LP_FACTOR));
         lp_duration.mul_f64(factor).min(limit)
@@ -88,15 +91,20 @@ impl RoundSchedule {
 
     /// Returns the most steps of the loop of a region.
     pub fn get_step_limit(&self) -> usize {
-        self.effort as usize * self.get_round_count().clamp(1, MAX_STEP_COUNT)
+        self.effort as usize
+            * ((self.get_round_count() as f64).powf(STEP_COUNT_EXPONENT) as usize)
+                .clamp(1, MAX_STEP_COUNT)
     }
 
     pub fn get_size_factor(&self) -> usize {
         MAX_SIZE_FACTOR.min(self.effort.isqrt() as usize)
     }
 
-    pub fn start_round(&mut self) {
-        self.remaining_iteration_count = self.iteration_limit * u64::from(self.effort);
+    /// If the LP `is_overlapped` with the separation, its bound converges there, and only the regions need these iterations.
+    pub fn start_round(&mut self, is_overlapped: bool) {
+        let limit = if is_overlapped { OVERLAPPED_ITERATION_LIMIT } else { self.iteration_limit };
+        self.remaining_iteration_count = limit * u64::from(self.effort);
+        self.extension_count = if is_overlapped { EXTENSION_LIMIT } else { 0 };
     }
 
     /// Returns whether further iterations are worth more than new cuts, which would disturb the duals.

@@ -1,5 +1,5 @@
 //! The tasks of [`TaskKind::Separate`]. Each runs the cut loop of one region, and sends the cuts to the
-//! combiner of [`TaskKind::Relax`].
+//! combiner of [`TaskKind::Relax`]. Once all regions are claimed, further tasks separate for the running loops.
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,13 +12,16 @@ use shunter_presolve::Presolved;
 use shunter_task::{Job, Recipient, TaskContext, TaskKind, TaskSource};
 
 use crate::{
+    cut_loop::is_small,
     packing::{decode_payload, encode_payload},
     region::{PackedRegion, Region},
-    region_loop::{RegionLoop, RoundSettings},
+    region_loop::{RegionLoop, RoundSettings, SharedSeparation},
 };
 
 /// A task may start this long after the deadline of its batch. The next round takes its cuts.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// More threads would separate far more than the one LP of a region can take.
+const MAX_THREADS_PER_REGION: usize = 6;
 
 /// Regions of the solution of one round.
 #[derive(Serialize, Deserialize)]
@@ -33,7 +36,9 @@ pub struct RegionBatch {
 struct RegionQueue {
     /// Has the unclaimed regions. Its deadline identifies it.
     batch: Option<(Instant, RegionBatch)>,
+    /// The claimed regions, and the loops of those that are unpacked.
     running_count: usize,
+    loops: Vec<Arc<SharedSeparation>>,
 }
 
 impl RegionQueue {
@@ -46,6 +51,12 @@ impl RegionQueue {
         let region = batch.regions.pop()?;
         self.running_count += 1;
         Some((*deadline, region, batch.settings.clone()))
+    }
+
+    /// Returns the running loop with the fewest threads. Each thread holds one reference, as does the queue.
+    fn join_loop(&self, thread_limit: usize) -> Option<Arc<SharedSeparation>> {
+        let separation = self.loops.iter().min_by_key(|separation| Arc::strong_count(separation));
+        separation.filter(|separation| Arc::strong_count(separation) <= thread_limit).cloned()
     }
 
     /// Returns when a region has to end, so that each unclaimed one gets as much time.
@@ -98,30 +109,43 @@ impl SeparateSource {
         let _old_batch = std::mem::replace(&mut self.queue.lock().batch, batch);
     }
 
-    pub(crate) fn get_unclaimed_count(&self) -> usize {
-        self.queue.lock().get_unclaimed_count()
+    /// Returns how many threads the unfinished regions can use.
+    pub(crate) fn count_usable_threads(&self) -> usize {
+        let queue = self.queue.lock();
+        self.get_region_thread_limit() * (queue.get_unclaimed_count() + queue.running_count)
     }
 
-    /// Separates the next region. Returns false if there is none.
+    /// The threads of a small model are worth more to its tree.
+    fn get_region_thread_limit(&self) -> usize {
+        if is_small(&self.presolved.problem) { 1 } else { MAX_THREADS_PER_REGION }
+    }
+
+    /// Separates the next region, or helps with a running one. Returns false if there is neither.
     pub(crate) fn separate_region(
         &self,
         random: &mut impl Rng,
         should_stop: &dyn Fn() -> bool,
     ) -> bool {
         let Some((deadline, packed, settings)) = self.queue.lock().claim_region() else {
-            return false;
+            let Some(separation) = self.queue.lock().join_loop(self.get_region_thread_limit())
+            else {
+                return false;
+            };
+            while separation.run_method(random, should_stop) && !should_stop() {}
+            return true;
         };
         let (separator, started_at) =
             (self.get_separator(settings.objective_limit), Instant::now());
         let region = Region::unpack_region(&packed, &self.presolved.problem, &separator);
+        let region_loop = RegionLoop::new(region, settings);
+        let address = Arc::as_ptr(&region_loop.separation);
+        self.queue.lock().loops.push(region_loop.separation.clone());
         let get_deadline = || self.queue.lock().compute_region_deadline(started_at, deadline);
-        let result = RegionLoop::new(region, &settings).run_steps(
-            started_at,
-            random,
-            &get_deadline,
-            should_stop,
-        );
-        self.queue.lock().running_count -= 1;
+        let result = region_loop.run_steps(started_at, random, &get_deadline, should_stop);
+        let mut queue = self.queue.lock();
+        queue.running_count -= 1;
+        queue.loops.retain(|separation| Arc::as_ptr(separation) != address);
+        drop(queue);
         self.job.send_message(TaskKind::Relax, Recipient::Combiner, encode_payload(&result));
         true
     }
@@ -133,7 +157,8 @@ impl TaskSource for SeparateSource {
         let queue = self.queue.lock();
         let is_current = queue.batch.as_ref().is_some_and(|batch| batch.0.elapsed() < GRACE_PERIOD);
         let unclaimed_count = if is_current { queue.get_unclaimed_count() } else { 0 };
-        queue.running_count + unclaimed_count + usize::from(has_messages)
+        let helper_count = (self.get_region_thread_limit() - 1) * queue.loops.len();
+        queue.running_count + helper_count + unclaimed_count + usize::from(has_messages)
     }
 
     fn run_task(&self, context: &mut dyn TaskContext) {

@@ -28,7 +28,7 @@ impl RootSnapshot {
     /// `model` is the presolved problem that the snapshot was taken of.
     pub fn build_relaxation(&self, model: &Problem) -> RootRelaxation {
         RootRelaxation {
-            problem: append_cuts(model, &self.unpack_cuts()),
+            problem: append_cuts(&Default::default(), model, &self.unpack_cuts()),
             values: self.iterate.values.unpack_vector(),
             duals: self.iterate.duals.unpack_vector(),
             round_count: self.schedule.get_round_count(),
@@ -43,12 +43,13 @@ impl RootSnapshot {
 }
 
 impl FirstOrderRoot {
-    pub fn export_snapshot(&self) -> RootSnapshot {
-        let CutLp { cuts, solver, .. } = &self.lp;
+    /// Returns a function that finishes the snapshot of the current state, on any thread.
+    pub fn start_snapshot(&self) -> impl FnOnce() -> RootSnapshot + use<> {
+        let (cuts, solver) = (self.lp.cuts.clone(), &self.lp.solver);
         let (columns, rows) =
             (0..solver.get_primal_values().len(), 0..solver.get_row_duals().len());
-        RootSnapshot {
-            cuts: solver.get_executor().map(cuts.iter(), PackedCut::pack_cut),
+        let snapshot = RootSnapshot {
+            cuts: Vec::new(),
             iterate: PackedIterate::pack_iterate(
                 solver,
                 &solver.export_step_adaptations(),
@@ -59,6 +60,10 @@ impl FirstOrderRoot {
             objective_limit: self.objective_limit,
             schedule: self.schedule.clone(),
             scores: self.scores.clone(),
+        };
+        move || RootSnapshot {
+            cuts: cuts.iter().map(|cut| PackedCut::pack_cut(cut)).collect(),
+            ..snapshot
         }
     }
 

@@ -26,6 +26,6 @@ impl RootFixture {
     }
 
     pub fn create_batch(&mut self) -> RegionBatch {
-        self.root.create_batch(Duration::ZERO, 0.0, &mut self.random)
+        self.root.create_batch(Duration::ZERO, Default::default(), &mut self.random)
     }
 }
