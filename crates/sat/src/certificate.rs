@@ -12,7 +12,7 @@ use shunter_relax::CertifiedBound;
 
 use crate::{
     formula::{Formula, INFINITE_LIMIT},
-    literal::{Literal, MAX_BOUND, Term, View},
+    literal::{Term, View},
     proof::{PackedClause, ProofLog, Rule, Step},
     solver::Solver,
 };
@@ -70,7 +70,7 @@ pub(crate) fn encode_certificate(
         };
         let rule = match step.rule.as_ref()? {
             Rule::Clause(clause) => {
-                let mut literals = clause.unpack_literals()?;
+                let mut literals = clause.unpack_literals(usize::MAX)?;
                 literals.iter_mut().for_each(|literal| literal.view = rename_view(literal.view));
                 Rule::Clause(PackedClause::pack_literals(&literals))
             }
@@ -149,11 +149,12 @@ impl<'a> Checker<'a> {
             }
             match rule {
                 Rule::Clause(clause) => {
-                    let literals = clause.unpack_literals().filter(|literals| {
-                        self.is_clause_well_formed(literals)
-                            && (position / BATCH_SIZE != batch
-                                || self.solver.is_clause_implied(self.formula, literals))
-                    })?;
+                    let literals = clause.unpack_literals(self.solver.count_variables())?;
+                    if position / BATCH_SIZE == batch
+                        && !self.solver.is_clause_implied(self.formula, &literals)
+                    {
+                        return None;
+                    }
                     let index = self.solver.add_clause(&literals, 0, None);
                     clauses.extend(index.map(|index| (position + *lifetime as usize, index)));
                 }
@@ -181,13 +182,6 @@ impl<'a> Checker<'a> {
 
     fn has_view(&self, view: View) -> bool {
         view.get_variable() < self.solver.count_variables()
-    }
-
-    fn is_clause_well_formed(&self, literals: &[Literal]) -> bool {
-        literals.is_sorted_by(|first, second| first.view < second.view)
-            && (literals.iter()).all(|literal| {
-                self.has_view(literal.view) && (-MAX_BOUND..=MAX_BOUND + 1).contains(&literal.bound)
-            })
     }
 
     /// Returns whether `terms` become the objective of the formula when all sum variables are expanded.

@@ -7,6 +7,7 @@
 
 mod certificate;
 mod formula;
+mod gossip;
 mod lists;
 mod literal;
 mod portfolio;

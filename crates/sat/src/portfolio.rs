@@ -10,16 +10,18 @@ use shunter_task::{BoundOffer, Submission, TaskContext};
 use crate::{
     certificate::encode_certificate,
     formula::{Formula, INFINITE_LIMIT},
-    literal::Term,
+    gossip::Gossip,
+    literal::{Literal, Term},
     proof::{ProofLog, ProofStore, Rule},
-    solver::{Outcome, SharedClause, Solver},
+    solver::{Outcome, Parameters, SharedClause, Solver},
     strategy::{Strategy, StrategyKind},
 };
 
 /// A searcher that falls further behind misses the oldest clauses.
 const MAX_LOGGED_CLAUSE_COUNT: usize = 50_000;
 /// A search polls its context and exchanges clauses after this much work.
-const POLL_WORK: u64 = 10_000_000;
+const POLL_WORK: u64 = 5_000_000;
+const NANOSECONDS_PER_WORK: usize = 2;
 
 /// Each certificate is checked from its first step. Beyond this many steps, a bound that leaves a gap waits until their count has doubled.
 const MAX_CHEAP_STEP_COUNT: u64 = 20_000;
@@ -31,7 +33,7 @@ pub(crate) struct Assignment {
     pub values: Arc<[i32]>,
 }
 
-pub(crate) struct PortfolioState {
+struct PortfolioState {
     pub best: Option<Assignment>,
     /// The highest cost of interest.
     pub cost_limit: i64,
@@ -45,11 +47,20 @@ pub(crate) struct PortfolioState {
     dropped_clause_count: usize,
 }
 
+impl PortfolioState {
+    /// Returns the clauses from the sequence number `read_count` on, and advances it.
+    fn read_clauses(&self, read_count: &mut usize) -> impl Iterator<Item = &(u64, SharedClause)> {
+        let start = std::mem::replace(read_count, self.dropped_clause_count + self.clauses.len());
+        self.clauses.range(start.saturating_sub(self.dropped_clause_count)..)
+    }
+}
+
 /// See the module documentation.
 pub struct Portfolio {
     pub(crate) formula: Arc<Formula>,
     proofs: Arc<ProofStore>,
-    pub(crate) state: Mutex<PortfolioState>,
+    state: Mutex<PortfolioState>,
+    pub(crate) gossip: Mutex<Gossip>,
 }
 
 impl Portfolio {
@@ -63,15 +74,26 @@ impl Portfolio {
             clauses: VecDeque::new(),
             dropped_clause_count: 0,
         };
-        Self { formula, proofs: ProofStore::new(max_proof_bytes), state: state.into() }
+        Self {
+            formula,
+            proofs: ProofStore::new(max_proof_bytes),
+            state: state.into(),
+            gossip: Mutex::default(),
+        }
     }
 
     /// Restricts the search to the points whose objective is at most `threshold`.
     pub fn lower_threshold(&self, threshold: f64) {
         let cost_limit = &mut self.state.lock().cost_limit;
-        if threshold < f64::MAX {
-            *cost_limit = self.formula.convert_to_cost_limit(threshold).min(*cost_limit);
-        }
+        *cost_limit = self.formula.convert_to_cost_limit(threshold).min(*cost_limit);
+    }
+
+    pub(crate) fn get_cost_limit(&self) -> i64 {
+        self.state.lock().cost_limit
+    }
+
+    pub(crate) fn list_unread_clauses(&self, read_count: &mut usize) -> Vec<SharedClause> {
+        self.state.lock().read_clauses(read_count).map(|entry| entry.1.clone()).collect()
     }
 
     /// Returns whether no assignment of interest is left.
@@ -113,8 +135,8 @@ impl Portfolio {
         state.waiting_offer.take_if(|_| is_due).inspect(|_| state.offered_step_count = step_count)
     }
 
-    /// Each searcher needs its own `seed`.
-    pub fn create_searcher(&self, kind: StrategyKind, seed: u64) -> Searcher {
+    /// `variant` selects the parameters of the solver. Each searcher needs its own `seed`.
+    pub fn create_searcher(&self, kind: StrategyKind, variant: usize, seed: u64) -> Searcher {
         let proof = if self.formula.can_prove_bounds() {
             ProofLog::new(&self.proofs)
         } else {
@@ -122,6 +144,7 @@ impl Portfolio {
         };
         let (mut solver, mut random) =
             (Solver::new(&self.formula, proof), Xoshiro256PlusPlus::seed_from_u64(seed));
+        solver.set_parameters(Parameters::select_variant(variant));
         solver.reset_order(|sequence| {
             let start = random.random_range(0..=sequence.len());
             sequence.rotate_left(start);
@@ -146,7 +169,7 @@ pub struct Searcher {
 }
 
 impl Searcher {
-    /// Continues for about `work` nanoseconds, or until `context` stops it.
+    /// Continues for about `work` units, or until `context` stops it.
     pub fn run_slice(&mut self, portfolio: &Portfolio, context: &mut dyn TaskContext, work: u64) {
         let Self { solver, strategy, random, seed, read_clause_count } = self;
         if portfolio.proofs.is_full() {
@@ -161,6 +184,7 @@ impl Searcher {
             seed: *seed,
             read_clause_count,
             work_limit,
+            solution: None,
         };
         while slice.solver.work < work_limit && !slice.should_stop() {
             strategy.advance_search(&mut slice);
@@ -169,6 +193,14 @@ impl Searcher {
                 break;
             }
         }
+        // Rounded rows can admit a point that is no solution.
+        if slice
+            .solution
+            .is_some_and(|values| context.submit_solution(&values) == Submission::Rejected)
+        {
+            solver.search.is_stalled = true;
+        }
+        portfolio.lower_threshold(context.get_improvement_threshold());
         portfolio.take_due_offer().into_iter().for_each(|offer| context.offer_bound(offer));
     }
 
@@ -195,6 +227,7 @@ pub(crate) struct Slice<'a> {
     seed: u64,
     read_clause_count: &'a mut usize,
     work_limit: u64,
+    solution: Option<Vec<f64>>,
 }
 
 impl Slice<'_> {
@@ -207,7 +240,12 @@ impl Slice<'_> {
     }
 
     pub fn get_cost_limit(&self) -> i64 {
-        self.portfolio.state.lock().cost_limit
+        self.portfolio.get_cost_limit()
+    }
+
+    /// Returns a clause that another process has derived.
+    pub fn take_hint(&self) -> Option<Vec<Literal>> {
+        self.portfolio.gossip.lock().take_hint(self.portfolio.formula.count_variables())
     }
 
     /// Continues the search of the solver until the slice ends.
@@ -221,10 +259,13 @@ impl Slice<'_> {
         loop {
             let start_work = self.solver.work;
             let outcome = self.solver.run_search(work_limit.min(start_work + POLL_WORK));
-            shunter_clock::count_work((self.solver.work - start_work) as usize);
+            shunter_clock::count_work(
+                NANOSECONDS_PER_WORK * (self.solver.work - start_work) as usize,
+            );
             self.exchange_clauses();
             if !matches!(outcome, Outcome::Unknown)
                 || self.solver.work >= work_limit
+                || self.solver.has_reached_conflict_limit()
                 || self.should_stop()
             {
                 return outcome;
@@ -240,9 +281,7 @@ impl Slice<'_> {
         {
             state.clauses.iter_mut().for_each(|entry| entry.1.step = None);
         }
-        let unread = state
-            .clauses
-            .range(self.read_clause_count.saturating_sub(state.dropped_clause_count)..);
+        let unread = state.read_clauses(self.read_clause_count);
         search
             .imports
             .extend(unread.filter(|entry| entry.0 != self.seed).map(|entry| entry.1.clone()));
@@ -254,23 +293,15 @@ impl Slice<'_> {
             .len();
     }
 
-    /// Submits the result of a search if it is of interest.
+    /// Keeps the result of a search if it is of interest. Only the best of a slice is verified, since that can take longer than the search.
     pub fn submit_assignment(&mut self, values: &[i32]) {
-        let formula = &self.portfolio.formula;
-        let cost = formula.compute_cost(values);
-        if cost > self.get_cost_limit() {
-            return;
-        }
-        // Rounded rows admit such a point, and the search would only find it again.
-        if self.context.submit_solution(&formula.convert_to_columns(values)) == Submission::Rejected
-        {
-            self.solver.search.is_stalled = true;
-            return;
-        }
+        let cost = self.portfolio.formula.compute_cost(values);
         self.portfolio.record_assignment(values);
-        self.portfolio.lower_threshold(self.context.get_improvement_threshold());
         let cost_limit = &mut self.portfolio.state.lock().cost_limit;
-        *cost_limit = (cost - 1).min(*cost_limit);
+        if cost <= *cost_limit {
+            *cost_limit = cost - 1;
+            self.solution = Some(self.portfolio.formula.convert_to_columns(values));
+        }
     }
 
     /// Offers the bound of `terms`, whose sum equals the cost, if it is the best so far.

@@ -7,7 +7,7 @@ use std::sync::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::literal::{Literal, Term, View};
+use crate::literal::{Literal, MAX_BOUND, Term, View};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Rule {
@@ -20,7 +20,7 @@ pub(crate) enum Rule {
 }
 
 /// Literals by ascending view, as variable-length integers: twice the increment of the view, plus 1 if a bound follows.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct PackedClause(Box<[u8]>);
 
 impl PackedClause {
@@ -39,7 +39,8 @@ impl PackedClause {
         Self(bytes[..].into())
     }
 
-    pub fn unpack_literals(&self) -> Option<Vec<Literal>> {
+    /// Returns `None` unless the views are distinct and below `variable_count`, and no bound can overflow.
+    pub fn unpack_literals(&self, variable_count: usize) -> Option<Vec<Literal>> {
         let (mut bytes, mut view, mut literals) = (&self.0[..], View(0), Vec::new());
         while !bytes.is_empty() {
             let code: u32;
@@ -49,7 +50,10 @@ impl PackedClause {
             if code % 2 == 1 {
                 (literal.bound, bytes) = postcard::take_from_bytes(bytes).ok()?;
             }
-            literals.push(literal);
+            let is_valid = (code > 1 || literals.is_empty())
+                && view.get_variable() < variable_count
+                && (-MAX_BOUND..=MAX_BOUND + 1).contains(&literal.bound);
+            literals.push(is_valid.then_some(literal)?);
         }
         Some(literals)
     }

@@ -17,7 +17,7 @@ use crate::{
 /// The work of one task.
 const SLICE_WORK: u64 = 50_000_000;
 /// This many searchers take turns even on one thread.
-const MIN_SEARCHER_COUNT: usize = 2;
+const MIN_SEARCHER_COUNT: usize = 3;
 const MAX_PROOF_BYTES: u64 = 2 << 30;
 /// The proofs take at most this fraction of the spare memory.
 const PROOF_MEMORY_DIVISOR: u64 = 8;
@@ -80,14 +80,16 @@ impl SatisfySource {
         self.job.set_minimum_share(TaskKind::Satisfy, TaskKind::Satisfy, share as f32);
     }
 
-    /// Takes the searcher with the least work among the first ones, so that fewer threads run fewer searchers.
+    /// Takes one of the first searchers, so that fewer threads run fewer of them. The first three share their work as 6:4:2.
     fn take_slot(&self) -> Option<(usize, Slot)> {
         let slots = &mut self.searchers.lock().slots;
         let running_count = slots.iter().filter(|slot| matches!(slot, Slot::Running)).count();
         let live_slots = slots.iter().enumerate().filter(|entry| !matches!(entry.1, Slot::Retired));
         let rank_slot = |(index, slot): (usize, &Slot)| match slot {
             Slot::Unused => Some((0, index)),
-            Slot::Paused(searcher) => Some((searcher.solver.work, index)),
+            Slot::Paused(searcher) => {
+                Some((searcher.solver.work * (2 + index.min(2).pow(2) as u64), index))
+            }
             _ => None,
         };
         let (_, index) = live_slots
@@ -117,11 +119,22 @@ impl TaskSource for SatisfySource {
         let Some((index, slot)) = self.take_slot() else { return };
         self.portfolio.lower_threshold(context.get_improvement_threshold());
         self.adopt_incumbent();
+        self.portfolio.gossip.lock().exchange_batches(
+            &self.job,
+            &self.portfolio,
+            context.get_random(),
+        );
         let mut searcher = match slot {
             Slot::Paused(searcher) => searcher,
             _ => {
                 let kind = StrategyKind::select_kind(index);
-                self.portfolio.create_searcher(kind, context.get_random().random()).into()
+                self.portfolio
+                    .create_searcher(
+                        kind,
+                        index + self.job.get_assignment().process_index,
+                        context.get_random().random(),
+                    )
+                    .into()
             }
         };
         let start_work = searcher.solver.work;

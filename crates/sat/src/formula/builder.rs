@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use super::{Columns, Formula, INFINITE_LIMIT, ObjectiveScale, RowTerm};
+use super::{Columns, Formula, INFINITE_LIMIT, ObjectiveScale, RowTerm, Selection};
 use crate::{
     lists::Lists,
     literal::{Literal, Term, View},
@@ -18,9 +18,10 @@ pub(super) struct Builder {
     /// By clique: whether one of its views always holds.
     pub is_partition: Vec<bool>,
     binary_clauses: Vec<[View; 2]>,
-    clauses: Lists<Literal>,
-    rows: Lists<Term>,
-    row_limits: Vec<i64>,
+    pub clauses: Lists<Literal>,
+    pub rows: Lists<Term>,
+    pub row_limits: Vec<i64>,
+    pub selections: Vec<Selection>,
 }
 
 impl Builder {
@@ -129,6 +130,7 @@ impl Builder {
             row_limits: [INFINITE_LIMIT].into_iter().chain(self.row_limits).collect(),
             upper_bounds: self.upper_bounds,
             clauses: self.clauses,
+            selections: self.selections,
             cliques,
             rows,
             columns,

@@ -153,13 +153,9 @@ impl Formula {
             ((values[column] - offsets[column]).round() as i32).clamp(0, widths[column])
         };
         let mut assignment = Vec::from_iter((0..offsets.len()).map(convert_value));
-        // Each further variable is the disjunction of the earlier literals that imply it.
-        for view in (offsets.len()..self.count_variables()).map(View::from_variable) {
-            let mut views = self.implications.get_list((-view).get_index()).iter();
-            assignment.push(
-                views.any(|view| !view.to_binary_literal().is_satisfied_by(&assignment)).into(),
-            );
-        }
+        self.selections
+            .iter()
+            .for_each(|selection| assignment.push(selection.evaluate(&assignment)));
         assignment
     }
 }

@@ -3,11 +3,12 @@
 mod builder;
 mod columns;
 mod objective;
+mod selections;
 
 use shunter_model::Problem;
 
 pub(crate) use self::columns::INFINITE_LIMIT;
-use self::{builder::Builder, columns::Columns, objective::ObjectiveScale};
+use self::{builder::Builder, columns::Columns, objective::ObjectiveScale, selections::Selection};
 use crate::{
     lists::Lists,
     literal::{Literal, Term, View},
@@ -40,6 +41,8 @@ pub struct Formula {
     /// By view: `(row, weight)`.
     pub(crate) rows_by_view: Lists<(u32, i64)>,
     columns: Columns,
+    /// The definitions of the further variables.
+    selections: Vec<Selection>,
     objective_scale: ObjectiveScale,
 }
 
@@ -53,6 +56,7 @@ impl Formula {
             let (lower, upper) = (problem.row_lower[row], problem.row_upper[row]);
             builder.add_range(&sum.terms, sum.negate().scale_limit(-lower), sum.scale_limit(upper));
         }
+        builder.substitute_selections();
         let costs = problem.objective.iter().copied().enumerate().filter(|entry| entry.1 != 0.0);
         let mut sum = columns.scale_sum(costs)?;
         let (terms, constant) = builder.group_objective(std::mem::take(&mut sum.terms));

@@ -6,7 +6,7 @@ use shunter_model::Problem;
 use shunter_propagate::get_representation_error;
 use shunter_relax::CertifiedBound;
 
-use super::{Builder, Columns, Formula, INFINITE_LIMIT, columns::ScaledSum};
+use super::{Builder, Columns, Formula, INFINITE_LIMIT, Selection, columns::ScaledSum};
 use crate::literal::{Term, View};
 
 pub(super) struct ObjectiveScale {
@@ -33,7 +33,8 @@ impl Formula {
     pub(crate) fn convert_to_cost_limit(&self, threshold: f64) -> i64 {
         let ObjectiveScale { sum, offset, .. } = &self.objective_scale;
         let error = 2.0 * f64::EPSILON * (threshold.abs() + offset.abs());
-        sum.scale_limit(threshold - offset + error).clamp(-INFINITE_LIMIT, INFINITE_LIMIT)
+        let limit = sum.scale_limit(threshold - offset + error);
+        if limit > INFINITE_LIMIT / 2 { INFINITE_LIMIT } else { limit.max(-INFINITE_LIMIT) }
     }
 
     /// Returns the bound on the objective, given that no assignment costs less than `cost`.
@@ -67,23 +68,11 @@ impl Builder {
         for &Term { view, weight } in &terms {
             (costs[view.get_index()], costs[(-view).get_index()]) = (weight, -weight);
         }
-        let rank_clique = |builder: &Self, costs: &[i64], clique: usize| {
-            let costs = builder.cliques.get_list(clique).iter().map(|view| costs[view.get_index()]);
-            let lowest_cost =
-                costs.clone().chain((!builder.is_partition[clique]).then_some(0)).min()?;
-            let bound_gain = lowest_cost - costs.map(|cost| cost.min(0)).sum::<i64>();
-            (bound_gain > 0).then_some((bound_gain, Reverse(clique)))
-        };
-        let mut queue: BinaryHeap<_> = (0..self.cliques.count_lists())
-            .filter_map(|clique| rank_clique(self, &costs, clique))
-            .collect();
+        let candidates = [false, true]
+            .map(|prefers_disjoint| self.select_cliques(costs.clone(), prefers_disjoint));
+        let (_, cliques) = candidates.into_iter().max().unwrap_or_default();
         let (mut group_terms, mut constant) = (Vec::new(), 0);
-        while let Some(queued_rank @ (_, Reverse(clique))) = queue.pop() {
-            let rank = rank_clique(self, &costs, clique);
-            if rank != Some(queued_rank) {
-                queue.extend(rank);
-                continue;
-            }
+        for clique in cliques {
             let mut members = Vec::new();
             for &view in self.cliques.get_list(clique) {
                 let cost = std::mem::take(&mut costs[view.get_index()]);
@@ -96,6 +85,34 @@ impl Builder {
         terms.retain(|term| costs[term.view.get_index()] != 0);
         terms.extend(group_terms);
         (terms, constant)
+    }
+
+    /// Selects cliques greedily by what they add to the bound, and returns that total too. If `prefers_disjoint`,
+    /// a clique that has lost members to earlier ones comes last, which recovers a partition among overlapping cliques.
+    fn select_cliques(&self, mut costs: Vec<i64>, prefers_disjoint: bool) -> (i64, Vec<usize>) {
+        let compute_gain = |costs: &[i64], clique: usize| {
+            let costs = self.cliques.get_list(clique).iter().map(|view| costs[view.get_index()]);
+            let lowest_cost =
+                costs.clone().chain((!self.is_partition[clique]).then_some(0)).min()?;
+            Some(lowest_cost - costs.map(|cost| cost.min(0)).sum::<i64>()).filter(|&gain| gain > 0)
+        };
+        let mut queue: BinaryHeap<_> = (0..self.cliques.count_lists())
+            .filter_map(|clique| Some((true, compute_gain(&costs, clique)?, Reverse(clique))))
+            .collect();
+        let (mut total_gain, mut cliques) = (0, Vec::new());
+        while let Some((_, queued_gain, Reverse(clique))) = queue.pop() {
+            let gain = compute_gain(&costs, clique);
+            if gain != Some(queued_gain) {
+                queue.extend(gain.map(|gain| (!prefers_disjoint, gain, Reverse(clique))));
+                continue;
+            }
+            for &view in self.cliques.get_list(clique) {
+                (costs[view.get_index()], costs[(-view).get_index()]) = (0, 0);
+            }
+            total_gain += queued_gain;
+            cliques.push(clique);
+        }
+        (total_gain, cliques)
     }
 
     /// Appends terms for the cost of the one view of `members` that holds. Returns the rest of that cost, a constant.
@@ -112,14 +129,12 @@ impl Builder {
         let mut levels = cheap_members.chunk_by(|first, second| first.0 == second.0).peekable();
         let mut previous_indicator = None;
         while let Some(level) = levels.next() {
-            // It holds if and only if a member of this level or a cheaper one holds.
-            let indicator = View::from_variable(self.upper_bounds.len());
-            self.upper_bounds.push(1);
-            let mut views: Vec<_> = level
-                .iter()
-                .map(|member| member.1)
-                .chain(previous_indicator.replace(indicator))
-                .collect();
+            // The indicator holds if and only if a member of this level or a cheaper one holds.
+            let mut views =
+                Vec::from_iter(level.iter().map(|member| member.1).chain(previous_indicator));
+            let members = views.iter().map(|&view| (1, view)).collect();
+            let indicator = self.add_variable(1, Selection { members, default_value: 0 });
+            previous_indicator = Some(indicator);
             views.iter().for_each(|&view| self.add_clause(&[-view, indicator]));
             views.push(-indicator);
             self.add_clause(&views);

@@ -8,6 +8,8 @@ use super::{
 };
 use crate::{formula::Formula, literal::Literal};
 
+/// A wider variable is usually a function of narrower ones, and decisions on it enumerate its values.
+const MAX_BUMPED_WIDTH: i32 = 20_000;
 const MAX_MINIMIZATION_DEPTH: u32 = 100;
 /// Minimization explains no longer row, since that takes a pass over it.
 const MAX_MINIMIZATION_ROW_LENGTH: usize = 100;
@@ -170,10 +172,19 @@ impl Solver {
             reason = self.trail.entries[index].reason;
             self.explain_entry(formula, index, self.analysis.get_required_bound(index), buffer);
         };
+        self.analysis.stamp += 1;
         self.work += 30 * self.analysis.marked_indices.len() as u64;
         for &index in &self.analysis.marked_indices {
-            self.order
-                .bump_variable(self.trail.entries[index as usize].literal.view.get_variable());
+            let view = self.trail.entries[index as usize].literal.view;
+            if std::mem::replace(
+                &mut self.analysis.view_stamps[view.get_index()],
+                self.analysis.stamp,
+            ) != self.analysis.stamp
+                && -self.trail.get_root_lower(-view) - self.trail.get_root_lower(view)
+                    <= MAX_BUMPED_WIDTH
+            {
+                self.order.bump_variable(view.get_variable());
+            }
         }
         let mut indices = std::mem::take(&mut self.analysis.kept_indices);
         self.stamp_levels(&indices);

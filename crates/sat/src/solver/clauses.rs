@@ -1,22 +1,16 @@
 //! The clauses of one solver. Literals never move within a clause, so those of the formula need no copy.
 
-use super::{Solver, trail::Reason};
+use super::{
+    Solver,
+    trail::Reason,
+    watches::{TRIPLE_THRESHOLD, Watch, Watches},
+};
 use crate::{formula::Formula, literal::Literal, proof::StepReference};
 
-/// The threshold of a watch whose `index` names a triple, which each change of the view wakes.
-pub(super) const TRIPLE_THRESHOLD: i32 = i32::MIN;
 /// A learned clause with at most this literal block distance (LBD) is never removed.
 const MAX_PERMANENT_LBD: u32 = 2;
 /// One with at most this LBD survives two reductions without a use.
 const MAX_SECOND_TIER_LBD: u32 = 6;
-
-/// The clause `index` needs a visit once the view reaches `threshold`, unless `blocker` is true.
-#[derive(Clone, Copy)]
-pub(super) struct Watch {
-    pub threshold: i32,
-    pub index: u32,
-    pub blocker: Literal,
-}
 
 #[derive(Clone, Copy)]
 #[repr(align(32))]
@@ -48,8 +42,7 @@ impl Lemma {
 /// The clauses of the formula have the first indices, and the lemmas the others.
 pub(super) struct Clauses {
     pub headers: Vec<Header>,
-    /// By view.
-    pub watches: Vec<Vec<Watch>>,
+    pub watches: Watches,
     first_lemma_index: usize,
     lemmas: Vec<Lemma>,
     lemma_literals: Vec<Literal>,
@@ -61,12 +54,13 @@ impl Clauses {
         let clause_count = formula.clauses.count_lists();
         let mut clauses = Self {
             headers: Vec::with_capacity(clause_count),
-            watches: vec![Vec::new(); 2 * formula.count_variables()],
+            watches: Watches::default(),
             first_lemma_index: clause_count,
             lemmas: Vec::new(),
             lemma_literals: Vec::new(),
             free_indices: Vec::new(),
         };
+        formula.upper_bounds.iter().for_each(|&upper| clauses.watches.add_variable(0, upper));
         for index in 0..clause_count {
             let start = formula.clauses.get_range(index).start;
             let header = clauses.watch_clause(index as u32, start, formula.clauses.get_list(index));
@@ -89,7 +83,7 @@ impl Clauses {
     #[inline]
     pub fn add_watch(&mut self, index: u32, literal: Literal, blocker: Literal) {
         let Literal { view, bound: threshold } = !literal;
-        self.watches[view.get_index()].push(Watch { threshold, index, blocker });
+        self.watches.add_watch(view, Watch { threshold, index, blocker });
     }
 
     #[inline]
@@ -130,7 +124,7 @@ impl Clauses {
 
     pub fn collect_garbage(&mut self) {
         let Self { headers, watches, lemma_literals, free_indices, .. } = self;
-        let (mut literals, mut stale_views) =
+        let (mut literals, mut stale_lists) =
             (Vec::with_capacity(lemma_literals.len()), Vec::new());
         free_indices.clear();
         for (index, header) in headers.iter_mut().enumerate().skip(self.first_lemma_index) {
@@ -138,14 +132,18 @@ impl Clauses {
             literals.extend_from_slice(&lemma_literals[start..start + header.length as usize]);
             if header.length == 0 {
                 free_indices.push(index as u32);
-                stale_views.extend(header.watched.map(|literal| -literal.view));
+                stale_lists.extend(
+                    header
+                        .watched
+                        .map(|literal| watches.find_list(-literal.view, (!literal).bound)),
+                );
             }
         }
         *lemma_literals = literals;
-        stale_views.sort_unstable();
-        stale_views.dedup();
-        for view in stale_views {
-            watches[view.get_index()].retain(|watch| {
+        stale_lists.sort_unstable();
+        stale_lists.dedup();
+        for list in stale_lists {
+            watches.get_list(list).retain(|watch| {
                 watch.threshold == TRIPLE_THRESHOLD || headers[watch.index as usize].length > 0
             });
         }

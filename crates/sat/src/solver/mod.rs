@@ -4,23 +4,26 @@ mod analysis;
 mod clauses;
 mod explanation;
 mod order;
+mod parameters;
 mod propagation;
 mod restarts;
 mod search;
 mod trail;
 mod vivification;
+mod watches;
 
 use std::{collections::VecDeque, sync::Arc};
 
-pub(crate) use self::search::Outcome;
 use self::{
     analysis::Analysis,
-    clauses::{Clauses, Lemma, TRIPLE_THRESHOLD, Watch},
+    clauses::{Clauses, Lemma},
     order::VariableOrder,
     propagation::{RowState, get_trigger_slack},
     search::SearchState,
     trail::{Reason, Trail},
+    watches::{TRIPLE_THRESHOLD, Watch},
 };
+pub(crate) use self::{parameters::Parameters, restarts::compute_luby_term, search::Outcome};
 use crate::{
     formula::{Formula, INFINITE_LIMIT, OBJECTIVE_ROW},
     literal::{Literal, MAX_BOUND, Term, View},
@@ -40,7 +43,7 @@ pub(crate) struct SharedClause {
 pub(crate) struct Solver {
     pub formula: Arc<Formula>,
     pub proof: ProofLog,
-    /// Roughly in nanoseconds.
+    /// In units of one scanned literal.
     pub work: u64,
     pub search: SearchState,
     trail: Trail,
@@ -165,14 +168,14 @@ impl Solver {
         }
         let sum = self.trail.add_variable(lower, upper);
         self.order.add_variable(lower);
-        self.clauses.watches.extend([Vec::new(), Vec::new()]);
+        self.clauses.watches.add_variable(lower, upper);
         for views in [[first, second, -sum], [-first, -second, sum]] {
             let watch = Watch {
                 threshold: TRIPLE_THRESHOLD,
                 index: self.triples.len() as u32,
                 blocker: Literal::default(),
             };
-            views.iter().for_each(|view| self.clauses.watches[view.get_index()].push(watch));
+            views.iter().for_each(|&view| self.clauses.watches.add_watch(view, watch));
             self.triples.push(views);
         }
         self.proof.add_root_step(Some(Rule::Sum([sum, first, second])));

@@ -2,8 +2,8 @@
 
 use super::{
     Solver,
-    clauses::{TRIPLE_THRESHOLD, Watch},
     trail::{Conflict, Entry, Reason},
+    watches::{ListId, TRIPLE_THRESHOLD, Watch},
 };
 use crate::{
     formula::Formula,
@@ -40,7 +40,11 @@ impl Solver {
                     self.reduce_slack(row, weight * i64::from(literal.bound - previous_bound));
                 }
                 self.propagate_implications(formula, literal.view)?;
-                self.propagate_watches(formula, literal, previous_bound)?;
+                let buckets =
+                    self.clauses.watches.find_buckets(literal, previous_bound).map(ListId::Bucket);
+                for list in std::iter::once(ListId::View(literal.view)).chain(buckets) {
+                    self.propagate_watches(formula, list, literal, previous_bound)?;
+                }
             }
             if self.is_trail_full() {
                 return Ok(());
@@ -87,14 +91,15 @@ impl Solver {
     fn propagate_watches(
         &mut self,
         formula: &Formula,
+        list: ListId,
         literal: Literal,
         previous_bound: i32,
     ) -> Result<(), Conflict> {
-        if self.clauses.watches[literal.view.get_index()].is_empty() {
+        if self.clauses.watches.get_list(list).is_empty() {
             return Ok(());
         }
         // A clause has one literal for each view, so no watch moves to this list.
-        let mut watches = std::mem::take(&mut self.clauses.watches[literal.view.get_index()]);
+        let mut watches = std::mem::take(self.clauses.watches.get_list(list));
         self.work += 2 * watches.len() as u64;
         let (mut result, mut kept_count, mut position) = (Ok(()), 0, 0);
         while let Some(&watch) = watches.get(position) {
@@ -118,11 +123,11 @@ impl Solver {
             }
         }
         watches.drain(kept_count..position);
-        self.clauses.watches[literal.view.get_index()] = watches;
+        *self.clauses.watches.get_list(list) = watches;
         result
     }
 
-    /// Replaces the watched literal of `false_view`. Returns the other watched literal if the watch stays.
+    /// Replaces the watched literal of `false_view`. If the watch stays, returns a literal that has to be true.
     #[inline]
     fn move_watch(&mut self, formula: &Formula, watch: Watch, false_view: View) -> Option<Literal> {
         let header = self.clauses.headers[watch.index as usize];
@@ -149,7 +154,11 @@ impl Solver {
         self.work += 2 * VISIT_WORK + scanned_count as u64;
         let replacement = literals[position];
         let header = &mut self.clauses.headers[watch.index as usize];
-        (header.watched, header.search_position) = ([other, replacement], position as u32);
+        header.search_position = position as u32;
+        if self.trail.is_true(replacement) {
+            return Some(replacement);
+        }
+        header.watched = [other, replacement];
         self.clauses.add_watch(watch.index, replacement, other);
         None
     }

@@ -1,5 +1,7 @@
 //! Alternates between a focused mode with frequent restarts and a stable mode with rare ones.
 
+use super::parameters::RestartMode;
+
 /// The work of the first two modes. Later pairs of modes take multiples of it.
 const MODE_WORK: u64 = 200_000_000;
 /// The unit of the stable mode's Luby sequence, in conflicts.
@@ -14,6 +16,7 @@ pub(crate) struct Restarts {
     pub conflict_count: u64,
     /// The means over [`LBD_WINDOWS`].
     pub mean_lbds: [f64; 2],
+    pub(super) mode: RestartMode,
     restarted_at: u64,
     stable_restart_count: u64,
     mode_index: u64,
@@ -22,7 +25,10 @@ pub(crate) struct Restarts {
 
 impl Restarts {
     pub fn is_stable(&self) -> bool {
-        self.mode_index % 2 == 1
+        match self.mode {
+            RestartMode::Alternating => self.mode_index.is_multiple_of(2),
+            mode => mode == RestartMode::Stable,
+        }
     }
 
     pub fn record_conflict(&mut self, lbd: u32) {
@@ -58,7 +64,7 @@ impl Restarts {
 }
 
 /// Returns the term `position` of 1, 1, 2, 1, 1, 2, 4, ..., counted from 1.
-fn compute_luby_term(mut position: u64) -> u64 {
+pub(crate) fn compute_luby_term(mut position: u64) -> u64 {
     while !(position + 1).is_power_of_two() {
         position -= (1 << position.ilog2()) - 1;
     }

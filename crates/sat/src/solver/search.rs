@@ -1,7 +1,7 @@
 //! The loop that decides, propagates, learns and backjumps.
 
 use super::{
-    SharedClause, Solver,
+    Parameters, SharedClause, Solver,
     analysis::Resolution,
     restarts::Restarts,
     trail::{Conflict, Reason},
@@ -17,6 +17,7 @@ const MAX_SHARED_LENGTH: usize = 30;
 /// The conflicts between two reductions are this multiple of the square root of their count.
 const REDUCTION_INTERVAL: f64 = 1000.0;
 const VIVIFICATION_WORK_PERCENT: u64 = 15;
+const MIN_BISECTED_WIDTH: i32 = 5;
 const FOCUSED_DECAY: f32 = 0.9;
 const STABLE_DECAY: f32 = 0.95;
 
@@ -36,6 +37,8 @@ pub(crate) struct SearchState {
     pub guide: Vec<i32>,
     /// The next restart adds these clauses.
     pub imports: Vec<SharedClause>,
+    /// Whether an import that assumes a lower cost limit is ignored.
+    pub keeps_cost_limit: bool,
     pub exports: Vec<SharedClause>,
     /// Whether a propagation has exceeded the length of the trail. No further search is possible.
     pub is_stalled: bool,
@@ -44,6 +47,8 @@ pub(crate) struct SearchState {
     /// They share level 1.
     assumptions: Vec<Literal>,
     assumed_count: usize,
+    bisects_domains: bool,
+    conflict_limit: Option<u64>,
     /// The longest trail without a conflict since the last restart. The stable mode returns to it.
     target: Vec<i32>,
     target_length: usize,
@@ -55,6 +60,21 @@ pub(crate) struct SearchState {
 }
 
 impl Solver {
+    pub fn set_parameters(&mut self, parameters: Parameters) {
+        self.search.restarts.mode = parameters.restart_mode;
+        self.search.bisects_domains = parameters.bisects_domains;
+        let mut phases = vec![parameters.initial_phase; self.count_variables()];
+        self.minimize_cost_terms(&mut phases);
+        self.set_phases(&phases);
+    }
+
+    /// Gives each variable with a cost its cheapest value.
+    pub fn minimize_cost_terms(&self, values: &mut [i32]) {
+        for view in self.formula.list_objective_terms().iter().map(|term| term.view) {
+            values[view.get_variable()] = view.get_sign() * self.get_root_lower(view);
+        }
+    }
+
     pub fn set_assumptions(&mut self, assumptions: impl IntoIterator<Item = Literal>) {
         self.backtrack(0);
         self.search.assumptions.clear();
@@ -78,6 +98,19 @@ impl Solver {
         self.order.reset_order(permute);
     }
 
+    pub fn get_activity(&self, view: View) -> f32 {
+        self.order.get_activity(view.get_variable())
+    }
+
+    /// Interrupts each search once `conflict_count` further conflicts have occurred.
+    pub fn limit_conflicts(&mut self, conflict_count: u64) {
+        self.search.conflict_limit = Some(self.search.restarts.conflict_count + conflict_count);
+    }
+
+    pub fn has_reached_conflict_limit(&self) -> bool {
+        self.search.conflict_limit.is_some_and(|limit| self.search.restarts.conflict_count >= limit)
+    }
+
     /// Searches under the assumptions until [`Self::work`] reaches `work_limit`.
     pub fn run_search(&mut self, work_limit: u64) -> Outcome {
         let formula = &*self.formula.clone();
@@ -91,7 +124,10 @@ impl Solver {
                 continue;
             }
             self.search.is_stalled |= self.is_trail_full();
-            if self.work >= work_limit || self.search.is_stalled {
+            if self.work >= work_limit
+                || self.search.is_stalled
+                || self.has_reached_conflict_limit()
+            {
                 return Outcome::Unknown;
             } else if self.trail.get_level() == 0 {
                 self.import_clauses();
@@ -107,6 +143,9 @@ impl Solver {
 
     fn import_clauses(&mut self) {
         for clause in std::mem::take(&mut self.search.imports) {
+            if self.search.keeps_cost_limit && clause.cost_limit < self.cost_limit {
+                continue;
+            }
             self.lower_cost_limit(clause.cost_limit);
             self.add_clause(&clause.literals, clause.lbd + 1, clause.step);
         }
@@ -141,7 +180,14 @@ impl Solver {
             .copied()
             .unwrap_or(self.order.get_phase(variable));
         let (lower, upper) = (self.trail.get_lower(view), self.trail.get_upper(view));
-        let literal = if value < upper {
+        let literal = if search.bisects_domains && upper - lower >= MIN_BISECTED_WIDTH {
+            let middle = lower + (upper - lower) / 2;
+            if value <= middle {
+                Literal::at_most(view, middle)
+            } else {
+                Literal::at_least(view, middle + 1)
+            }
+        } else if value < upper {
             Literal::at_most(view, value.max(lower))
         } else {
             Literal::at_least(view, upper)
@@ -158,7 +204,8 @@ impl Solver {
             Resolution::Clause { literals, level, lbd } => (literals, level, lbd),
             Resolution::Core(mut literals) => {
                 Self::append_failed_decision(&mut literals, conflict);
-                let step = self.log_clause(&literals, literals.len() as u32);
+                // A core has one level, so its length decides whether it is shared.
+                let step = self.log_clause(&literals, literals.len() as u32 / 3);
                 self.add_clause(&literals, literals.len() as u32, step);
                 return Some(literals);
             }

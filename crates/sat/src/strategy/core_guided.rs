@@ -65,7 +65,8 @@ impl CoreGuided {
     }
 
     fn relax_core(&mut self, slice: &mut Slice, core: Vec<Literal>, search_work: u64) {
-        let attempt_work = (search_work / 4).clamp(ATTEMPT_WORK.0, ATTEMPT_WORK.1);
+        let attempt_work =
+            (search_work / MINIMIZATION_ATTEMPT_COUNT).clamp(ATTEMPT_WORK.0, ATTEMPT_WORK.1);
         let core = minimize_core(slice, core, attempt_work);
         let is_stale =
             core.iter().any(|literal| slice.solver.get_root_lower(literal.view) >= literal.bound);
@@ -131,6 +132,7 @@ fn define_total(solver: &mut Solver, views: &[View]) -> Option<View> {
 fn minimize_core(slice: &mut Slice, mut core: Vec<Literal>, attempt_work: u64) -> Vec<Literal> {
     let (work_limit, mut necessary) =
         (slice.solver.work + MINIMIZATION_ATTEMPT_COUNT * attempt_work, Vec::new());
+    core.sort_by_key(|literal| Reverse(slice.solver.get_activity(literal.view).to_bits()));
     while core.len() + necessary.len() > 1
         && slice.solver.work < work_limit
         && !slice.should_stop()

@@ -3,35 +3,49 @@
 use rand::Rng;
 
 use super::Strategy;
-use crate::{literal::Term, portfolio::Slice, solver::Outcome};
+use crate::{portfolio::Slice, solver::Outcome};
 
+/// After this many steps, it chooses again whether cost terms follow the best assignment or their cheapest value.
+const GUIDE_STEP_COUNT: u64 = 8;
+/// The work for one hint, and for all hints of a step.
+const HINT_WORK: u64 = 500_000;
+const TOTAL_HINT_WORK: u64 = 15_000_000;
+
+#[derive(Default)]
 pub(super) struct Descent {
-    terms: Vec<Term>,
-    guide_cost: i64,
-}
-
-impl Descent {
-    pub fn new(terms: Vec<Term>) -> Self {
-        Self { terms, guide_cost: i64::MAX }
-    }
+    step_count: u64,
+    guide_cost: Option<i64>,
 }
 
 impl Strategy for Descent {
     fn advance_search(&mut self, slice: &mut Slice) {
         slice.solver.lower_cost_limit(slice.get_cost_limit());
-        if let Some(best) = slice.get_best_assignment().filter(|best| best.cost < self.guide_cost) {
-            self.guide_cost = best.cost;
-            slice.solver.set_phases(&best.values);
-            slice.solver.search.guide = best.values.to_vec();
+        self.step_count += 1;
+        if let Some(best) = slice.get_best_assignment()
+            && (self.guide_cost.replace(best.cost) != Some(best.cost)
+                || self.step_count.is_multiple_of(GUIDE_STEP_COUNT))
+        {
+            let mut guide = best.values.to_vec();
             if slice.random.random_bool(0.5) {
-                for view in self.terms.iter().map(|term| term.view) {
-                    slice.solver.search.guide[view.get_variable()] =
-                        view.get_sign() * slice.solver.get_root_lower(view);
-                }
+                slice.solver.minimize_cost_terms(&mut guide);
             }
+            slice.solver.search.guide = guide;
         }
+        derive_hints(slice);
         if let Outcome::Satisfied(values) = slice.continue_search() {
             slice.submit_assignment(&values);
         }
+    }
+}
+
+/// Tries to refute the negation of each hint. The solver then learns it with a proof, and exports it.
+fn derive_hints(slice: &mut Slice) {
+    let start_work = slice.solver.work;
+    while slice.solver.work < start_work + TOTAL_HINT_WORK
+        && let Some(literals) = slice.take_hint()
+    {
+        slice.solver.set_assumptions(literals.into_iter().map(|literal| !literal));
+        slice.run_search(HINT_WORK);
+        slice.solver.set_assumptions([]);
     }
 }

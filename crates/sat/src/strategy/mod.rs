@@ -2,14 +2,16 @@
 
 mod core_guided;
 mod descent;
+mod ejection;
 
-use self::{core_guided::CoreGuided, descent::Descent};
+use self::{core_guided::CoreGuided, descent::Descent, ejection::Ejection};
 use crate::{portfolio::Slice, solver::Solver};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StrategyKind {
     CoreGuided,
     Descent,
+    Ejection,
 }
 
 pub(crate) trait Strategy: Send {
@@ -20,20 +22,18 @@ pub(crate) trait Strategy: Send {
 impl StrategyKind {
     /// Returns the strategy of the searcher `index` of a process.
     pub(crate) fn select_kind(index: usize) -> Self {
-        const SEQUENCE: [StrategyKind; 2] = [StrategyKind::CoreGuided, StrategyKind::Descent];
+        use StrategyKind::*;
+        const SEQUENCE: [StrategyKind; 7] =
+            [CoreGuided, Descent, Ejection, CoreGuided, Descent, CoreGuided, Descent];
         SEQUENCE[index % SEQUENCE.len()]
     }
 
     pub(crate) fn create_strategy(self, solver: &mut Solver) -> Box<dyn Strategy> {
         let terms = solver.formula.list_objective_terms();
-        let mut phases = vec![0; solver.count_variables()];
-        for term in &terms {
-            phases[term.view.get_variable()] = -solver.get_root_lower(term.view).min(0);
-        }
-        solver.set_phases(&phases);
         match self {
             Self::CoreGuided => Box::new(CoreGuided::new(terms)),
-            Self::Descent => Box::new(Descent::new(terms)),
+            Self::Ejection => Box::new(Ejection::new(terms, solver)),
+            Self::Descent => Box::new(Descent::default()),
         }
     }
 }

@@ -84,9 +84,9 @@ pub fn solve_problem<'a>(
     max_proof_bytes: usize,
 ) -> Option<Context<'a>> {
     let portfolio = Portfolio::new(Formula::compile(problem, &[])?.into(), max_proof_bytes);
-    let mut searchers = Vec::from_iter(
-        kinds.iter().zip(0..).map(|(&kind, seed)| portfolio.create_searcher(kind, seed)),
-    );
+    let mut searchers = Vec::from_iter(kinds.iter().zip(0..).map(|(&kind, seed)| {
+        portfolio.create_searcher(kind, problem.nonzero_count() + seed as usize, seed)
+    }));
     let mut context = Context::new(problem, 0);
     for turn in (0..3000).take_while(|_| !portfolio.is_exhausted()) {
         searchers[turn % kinds.len()].run_slice(&portfolio, &mut context, 2000 * (1 + turn as u64));

@@ -9,7 +9,7 @@ use shunter_sat::StrategyKind::{self, *};
 use crate::{context::solve_problem, problems::*};
 
 const PORTFOLIOS: [&[StrategyKind]; 3] =
-    [&[CoreGuided], &[Descent], &[Descent, CoreGuided, CoreGuided]];
+    [&[CoreGuided], &[Descent], &[Ejection, Descent, CoreGuided, CoreGuided]];
 
 fn check_optimum(problem: &Problem, expected: f64, seed: u64) {
     for kinds in PORTFOLIOS {
@@ -92,4 +92,12 @@ fn long_searches_prove_the_known_optimum() {
     let (problem, optimum) = build_sequencing_problem(7);
     check_optimum(&problem, optimum, 0);
     check_optimum(&build_pigeonhole_problem(7), -7.0, 0);
+}
+
+#[test]
+fn weighted_cliques_match_enumeration() {
+    for seed in 0..300 {
+        let problem = generate_selection_problem(seed, 4);
+        check_optimum(&problem, enumerate_optimum(&problem), seed);
+    }
 }

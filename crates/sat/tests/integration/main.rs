@@ -2,3 +2,4 @@ mod certificates;
 mod context;
 mod enumeration;
 mod problems;
+mod source;

@@ -80,3 +80,30 @@ pub fn build_pigeonhole_problem(driver_count: usize) -> Problem {
     }
     builder.build()
 }
+
+/// Three groups of columns are cliques, partitions or neither. Further rows give their members distinct weights.
+pub fn generate_selection_problem(seed: u64, group_size: usize) -> Problem {
+    let (mut random, mut builder) =
+        (Xoshiro256PlusPlus::seed_from_u64(seed), ProblemBuilder::default());
+    for _ in 0..3 {
+        let add_member = |_| {
+            (
+                builder.add_column(random.random_range(-9..10).into(), 0.0, 1.0, true),
+                if random.random_bool(0.85) { 1.0 } else { -1.0 },
+            )
+        };
+        let entries = Vec::from_iter((0..group_size).map(add_member));
+        let lowest: f64 = entries.iter().map(|entry| f64::min(entry.1, 0.0)).sum();
+        let (lower, upper) =
+            [(0.0, 1.0), (1.0, 1.0), (1.0, 1.0), (1.0, 2.0)][random.random_range(0..4)];
+        builder.add_row(lowest + lower, lowest + upper, entries);
+    }
+    for _ in 0..random.random_range(1..4) {
+        let entries = Vec::from_iter(
+            (0..3 * group_size).map(|column| (column, f64::from(random.random_range(-6..10)))),
+        );
+        let lower = f64::from(random.random_range(-4..12));
+        builder.add_row(lower, lower + f64::from(random.random_range(0..12)), entries);
+    }
+    builder.build()
+}

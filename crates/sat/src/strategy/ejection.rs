@@ -1,0 +1,153 @@
+//! A local search over the cost terms. A move assumes better values for some terms and no worse values for the
+//! others, and then drops assumptions until the rest is satisfiable.
+
+use rand::{Rng, seq::SliceRandom};
+
+use super::Strategy;
+use crate::{
+    literal::{Literal, Term},
+    portfolio::{Assignment, Slice},
+    solver::{Outcome, Solver, compute_luby_term},
+};
+
+/// The unit of the Luby sequence of the conflicts after which a move drops an assumption without a core.
+const EJECTION_CONFLICT_COUNT: u64 = 100;
+
+/// The assumption `term.view <= limit`.
+struct Goal {
+    term: Term,
+    limit: i32,
+    step: i32,
+}
+
+pub(super) struct Ejection {
+    /// Those of the current move. The improved terms come first.
+    goals: Vec<Goal>,
+    terms: Vec<Term>,
+    /// It follows moves of equal cost too.
+    current: Option<Assignment>,
+    /// The number of terms that a move improves.
+    batch_size: usize,
+    move_count: u64,
+    is_in_move: bool,
+    /// The highest cost that `goals` admit.
+    goal_cost: i64,
+}
+
+impl Ejection {
+    pub fn new(terms: Vec<Term>, solver: &mut Solver) -> Self {
+        solver.search.keeps_cost_limit = true;
+        Self {
+            goals: Vec::new(),
+            terms,
+            current: None,
+            batch_size: 1,
+            move_count: 0,
+            is_in_move: false,
+            goal_cost: 0,
+        }
+    }
+
+    fn start_move(&mut self, slice: &mut Slice) {
+        let is_better = |best: &Assignment| {
+            self.current.as_ref().is_none_or(|current| best.cost < current.cost)
+        };
+        self.current = slice.get_best_assignment().filter(is_better).or(self.current.clone());
+        self.terms.shuffle(slice.random);
+        self.goals.clear();
+        let mut improved_count = 0;
+        for &term in &self.terms {
+            let lower = slice.solver.get_root_lower(term.view);
+            // The first move asks for the lowest value of every term.
+            let value = self
+                .current
+                .as_ref()
+                .filter(|_| self.move_count > 0)
+                .map_or(lower, |current| term.view.evaluate(&current.values));
+            self.goals.push(Goal { term, limit: value.max(lower), step: 1 });
+            if value > lower && improved_count < self.batch_size {
+                let last_index = self.goals.len() - 1;
+                self.goals[last_index].limit = slice.random.random_range(lower..value);
+                self.goals.swap(improved_count, last_index);
+                improved_count += 1;
+            }
+        }
+        self.batch_size = improved_count.max(1);
+        if let Some(current) = &self.current {
+            slice.solver.search.guide = current.values.to_vec();
+        }
+        (self.move_count, self.is_in_move) = (self.move_count + 1, true);
+        self.assume_goals(slice.solver);
+    }
+
+    fn assume_goals(&mut self, solver: &mut Solver) {
+        self.goal_cost =
+            self.goals.iter().map(|goal| goal.term.weight * i64::from(goal.limit)).sum();
+        solver.set_assumptions(
+            self.goals.iter().map(|goal| Literal::at_most(goal.term.view, goal.limit)),
+        );
+        solver.limit_conflicts(EJECTION_CONFLICT_COUNT * compute_luby_term(self.move_count));
+        solver.work += 20 * self.goals.len() as u64;
+    }
+
+    /// Raises the limit of the goal `index`. The move ends once its goals would admit a worse assignment.
+    fn relax_goal(&mut self, solver: &mut Solver, index: Option<usize>) {
+        let Some(goal) = index.map(|index| &mut self.goals[index]) else {
+            return self.finish_move(false);
+        };
+        goal.limit = (goal.limit + goal.step).min(solver.get_root_upper(goal.term.view));
+        goal.step += (goal.step + 1) / 2;
+        self.assume_goals(solver);
+        if self.current.as_ref().is_some_and(|current| self.goal_cost > current.cost) {
+            self.finish_move(false);
+        }
+    }
+
+    fn finish_move(&mut self, has_improved: bool) {
+        self.batch_size =
+            if has_improved { 2 * self.batch_size } else { self.batch_size.div_ceil(2) };
+        self.is_in_move = false;
+    }
+}
+
+impl Strategy for Ejection {
+    fn advance_search(&mut self, slice: &mut Slice) {
+        if !self.is_in_move
+            || slice.get_best_assignment().is_some_and(|best| self.goal_cost > best.cost)
+        {
+            self.start_move(slice);
+        }
+        let (outcome, goals) = (slice.continue_search(), self.goals.iter().enumerate().rev());
+        match outcome {
+            Outcome::Satisfied(values) => {
+                slice.submit_assignment(&values);
+                let cost = slice.solver.formula.compute_cost(&values);
+                let previous = self.current.replace(Assignment { cost, values: values.into() });
+                self.finish_move(previous.is_none_or(|previous| cost < previous.cost));
+            }
+            Outcome::Refuted(mut core) => {
+                core.sort_unstable();
+                let members = goals.filter(|entry| {
+                    core.binary_search_by_key(&entry.1.term.view, |literal| literal.view).is_ok()
+                });
+                let index = members
+                    .min_by_key(|entry| entry.1.term.weight * i64::from(entry.1.step))
+                    .map(|entry| entry.0);
+                self.relax_goal(slice.solver, index);
+            }
+            Outcome::Unknown if slice.solver.has_reached_conflict_limit() => {
+                let solver = &mut *slice.solver;
+                let open_goals =
+                    goals.filter(|entry| entry.1.limit < solver.get_root_upper(entry.1.term.view));
+                // Nonnegative floats order like their bits.
+                let rank_term =
+                    |term: Term| (solver.get_activity(term.view) / term.weight as f32).to_bits();
+                let index = open_goals
+                    .max_by_key(|entry| (entry.0 > 0, rank_term(entry.1.term)))
+                    .map(|entry| entry.0);
+                self.relax_goal(solver, index);
+            }
+            Outcome::Unknown => {}
+        }
+    }
+}

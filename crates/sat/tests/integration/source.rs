@@ -1,0 +1,50 @@
+//! Sources in two processes, with the test as their network.
+
+use std::sync::{Arc, mpsc};
+
+use shunter_presolve::{Mode, Options, presolve};
+use shunter_sat::SatisfySource;
+use shunter_task::{Assignment, Job, JobEvent, Message, TaskKind, TaskSource};
+
+use crate::{context::Context, problems::build_pigeonhole_problem};
+
+fn create_job(process_index: usize) -> (Arc<Job>, mpsc::Receiver<JobEvent>) {
+    let (sender, events) = mpsc::channel();
+    let job = Job::new(1, false, move |event| sender.send(event).unwrap());
+    job.set_assignment(Assignment { process_index, process_count: 2, ..job.get_assignment() });
+    (job.into(), events)
+}
+
+#[test]
+fn received_clauses_change_no_answer_even_if_they_are_damaged() {
+    let (problem, optimum) = (build_pigeonhole_problem(7), -7.0);
+    let presolved = presolve(&problem, &Options::new(Mode::Fast), &false.into()).unwrap();
+    let mut payloads: Vec<Vec<u8>> = Vec::new();
+    for process_index in 0..2 {
+        let (job, events) = create_job(process_index);
+        job.lower_committed_threshold(optimum - 1.0);
+        for (payload, mask) in
+            payloads.iter().flat_map(|payload| [0, 2, 4].map(|mask| (payload, mask)))
+        {
+            for position in 0..payload.len().min(50) {
+                let mut damaged = payload.clone();
+                damaged[position] ^= mask;
+                job.deliver_message(
+                    TaskKind::Satisfy,
+                    Message { sender_index: 0, payload: damaged.into() },
+                );
+            }
+        }
+        let source = SatisfySource::new(&presolved, job).unwrap();
+        let mut context = Context::new(&presolved.problem, process_index as u64);
+        while source.get_demand() > 0 {
+            source.run_task(&mut context);
+        }
+        assert_eq!((context.objective, context.get_bound()), (optimum, optimum));
+        payloads.extend(events.try_iter().filter_map(|event| match event {
+            JobEvent::SendMessage { payload, .. } => Some(payload.to_vec()),
+            _ => None,
+        }));
+        assert!(!payloads.is_empty(), "process 0 has sent no clause");
+    }
+}
