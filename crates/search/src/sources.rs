@@ -1,6 +1,7 @@
 //! Which task sources a job has, and from when.
 
 use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -189,7 +190,14 @@ impl PoolSource for LazySource {
             (Some(Some(source)), _) => source.run_task(context),
             (None, Some(presolved)) => {
                 self.source.get_or_init(|| {
-                    create_source(self.kind, presolved, &self.job, shared, &self.separation)
+                    let create =
+                        || create_source(self.kind, presolved, &self.job, shared, &self.separation);
+                    // A defect in the detection of a structure would end the job on every worker.
+                    // The panic is logged, and still fails a test.
+                    match cfg!(debug_assertions) {
+                        true => create(),
+                        false => catch_unwind(AssertUnwindSafe(create)).unwrap_or(None),
+                    }
                 });
             }
             _ => {}
