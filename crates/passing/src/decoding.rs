@@ -8,18 +8,15 @@ use crate::{
 };
 
 pub struct Decoder {
+    pub stocks: Stocks,
     pub groups: Groups,
     pub scopes: Scopes,
 }
 
 impl Decoder {
-    pub fn new(groups: Groups, scopes: Scopes) -> Self {
-        Self { groups, scopes }
-    }
-
     /// `tuples` has an index for each scope. Where scopes disagree on a group, its first one decides.
-    pub fn decode_tuples(&self, problem: &Problem, stocks: &Stocks, tuples: &[u16]) -> Vec<f64> {
-        let mut values = self.groups.base_values.clone();
+    pub fn decode_tuples(&self, problem: &Problem, tuples: &[u16]) -> Vec<f64> {
+        let (stocks, mut values) = (&self.stocks, self.groups.base_values.clone());
         for ((scope, &tuple), index) in self.scopes.list.iter().zip(tuples).zip(0..) {
             for &(position, pattern) in scope.tuples.get_list(tuple.into()) {
                 let group = scope.groups[usize::from(position)] as usize;
@@ -40,8 +37,10 @@ impl Decoder {
             if let ColumnRole::Slack(row) = role
                 && !std::mem::replace(&mut is_done[row as usize], true)
             {
-                RowCost::new(problem, &stocks.roles, &values, row as usize)
-                    .set_slacks(0.0, &mut values);
+                RowCost::new(problem, &stocks.roles, &values, row as usize, |column, _| {
+                    problem.objective[column]
+                })
+                .set_slacks(0.0, &mut values);
             }
         }
         for (column, value) in values.iter_mut().enumerate() {

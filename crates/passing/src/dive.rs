@@ -3,21 +3,23 @@
 use rand::Rng;
 use shunter_model::Problem;
 
-use crate::{FactorGraph, Stocks, Threads, factors::Sweep, messages::Messages};
+use crate::{FactorGraph, Threads, factors::Sweep, messages::Messages};
 
 /// This share of the sweeps has no reinforcement.
 const WARM_UP_SHARE: f64 = 0.1;
 /// The sum of the reinforcement rates up to a progress of 1 is a third of this.
-const REINFORCEMENT: f64 = 3.0;
+const REINFORCEMENT: f64 = 2.0;
 const COUPLING: f32 = 1.0;
 /// From this progress on, the coupling rises at this rate, which removes the last conflicts.
 const GROWTH_PROGRESS: f64 = 1.0;
 const COUPLING_GROWTH: f64 = 0.1;
 const STEP: f32 = 0.7;
-const MAX_REINFORCED_BELIEF: f32 = 1.5;
+const MAX_REINFORCED_BELIEF: f32 = 3.0;
 const DECAY: f64 = 0.0;
 const INTEGRAL_GAIN: f64 = 0.3;
-const PROPORTIONAL_GAIN: f64 = 1.4;
+const PROPORTIONAL_GAIN: f64 = 3.0;
+const BOOST: f64 = 1.05;
+const MAX_BOOST: f64 = 5.0;
 const MARGIN: f64 = 0.1;
 /// Points are decoded from this progress on, at these intervals of progress and sweeps.
 const FIRST_DECODED_PROGRESS: f64 = 0.8;
@@ -58,14 +60,28 @@ impl Dive {
         Self { settings, messages: Messages::new(graph, random), sweep_index: 0, best: None }
     }
 
-    /// Returns `None` after a stop request. A later call continues the dive.
-    pub fn find_point(
+    fn plan_sweep(&self, graph: &FactorGraph, progress: f64) -> Sweep {
+        let sweep_count = self.settings.sweep_count as f64;
+        Sweep {
+            temperature: (self.settings.temperature * graph.cost_scale) as f32,
+            coupling: COUPLING + (COUPLING_GROWTH * (progress - GROWTH_PROGRESS)).max(0.0) as f32,
+            step: STEP,
+            reinforcement: (REINFORCEMENT * progress.powi(2) / sweep_count) as f32,
+            cap: MAX_REINFORCED_BELIEF,
+
+            decay: (DECAY / sweep_count) as f32,
+            gains: [INTEGRAL_GAIN, PROPORTIONAL_GAIN, MARGIN, BOOST, MAX_BOOST],
+            selects_tuples: false,
+        }
+    }
+
+    pub async fn find_point(
         &mut self,
         problem: &Problem,
-        stocks: &Stocks,
+
         graph: &FactorGraph,
         threads: &mut Threads,
-    ) -> Option<DivePoint> {
+    ) -> DivePoint {
         let sweep_count = self.settings.sweep_count as f64;
         let decoding_interval =
             DECODING_INTERVALS.1.max((DECODING_INTERVALS.0 * sweep_count) as usize);
@@ -76,28 +92,18 @@ impl Dive {
                     || progress > MAX_PROGRESS.min(*found_at + STALL_PROGRESS)
             };
             if let Some((point, _)) = self.best.take_if(is_final) {
-                return Some(point);
+                return point;
             }
             let sweep = Sweep {
-                temperature: (self.settings.temperature * graph.cost_scale) as f32,
-                coupling: COUPLING
-                    + (COUPLING_GROWTH * (progress - GROWTH_PROGRESS)).max(0.0) as f32,
-                step: STEP,
-                reinforcement: (REINFORCEMENT * progress.powi(2) / sweep_count) as f32,
-                cap: MAX_REINFORCED_BELIEF,
-                decay: (DECAY / sweep_count) as f32,
-                gains: [INTEGRAL_GAIN, PROPORTIONAL_GAIN, MARGIN],
                 selects_tuples: progress >= FIRST_DECODED_PROGRESS
                     && self.sweep_index.is_multiple_of(decoding_interval),
+                ..self.plan_sweep(graph, progress)
             };
-            self.messages.run_sweep(graph, &sweep, threads.request_executor()?);
+            self.messages.run_sweep(graph, &sweep, threads.request_executor().await);
             self.sweep_index += 1;
             if sweep.selects_tuples {
-                let values = graph.decoder.decode_tuples(
-                    problem,
-                    stocks,
-                    &self.messages.list_best_tuples(graph),
-                );
+                let values =
+                    graph.decoder.decode_tuples(problem, &self.messages.list_best_tuples(graph));
                 let violation_count = count_violations(problem, &values);
                 let objective = problem.compute_objective(&values);
                 let score = objective + VIOLATION_COST * graph.cost_scale * violation_count as f64;

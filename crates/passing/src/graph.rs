@@ -15,9 +15,11 @@ use crate::{
 };
 
 /// Values with a higher reduced cost, in typical costs, are left out.
-const MAX_REDUCED_COST: f64 = 3.0;
+const MAX_REDUCED_COST: f64 = 30.0;
 /// A row whose terms have at most this many combinations is a table.
-const MAX_COMBINATION_COUNT: usize = 64;
+const MAX_COMBINATION_COUNT: usize = 256;
+/// A column with a greater relaxed value, such as the staff of a depot, is treated as continuous.
+const MAX_COUNTED_VALUE: f64 = 12.0;
 /// A row with more terms is priced.
 const MAX_SUMMED_TERM_COUNT: usize = 64;
 /// A row with fractional data is rounded to a grid if its mean term spans this many lanes.
@@ -48,23 +50,26 @@ struct GraphBuilder<'a> {
 }
 
 impl FactorGraph {
-    /// Returns `None` after a stop request, or if a table is too large.
-    pub fn new(
+    /// Returns `None` if a table is too large.
+    pub async fn new(
         problem: &Problem,
-        stocks: &Stocks,
+        mut stocks: Stocks,
         relaxation: &Relaxation,
         threads: &mut Threads,
     ) -> Option<Self> {
         let cost_scale = shunter_first_order::estimate_cost_scale(problem, &relaxation.values);
+        stocks.declare_slacks(problem, |column, _| relaxation.values[column] > MAX_COUNTED_VALUE);
         let groups =
-            Groups::new(problem, stocks, relaxation, MAX_REDUCED_COST * cost_scale, threads)?;
-        let scopes = Scopes::new(problem, &groups, relaxation, threads)?;
-        let variables = Variables::new(problem, &groups, &scopes, relaxation, threads)?;
+            Groups::new(problem, &stocks, relaxation, MAX_REDUCED_COST * cost_scale, threads).await;
+        let scopes = Scopes::new(problem, &groups, relaxation, threads).await;
+        let decoder = Decoder { stocks, groups, scopes };
+        let Decoder { stocks, groups, scopes } = &decoder;
+        let variables = Variables::new(problem, groups, scopes, relaxation, threads).await;
         let mut builder = GraphBuilder {
             problem,
             stocks,
             relaxation,
-            groups: &groups,
+            groups,
             terms: Vec::new(),
             factors: Vec::new(),
             peers: vec![0; LANE_COUNT],
@@ -73,9 +78,11 @@ impl FactorGraph {
         if variables.tables.iter().any(|table| table.slots.len() > Table::MAX_SLOT_COUNT) {
             return None;
         }
-        let tables = threads.map_indices(scopes.list.len(), |index| {
-            builder.create_table(&scopes, index, &variables.tables[index])
-        })?;
+        let tables = threads
+            .map_indices(scopes.list.len(), |index| {
+                builder.create_table(scopes, index, &variables.tables[index])
+            })
+            .await;
         builder.add_tables(tables, variables);
         stocks.chains.iter().for_each(|chain| builder.add_stock_chain(chain));
         (0..problem.row_count()).for_each(|row| builder.add_row(row));
@@ -84,9 +91,10 @@ impl FactorGraph {
             cost_scale,
             factor_count = factors.len(),
             slot_count = peers.len(),
+            work = factors.iter().map(|factor| factor.0.estimate_work()).sum::<usize>(),
             "factor graph"
         );
-        let decoder = Decoder::new(groups, scopes);
+
         Some(Self { factors, peers, priced_masks, decoder, cost_scale })
     }
 }
@@ -235,16 +243,19 @@ impl GraphBuilder<'_> {
         if terms.is_empty() || row_roles.clone().any(is_foreign) {
             return;
         }
-        let (cost, dual) = (
-            RowCost::new(self.problem, roles, &self.groups.base_values, row),
-            self.relaxation.duals[row],
-        );
+        let dual = self.relaxation.duals[row];
+        let get_slack_cost =
+            |column: usize, value| self.relaxation.reduced_costs[column] + dual * value;
+        let cost = RowCost::new(self.problem, roles, &self.groups.base_values, row, get_slack_cost);
         let compute_cost = |activity: f64| Some(dual * activity + cost.compute_cost(activity)?);
         let peers =
             terms.iter().flat_map(|term| (term.first_slot..).take(term.activities.len())).map(Some);
         let has_stock = row_roles.any(|role| role == ColumnRole::Stock);
         let counts = terms.iter().map(|term| term.activities.len() + 1);
-        if !has_stock && counts.fold(1, usize::saturating_mul) <= MAX_COMBINATION_COUNT {
+        if !has_stock
+            && counts.fold(1, usize::saturating_mul)
+                <= MAX_COMBINATION_COUNT.min(16 * peers.clone().count())
+        {
             self.add_factor(Factor::Table(tabulate_terms(&terms, compute_cost)), peers);
         } else if !has_stock && let Some(unit) = select_grid(&terms, &cost) {
             let node = ChainNode {

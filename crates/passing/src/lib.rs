@@ -17,4 +17,4 @@ pub use graph::FactorGraph;
 pub use relaxation::Relaxation;
 pub use source::PassingSource;
 pub use structure::Stocks;
-pub use threads::Threads;
+pub use threads::{Coroutine, Threads};

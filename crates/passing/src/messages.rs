@@ -8,16 +8,17 @@ use std::{
 
 use rand::Rng;
 use shunter_first_order::Executor;
-use shunter_simd::{Block, InstructionSet, LANE_COUNT, Simd, dispatch};
+use shunter_simd::{Block, InstructionSet, LANE_COUNT, Simd, dispatch, prefetch_slice};
 
 use crate::{
     FactorGraph,
-    factors::{Factor, FactorState, Sweep, Workspace, borrow_blocks},
+    factors::{Factor, FactorState, Sweep, Table, Workspace, borrow_blocks},
 };
 
 /// In units of [`Factor::estimate_work`], each of which takes about a nanosecond.
 const TASK_WORK: usize = 30_000;
-const MIN_MARGINAL: f32 = 1e-18;
+/// Stands for an infeasible state, in bits. With 50, frozen conflicts lose the costs of their repairs.
+const MAX_BELIEF: f32 = 800.0;
 /// Random fields up to this many bits break ties, and make dives differ.
 const NOISE: f32 = 0.2;
 
@@ -69,7 +70,11 @@ impl Messages {
             executor.map(tasks.iter_mut(), |(first_index, states)| {
                 WORKSPACE.with_borrow_mut(|workspace| {
                     dispatch!(self.instruction_set, simd => {
-                        for (factor, state) in graph.factors[*first_index..].iter().zip(states) {
+                        let mut pairs = graph.factors[*first_index..].iter().zip(states).peekable();
+                        while let Some((factor, state)) = pairs.next() {
+                            if let Some((factor, state)) = pairs.peek() {
+                                prefetch_factor(graph, &self.values, factor, state);
+                            }
                             update_factor(simd, graph, &self.values, factor, sweep, state, workspace);
                         }
                     })
@@ -78,19 +83,44 @@ impl Messages {
         }
     }
 
-    /// Iterates in the order of the factors.
-    pub fn iterate_states(&self) -> impl Iterator<Item = &FactorState> {
-        self.tasks.iter().flatten().flat_map(|task| &task.1)
+    fn iterate_scopes<'a>(
+        &'a self,
+        graph: &'a FactorGraph,
+    ) -> impl Iterator<Item = (&'a Table, &'a FactorState)> {
+        let pairs = graph.factors.iter().zip(self.tasks[0].iter().flat_map(|task| &task.1));
+        pairs.map(|((factor, _), state)| match factor {
+            Factor::Table(table) => (table, state),
+            _ => unreachable!("the factor of a scope is a table"),
+        })
     }
 
     /// Returns the best tuple of each scope in the last sweep with [`Sweep::selects_tuples`].
     pub fn list_best_tuples(&self, graph: &FactorGraph) -> Vec<u16> {
-        let tables =
-            graph.factors[..graph.decoder.scopes.list.len()].iter().zip(self.iterate_states());
-        Vec::from_iter(tables.map(|((factor, _), state)| match factor {
-            Factor::Table(table) => table.labels.get(state.best_tuple).copied().unwrap_or(0),
-            _ => unreachable!("the factor of a scope is a table"),
-        }))
+        let labels =
+            self.iterate_scopes(graph).map(|(table, state)| table.labels.get(state.best_tuple));
+        labels.map(|label| label.copied().unwrap_or(0)).collect()
+    }
+}
+
+/// The arrays of a table are too short for the hardware's prefetcher.
+#[inline(always)]
+fn prefetch_factor(
+    graph: &FactorGraph,
+    messages: &[AtomicU32],
+    (factor, blocks): &(Factor, Range<usize>),
+    state: &FactorState,
+) {
+    if let Factor::Table(table) = factor {
+        table.prefetch_tuples();
+        prefetch_slice(&state.costs);
+        prefetch_slice(&state.multipliers);
+        let slots = blocks.start * LANE_COUNT..blocks.end * LANE_COUNT;
+        for &peer in graph.peers[slots.clone()].iter().step_by(4) {
+            prefetch_slice(&messages[peer as usize..][..1]);
+        }
+        let next_slots = slots.end..messages.len().min(slots.end + slots.len());
+        prefetch_slice(&graph.peers[next_slots.clone()]);
+        prefetch_slice(&messages[next_slots]);
     }
 }
 
@@ -127,13 +157,18 @@ fn update_factor<S: Simd>(
         Factor::Price(price) => price.update_price(sweep, state, workspace),
     }
     for (block, multipliers) in state.multipliers.iter().enumerate() {
-        let (marginals, floor) = (simd.load(&workspace.marginals[block]), simd.splat(MIN_MARGINAL));
-        let default_marginals = simd.max(simd.load(&workspace.default_marginals[block]), floor);
-        let beliefs = simd.sub(
-            simd.estimate_log2(default_marginals),
-            simd.estimate_log2(simd.max(marginals, floor)),
-        );
-        let cavities = simd.sub(beliefs, simd.load(multipliers));
+        let (marginals, zero) = (simd.load(&workspace.marginals[block]), simd.splat(0.0));
+        let mut logarithms = [simd.load(&workspace.default_marginals[block]), marginals];
+        for values in &mut logarithms {
+            *values = simd.select(
+                simd.compare_greater(*values, zero),
+                simd.estimate_log2(*values),
+                *values,
+            );
+            *values = simd.max(*values, simd.splat(-MAX_BELIEF));
+        }
+        let cavities = simd.sub(simd.sub(logarithms[0], logarithms[1]), simd.load(multipliers));
+
         let output = simd.store(simd.select(priced_masks[block], marginals, cavities));
         for (message, value) in own_messages[block].iter().zip(output.0) {
             message.store(value.to_bits(), Relaxed);

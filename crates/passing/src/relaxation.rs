@@ -26,21 +26,20 @@ impl Relaxation {
         Self { values, duals, reduced_costs }
     }
 
-    /// Continues `solver`. Returns `None` after a stop request.
-    pub fn run_solver(solver: &mut FirstOrderSolver, threads: &Threads) -> Option<Self> {
+    pub async fn solve_problem(problem: &Problem, threads: &Threads) -> Self {
+        let mut solver = FirstOrderSolver::new(problem);
         solver.disable_periodic_certification();
-        let mut status = RunStatus::IterationLimit;
-        while status == RunStatus::IterationLimit
-            && solver.get_progress().iteration_count < MAX_ITERATION_COUNT
-        {
+        for _ in 0..MAX_ITERATION_COUNT / ITERATIONS_PER_POLL {
+            let thread_count = threads.request_count().await;
             let options = RunOptions {
-                thread_count: threads.request_count()?,
+                thread_count,
                 iteration_limit: ITERATIONS_PER_POLL,
                 ..RunOptions::default()
             };
-            status = solver.run(&options, |_| {});
+            if solver.run(&options, |_| {}) != RunStatus::IterationLimit {
+                break;
+            }
         }
-        let (values, duals) = (solver.get_primal_values(), solver.get_row_duals());
-        Some(Self::new(solver.get_problem(), values.to_vec(), duals.to_vec()))
+        Self::new(problem, solver.get_primal_values().to_vec(), solver.get_row_duals().to_vec())
     }
 }

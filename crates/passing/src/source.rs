@@ -3,12 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_clock::Instant;
-use shunter_first_order::FirstOrderSolver;
+
 use shunter_model::Problem;
 use shunter_task::{Job, Solution, Submission, TaskContext, TaskKind, TaskSource};
 
-use crate::{Dive, DivePoint, DiveSettings, FactorGraph, Relaxation, Stocks, Threads};
+use crate::{Coroutine, Dive, DivePoint, DiveSettings, FactorGraph, Relaxation, Stocks};
 
 /// A problem has the structure if this share of its rows are nodes of stock chains,
 const MIN_NODE_SHARE: f64 = 0.03;
@@ -29,9 +31,8 @@ const PAUSE_FACTOR: u32 = 8;
 /// The work that continues across tasks.
 #[derive(Default)]
 struct Progress {
-    solver: Option<FirstOrderSolver>,
-    graph: Option<FactorGraph>,
-    dive: Option<Dive>,
+    graph: Option<Arc<FactorGraph>>,
+    dive: Option<Coroutine<Option<(Arc<FactorGraph>, DivePoint)>>>,
     dive_count: usize,
 }
 
@@ -39,7 +40,7 @@ struct Progress {
 pub struct PassingSource {
     problem: Problem,
     job: Arc<Job>,
-    stocks: Stocks,
+    stocks: Arc<Stocks>,
     progress: Mutex<Progress>,
     /// When the next task is due, and its share. `None` if the problem has no usable graph.
     next_task: Mutex<Option<(Instant, f32)>>,
@@ -53,7 +54,7 @@ impl PassingSource {
 
     /// Returns `None` if `problem` lacks stock chains, or the process lacks the memory.
     pub fn new(problem: &Problem, job: Arc<Job>) -> Option<Self> {
-        let stocks = Stocks::detect_chains(problem);
+        let stocks = Arc::new(Stocks::detect_chains(problem));
         let (chain_count, node_count) = (stocks.chains.len(), stocks.count_nodes());
         tracing::debug!(chain_count, node_count, "stock chains");
         let is_suitable = node_count as f64 > MIN_NODE_SHARE * problem.row_count() as f64
@@ -69,29 +70,42 @@ impl PassingSource {
         context: &mut dyn TaskContext,
         progress: &mut Progress,
     ) -> Option<DivePoint> {
-        let Self { problem, stocks, job, .. } = self;
-        let random = &mut context.get_random().clone();
-        context.get_random().jump();
-        let useful_count = problem.column_count().div_ceil(COLUMNS_PER_THREAD);
-        let request = || (!context.should_stop()).then(|| context.reserve_threads(useful_count));
-        let threads = &mut Threads::new(&request);
-        if progress.graph.is_none() {
-            let solver = progress.solver.get_or_insert_with(|| FirstOrderSolver::new(problem));
-            let relaxation = Relaxation::run_solver(solver, threads)?;
-            progress.graph = Some(FactorGraph::new(problem, stocks, &relaxation, threads)?);
-            progress.solver = None;
-        }
-        let (graph, index) = (progress.graph.as_ref()?, progress.dive_count);
-        let process_index = job.get_assignment().process_index;
+        let (index, process_index) = (progress.dive_count, self.job.get_assignment().process_index);
         let settings = DiveSettings {
             temperature: TEMPERATURES[(index + process_index) % TEMPERATURES.len()],
             sweep_count: FIRST_SWEEP_COUNT << (index + process_index % 3).min(3),
         };
-        let dive = progress.dive.get_or_insert_with(|| Dive::new(graph, settings, random));
-        let point = dive.find_point(problem, stocks, graph, threads)?;
-        tracing::debug!(?dive.settings, point.score, point.violation_count, "message passing");
-        (progress.dive, progress.dive_count) = (None, index + 1);
-        Some(point)
+        let dive = progress.dive.get_or_insert_with(|| {
+            let (problem, stocks, graph) =
+                (self.problem.clone(), self.stocks.clone(), progress.graph.clone());
+            let mut random = Xoshiro256PlusPlus::from_rng(context.get_random());
+            Coroutine::new(|mut threads| async move {
+                let graph = match graph {
+                    Some(graph) => graph,
+                    None => {
+                        let relaxation = Relaxation::solve_problem(&problem, &threads).await;
+                        FactorGraph::new(
+                            &problem,
+                            Stocks::clone(&stocks),
+                            &relaxation,
+                            &mut threads,
+                        )
+                        .await?
+                        .into()
+                    }
+                };
+                let mut dive = Dive::new(&graph, settings, &mut random);
+                let point = dive.find_point(&problem, &graph, &mut threads).await;
+                tracing::debug!(?settings, point.score, point.violation_count, "message passing");
+                Some((graph, point))
+            })
+        });
+        let useful_count = self.problem.column_count().div_ceil(COLUMNS_PER_THREAD);
+        let request_threads =
+            || (!context.should_stop()).then(|| context.reserve_threads(useful_count));
+        let (graph, point) = dive.resume_work(request_threads)?.unzip();
+        *progress = Progress { graph, dive: None, dive_count: index + 1 };
+        point
     }
 
     fn submit_point(&self, context: &mut dyn TaskContext, point: DivePoint) {

@@ -185,6 +185,18 @@ macro_rules! dispatch {
     };
 }
 
+/// Starts to load `items` into the cache.
+#[inline(always)]
+#[allow(unsafe_code, unused_variables)]
+pub fn prefetch_slice<Item>(items: &[Item]) {
+    #[cfg(target_arch = "x86_64")]
+    for offset in (0..size_of_val(items)).step_by(size_of::<Block>()) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        // SAFETY: x86-64 has SSE, and a prefetch accesses no memory.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(items.as_ptr().cast::<i8>().wrapping_add(offset)) };
+    }
+}
+
 /// Iterates over the set lanes of `mask` in ascending order.
 #[inline(always)]
 pub fn iterate_lanes(mut mask: Mask) -> impl Iterator<Item = usize> {

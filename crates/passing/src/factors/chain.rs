@@ -5,7 +5,9 @@
 use bytemuck::{cast_slice, cast_slice_mut};
 use shunter_simd::{Block, LANE_COUNT, Simd};
 
-use super::{FactorState, INFEASIBLE_COST, Sweep, Workspace, borrow_blocks, reduce_min};
+use super::{
+    FactorState, INFEASIBLE_COST, MIN_MARGINAL, Sweep, Workspace, borrow_blocks, reduce_min,
+};
 
 /// The backward pass subtracts the minimum at this interval of layers, which keeps the precision.
 const NORMALIZATION_INTERVAL: usize = 8;
@@ -134,15 +136,21 @@ impl Chain {
             let minimum = window.compute_minimum::<S, true>(simd, shifts, costs);
             let paths =
                 map_blocks!(simd, block => simd.add(minimum[block], simd.load(&stored[block])));
-            let paths = subtract_minimum(simd, paths);
-            let paths = map_blocks!(simd, block => simd.estimate_exp2(simd.sub(simd.splat(0.0), paths[block])));
+            let min_cost = find_minimum(simd, paths);
+            let paths = map_blocks!(simd, block => simd.estimate_exp2(simd.sub(simd.splat(min_cost), paths[block])));
             let mut sum = window.compute_weights::<S, true>(simd, minimum, shifts[0], 0.0);
-            let (default_marginal, mut slot) =
+            let (mut default_marginal, mut slot) =
                 (multiply_vectors(simd, sum, paths), layer.first_slot as usize);
+            if default_marginal < MIN_MARGINAL {
+                default_marginal = min_cost - window.find_path_cost(simd, stored, shifts[0], 0.0);
+            }
             for (&shift, &cost) in shifts[1..].iter().zip(costs) {
                 let weights = window.compute_weights::<S, true>(simd, minimum, shift, cost);
                 sum = map_blocks!(simd, block => simd.add(sum[block], weights[block]));
                 marginals[slot] = multiply_vectors(simd, weights, paths);
+                if marginals[slot] < MIN_MARGINAL {
+                    marginals[slot] = min_cost - window.find_path_cost(simd, stored, shift, cost);
+                }
                 default_marginals[slot] = default_marginal;
                 slot += 1;
             }
@@ -231,6 +239,16 @@ impl<const N: usize> Window<N> {
         map_blocks!(simd, block => simd.add(simd.load(&Block(blocks[block])), simd.splat(cost)))
     }
 
+    /// Returns the cost of the cheapest path through one state, if the window holds the forward costs.
+    #[inline(always)]
+    fn find_path_cost<S: Simd>(&self, simd: S, backward: &[Block; N], shift: u8, cost: f32) -> f32 {
+        let shifted = self.load_shifted::<S, true>(simd, shift, cost);
+        find_minimum(
+            simd,
+            map_blocks!(simd, block => simd.add(shifted[block], simd.load(&backward[block]))),
+        )
+    }
+
     #[inline(always)]
     fn compute_minimum<S: Simd, const IS_FORWARD: bool>(
         &self,
@@ -260,12 +278,17 @@ impl<const N: usize> Window<N> {
 }
 
 #[inline(always)]
-fn subtract_minimum<S: Simd, const N: usize>(simd: S, vector: Vector<S, N>) -> Vector<S, N> {
+fn find_minimum<S: Simd, const N: usize>(simd: S, vector: Vector<S, N>) -> f32 {
     let mut minimum = vector[0];
     for block in 1..N {
         minimum = simd.min(minimum, vector[block]);
     }
-    let minimum = simd.splat(reduce_min(simd, minimum));
+    reduce_min(simd, minimum)
+}
+
+#[inline(always)]
+fn subtract_minimum<S: Simd, const N: usize>(simd: S, vector: Vector<S, N>) -> Vector<S, N> {
+    let minimum = simd.splat(find_minimum(simd, vector));
     map_blocks!(simd, block => simd.sub(vector[block], minimum))
 }
 

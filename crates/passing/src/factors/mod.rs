@@ -17,6 +17,8 @@ pub use table::Table;
 
 /// The cost of an infeasible state. It is finite, so that differences stay defined.
 const INFEASIBLE_COST: f32 = 1e5;
+/// A lower marginal is imprecise, so a factor returns its base-2 logarithm instead, which is negative.
+const MIN_MARGINAL: f32 = 1e-12;
 /// Slot indices have 16 bits, so that the kernels need no bounds checks.
 const SLOT_INDEX_COUNT: usize = 1 << 16;
 
@@ -55,8 +57,9 @@ pub struct Sweep {
     /// The share of its belief that is added to the cost of a tuple.
     pub reinforcement: f32,
     pub cap: f32,
+
     pub decay: f32,
-    pub gains: [f64; 3],
+    pub gains: [f64; 5],
     /// Whether the tables record their best tuples.
     pub selects_tuples: bool,
 }

@@ -52,25 +52,35 @@ impl Price {
         for activities in self.activities.iterate_lists() {
             let (mut first_moment, mut second_moment) = (0.0, 0.0);
             for (activity, marginal) in activities.iter().zip(marginals.by_ref()) {
+                let marginal = marginal.max(0.0);
                 first_moment += marginal * activity;
                 second_moment += marginal * activity * activity;
             }
             mean += f64::from(first_moment);
             variance += f64::from((second_moment - first_moment * first_moment).max(0.0));
         }
-        let (temperature, [integral, _]) = (f64::from(sweep.temperature), state.price);
+        let (temperature, [integral, boost]) = (f64::from(sweep.temperature), state.price);
         let step = temperature / (2.2 * self.spread * self.unit * self.unit).max(variance);
         let margin = (sweep.gains[2] * self.spread * self.unit)
             .min(0.5 * (self.cost.upper - self.cost.lower));
         let limit = MAX_ERROR * temperature / self.unit;
-        let mut error = self.cost.update_price(integral, step, mean) - integral;
+
         // A margin keeps the activity away from the sides, which the last conflicts would exceed.
-        error = error
-            .max(step * (mean + margin - self.cost.upper))
-            .min(step * (mean - margin - self.cost.lower));
-        let error = error.clamp(-limit, limit);
-        state.price = [integral + sweep.gains[0] * error, mean - self.cost.upper];
-        let price = ((integral + sweep.gains[1] * error - self.initial_price) / temperature) as f32;
+        let compute_change = |gain: f64| {
+            let step = gain * step;
+            (self.cost.update_price(integral, step, mean) - integral)
+                .max(step * (mean + margin - self.cost.upper))
+                .min(step * (mean - margin - self.cost.lower))
+                .clamp(-gain * limit, gain * limit)
+        };
+        let error = compute_change(sweep.gains[1]);
+        // The dual of a weak relaxation can be far off, so the gain grows while the error keeps its sign.
+        let boost = match error * boost > 0.0 {
+            true => (boost * sweep.gains[3]).clamp(-sweep.gains[4], sweep.gains[4]),
+            false => error.signum(),
+        };
+        state.price = [integral + compute_change(sweep.gains[0] * boost.abs()), boost];
+        let price = ((integral + error - self.initial_price) / temperature) as f32;
         for (cost, activity) in cast_slice_mut::<_, f32>(&mut workspace.marginals)
             .iter_mut()
             .zip(&self.activities.items)

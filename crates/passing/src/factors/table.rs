@@ -1,10 +1,11 @@
 //! A factor that lists its feasible tuples.
 
 use bytemuck::{cast_slice, cast_slice_mut};
-use shunter_simd::{Block, LANE_COUNT, Simd};
+use shunter_simd::{Block, LANE_COUNT, Mask, Simd, prefetch_slice};
 
 use super::{
-    FactorState, SLOT_INDEX_COUNT, Sweep, Workspace, borrow_blocks, pack_blocks, reduce_min,
+    FactorState, MIN_MARGINAL, SLOT_INDEX_COUNT, Sweep, Workspace, borrow_blocks, pack_blocks,
+    reduce_min,
 };
 use crate::structure::Lists;
 
@@ -12,8 +13,6 @@ use crate::structure::Lists;
 /// own, so that additions to them do not wait for each other.
 const FIRST_PADDING_SLOT: usize = SLOT_INDEX_COUNT - LANE_COUNT;
 const PADDING_COST: f32 = 1e25;
-/// The marginal of a default state is a difference, which has this precision.
-const MIN_DEFAULT_MARGINAL: f64 = 1e-14;
 
 /// Blocks of 16 tuples of about equal length.
 pub struct Table {
@@ -25,6 +24,8 @@ pub struct Table {
     slots: Vec<[u16; LANE_COUNT]>,
     /// By variable, the end of its slots.
     variable_ends: Vec<u16>,
+    /// By variable and block, the tuples with its default state.
+    default_masks: Vec<Mask>,
     /// The label of each tuple.
     pub labels: Vec<u16>,
 }
@@ -53,19 +54,39 @@ impl Table {
             }));
         }
         slots.shrink_to_fit();
-        let (labels, costs): (Vec<u16>, Vec<f64>) = order.into_iter().map(describe_tuple).unzip();
+        let (labels, costs): (Vec<u16>, Vec<f64>) =
+            order.iter().copied().map(describe_tuple).unzip();
         let min_cost = costs.iter().copied().fold(f64::INFINITY, f64::min);
         let accumulate = |end: &mut usize, count| {
             *end += count;
             Some(*end as u16)
         };
+        let variable_ends = Vec::from_iter(slot_counts.scan(0, accumulate));
+        let mut default_masks = vec![Mask::MAX; variable_ends.len() * lengths.len()];
+        for (index, &tuple) in order.iter().enumerate() {
+            for &slot in tuples.get_list(tuple) {
+                let variable = variable_ends.partition_point(|&end| u32::from(end) <= slot);
+                default_masks[variable * lengths.len() + index / LANE_COUNT] &=
+                    !(1 << (index % LANE_COUNT));
+            }
+        }
         Self {
             costs: pack_blocks(costs.iter().map(|cost| (cost - min_cost) as f32), PADDING_COST),
             lengths,
             slots,
-            variable_ends: slot_counts.scan(0, accumulate).collect(),
+            variable_ends,
+            default_masks,
             labels,
         }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_tuples(&self) {
+        prefetch_slice(&self.costs);
+        prefetch_slice(&self.lengths);
+        prefetch_slice(&self.slots);
+        prefetch_slice(&self.default_masks);
+        prefetch_slice(&self.variable_ends);
     }
 
     pub fn estimate_work(&self) -> usize {
@@ -111,9 +132,7 @@ impl Table {
             let belief = simd.max(log_weights, simd.splat(-sweep.cap));
             let kept = simd.mul(simd.load(field), simd.splat(1.0 - sweep.decay));
             *field = simd.store(simd.mul_add(belief, simd.splat(-sweep.reinforcement), kept));
-            let tuple_weights = simd.store(simd.estimate_exp2(log_weights)).0;
-            let tuple_weights: [f64; LANE_COUNT] =
-                std::array::from_fn(|lane| tuple_weights[lane].into());
+            let tuple_weights = estimate_double_exp2(simd, log_weights);
             totals = std::array::from_fn(|lane| totals[lane] + tuple_weights[lane]);
             for indices in slots.by_ref().take(length.into()) {
                 for lane in 0..LANE_COUNT {
@@ -126,13 +145,41 @@ impl Table {
         for (marginal, weight) in
             cast_slice_mut::<_, f32>(marginals).iter_mut().zip(&weights[..slot_count])
         {
-            *marginal = (weight * scale) as f32;
+            let (value, high_bits) =
+                ((weight * scale) as f32, ((weight * scale).to_bits() >> 32) as i32);
+            *marginal = if value > MIN_MARGINAL {
+                value
+            } else {
+                high_bits as f32 / (1 << 20) as f32 - 1023.0
+            };
         }
         let (default_marginals, mut start) = (cast_slice_mut::<_, f32>(default_marginals), 0);
-        for end in self.variable_ends.iter().map(|&end| usize::from(end)) {
-            let marginal = 1.0 - scale * weights[start..end].iter().sum::<f64>();
-            default_marginals[start..end].fill(marginal.max(MIN_DEFAULT_MARGINAL) as f32);
+        for (variable, end) in self.variable_ends.iter().map(|&end| usize::from(end)).enumerate() {
+            let mut marginal = (1.0 - scale * weights[start..end].iter().sum::<f64>()) as f32;
+            if marginal < MIN_MARGINAL {
+                let mut minima = simd.splat(PADDING_COST);
+                for (energy, &mask) in
+                    energies.iter().zip(&self.default_masks[variable * energies.len()..])
+                {
+                    minima = simd.select(mask, simd.min(minima, simd.load(energy)), minima);
+                }
+                marginal = min_energy - reduce_min(simd, minima);
+            }
+            default_marginals[start..end].fill(marginal);
             start = end;
         }
     }
+}
+
+/// Returns `2^max(exponents, -900)`.
+#[inline(always)]
+fn estimate_double_exp2<S: Simd>(simd: S, exponents: S::Single) -> [f64; LANE_COUNT] {
+    let exponents = simd.max(exponents, simd.splat(-900.0));
+    let floors = simd.floor(exponents);
+    let mantissas = simd.store(simd.estimate_exp2(simd.sub(exponents, floors))).0;
+    let integers = simd.store(simd.convert_to_integer(floors)).0;
+    std::array::from_fn(|lane| {
+        let exponent_bits = u64::from(integers[lane].to_bits()) << 52;
+        f64::from_bits(f64::from(mantissas[lane]).to_bits().wrapping_add(exponent_bits))
+    })
 }

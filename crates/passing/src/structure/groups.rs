@@ -48,13 +48,13 @@ struct Patterns {
 
 impl Groups {
     /// Keeps only the values that cost at most `max_reduced_cost`.
-    pub fn new(
+    pub async fn new(
         problem: &Problem,
         stocks: &Stocks,
         relaxation: &Relaxation,
         max_reduced_cost: f64,
         threads: &mut Threads,
-    ) -> Option<Self> {
+    ) -> Self {
         let (base_values, ranges): (Vec<f64>, Vec<i8>) = (0..problem.column_count())
             .map(|column| match stocks.roles[column] {
                 ColumnRole::Discrete => {
@@ -69,25 +69,29 @@ impl Groups {
             PatternSearch::new(problem, &groups, &ranges, group).list_patterns(relaxation, min_size)
         };
         // An arc has to carry the patterns of the trains at its ends, so those come first.
-        let required = threads.map_indices(groups.count_groups(), |group| {
-            let is_used = groups.compute_size(relaxation, group) > 0.5;
-            (is_used && !groups.is_binary[group]).then(|| enumerate(group, 0))
-        })?;
+        let required = threads
+            .map_indices(groups.count_groups(), |group| {
+                let is_used = groups.compute_size(relaxation, group) > 0.5;
+                (is_used && !groups.is_binary[group]).then(|| enumerate(group, 0))
+            })
+            .await;
         let get_joined_size = |row: usize| {
             let members = groups.by_row.get_list(row).iter();
             let sizes =
                 members.filter_map(|&group| Some(required[group as usize].as_ref()?.max_size));
             if groups.joins_patterns(problem, row) { sizes.max() } else { None }
         };
-        let others = threads.map_indices(groups.count_groups(), |group| {
-            if groups.is_binary[group] {
-                return None;
-            }
-            let size =
-                groups.list_rows(problem, group).filter_map(get_joined_size).max().unwrap_or(0);
-            let is_complete = required[group].as_ref().is_some_and(|own| own.max_size >= size);
-            (!is_complete).then(|| enumerate(group, size))
-        })?;
+        let others = threads
+            .map_indices(groups.count_groups(), |group| {
+                if groups.is_binary[group] {
+                    return None;
+                }
+                let size =
+                    groups.list_rows(problem, group).filter_map(get_joined_size).max().unwrap_or(0);
+                let is_complete = required[group].as_ref().is_some_and(|own| own.max_size >= size);
+                (!is_complete).then(|| enumerate(group, size))
+            })
+            .await;
         for (group, (other, required)) in others.iter().zip(&required).enumerate() {
             let values =
                 other.as_ref().or(required.as_ref()).map_or(&[0, 1][..], |list| &list.values);
@@ -100,7 +104,7 @@ impl Groups {
                 groups.base_values[column as usize] += f64::from(value);
             }
         }
-        Some(groups)
+        groups
     }
 
     fn group_columns(
@@ -111,9 +115,13 @@ impl Groups {
     ) -> Self {
         let (column_count, rows) = (problem.column_count(), 0..problem.row_count());
         let list_columns = |row: usize| problem.get_row(row).iter().map(|entry| entry.0);
-        let list_general = |row: usize| {
-            list_columns(row).filter(|&column| ranges[column] > 0 && !is_binary(problem, column))
+        // Large values have too many patterns together.
+        let is_general = |&column: &usize| {
+            ranges[column] > 0
+                && base_values[column] < problem.column_lower[column] + 0.5
+                && !is_binary(problem, column)
         };
+        let list_general = |row: usize| list_columns(row).filter(is_general);
         let mut tying_rows = Vec::from_iter(
             (rows.clone().filter(|&row| !problem.is_narrow_row(row)))
                 .filter(|&row| {

@@ -27,7 +27,14 @@ pub struct RowCost {
 
 impl RowCost {
     /// Activities count from that of `base_values`, which also hold the slacks of other rows.
-    pub fn new(problem: &Problem, roles: &[ColumnRole], base_values: &[f64], row: usize) -> Self {
+    /// `get_cost` gets a slack column and its coefficient.
+    pub fn new(
+        problem: &Problem,
+        roles: &[ColumnRole],
+        base_values: &[f64],
+        row: usize,
+        get_cost: impl Fn(usize, f64) -> f64,
+    ) -> Self {
         let create_piece = |slope, first: f64, second: f64, entry| {
             let [lower, upper] = [first.min(second), first.max(second)]
                 .map(|bound| bound.clamp(-LARGE_BOUND, LARGE_BOUND));
@@ -37,7 +44,7 @@ impl RowCost {
         for (column, value) in problem.get_row(row).iter() {
             if roles[column] == ColumnRole::Slack(row as u32) {
                 let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
-                let slope = -problem.objective[column] / value;
+                let slope = -get_cost(column, value) / value;
                 pieces.push(create_piece(
                     slope,
                     -value * lower,

@@ -45,12 +45,12 @@ struct ChoiceRow {
 
 impl Scopes {
     /// Each group is in at least one scope.
-    pub fn new(
+    pub async fn new(
         problem: &Problem,
         groups: &Groups,
         relaxation: &Relaxation,
         threads: &mut Threads,
-    ) -> Option<Self> {
+    ) -> Self {
         let mut scopes = Self {
             list: Vec::new(),
             by_group: Lists::default(),
@@ -65,33 +65,44 @@ impl Scopes {
         let enumerate = |members| enumerate_scope(problem, groups, members);
         scopes.add_scopes(
             groups,
-            threads.map_indices(nodes.len(), |index| enumerate(nodes[index].clone()))?,
+            threads.map_indices(nodes.len(), |index| enumerate(nodes[index].clone())).await,
         );
 
-        let arcs = threads.map_indices(groups.count_groups(), |group| {
-            let is_missing = !groups.is_binary[group] && scopes.by_group.get_list(group).is_empty();
-            is_missing.then(|| enumerate(add_switches(&[group as u32])))?
-        })?;
+        let arcs = threads
+            .map_indices(groups.count_groups(), |group| {
+                let is_missing =
+                    !groups.is_binary[group] && scopes.by_group.get_list(group).is_empty();
+                is_missing.then(|| enumerate(add_switches(&[group as u32])))?
+            })
+            .await;
         scopes.add_scopes(groups, arcs);
 
         for takes_packing_rows in [false, true] {
-            let choices = threads.map_indices(problem.row_count(), |row| {
-                let choice = (scopes.row_counts[row] == 0)
-                    .then(|| ChoiceRow::new(problem, groups, row))??;
-                let is_needed = match takes_packing_rows {
-                    false => choice.is_covering && choice.literals.iter().all(|literal| !literal.1),
-                    true => scopes.split_groups(groups.by_row.get_list(row)).len() > MAX_TERM_COUNT,
-                };
-                is_needed.then(|| choice.create_scope(groups, relaxation))
-            })?;
+            let choices = threads
+                .map_indices(problem.row_count(), |row| {
+                    let choice = (scopes.row_counts[row] == 0)
+                        .then(|| ChoiceRow::new(problem, groups, row))??;
+                    let is_needed = match takes_packing_rows {
+                        false => {
+                            choice.is_covering && choice.literals.iter().all(|literal| !literal.1)
+                        }
+                        true => {
+                            scopes.split_groups(groups.by_row.get_list(row)).len() > MAX_TERM_COUNT
+                        }
+                    };
+                    is_needed.then(|| choice.create_scope(groups, relaxation))
+                })
+                .await;
             scopes.add_scopes(groups, choices);
         }
 
-        let singletons = threads.map_indices(groups.count_groups(), |group| {
-            scopes.by_group.get_list(group).is_empty().then(|| enumerate(vec![group as u32]))?
-        })?;
+        let singletons = threads
+            .map_indices(groups.count_groups(), |group| {
+                scopes.by_group.get_list(group).is_empty().then(|| enumerate(vec![group as u32]))?
+            })
+            .await;
         scopes.add_scopes(groups, singletons);
-        Some(scopes)
+        scopes
     }
 
     fn add_scopes(&mut self, groups: &Groups, scopes: Vec<Option<Scope>>) {

@@ -19,6 +19,7 @@ pub enum ColumnRole {
 }
 
 /// The stock after the node is that before it, plus `scale` times the excess of the other columns of `row`.
+#[derive(Clone)]
 pub struct StockNode {
     pub row: usize,
     pub scale: f64,
@@ -29,6 +30,7 @@ pub struct StockNode {
 /// The stock of its last node precedes its first node.
 pub type StockChain = Vec<StockNode>;
 
+#[derive(Clone)]
 pub struct Stocks {
     pub(crate) chains: Vec<StockChain>,
     pub(crate) roles: Vec<ColumnRole>,
@@ -90,20 +92,31 @@ impl Stocks {
                 problem.get_column(column).iter().for_each(|(row, _)| has_stock[row] = true);
             }
         }
-        for column in columns {
-            let (rows, get_length) = (problem.get_column(column).indices, |row: u32| {
-                problem.get_row(row as usize).len()
-            });
-            let Some(&row) = rows.iter().max_by_key(|&&row| get_length(row)) else { continue };
-            let is_total = rows.len() == 1
+        let mut stocks = Self { chains, roles, is_node };
+        stocks.declare_slacks(problem, |column, row| {
+            let is_total = problem.get_column(column).len() == 1
                 && !is_binary(problem, column)
-                && !is_node[row as usize]
-                && (has_stock[row as usize] || get_length(row) > MAX_LOCAL_LENGTH);
-            if is_total || !is_integral[column] {
-                roles[column] = ColumnRole::Slack(row);
+                && (has_stock[row] || problem.get_row(row).len() > MAX_LOCAL_LENGTH);
+            is_total || !is_integral[column]
+        });
+        stocks
+    }
+
+    /// `is_slack` gets each column outside the chains, and its longest row.
+    pub(crate) fn declare_slacks(
+        &mut self,
+        problem: &Problem,
+        is_slack: impl Fn(usize, usize) -> bool,
+    ) {
+        for (column, role) in self.roles.iter_mut().enumerate() {
+            let mut rows = problem.get_column(column).iter().map(|entry| entry.0);
+            if let Some(row) = rows.clone().max_by_key(|&row| problem.get_row(row).len())
+                && is_slack(column, row)
+                && !rows.any(|row| self.is_node[row])
+            {
+                *role = ColumnRole::Slack(row as u32);
             }
         }
-        Self { chains, roles, is_node }
     }
 
     pub fn count_nodes(&self) -> usize {

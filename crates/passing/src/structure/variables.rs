@@ -50,20 +50,22 @@ pub struct Variables {
 }
 
 impl Variables {
-    pub fn new(
+    pub async fn new(
         problem: &Problem,
         groups: &Groups,
         scopes: &Scopes,
         relaxation: &Relaxation,
         threads: &mut Threads,
-    ) -> Option<Self> {
+    ) -> Self {
         // By scope, each peer with a group of their variable.
         let mut memberships = Vec::new();
         let overlaps =
-            threads.map_indices(scopes.list.len(), |index| count_overlaps(scopes, index))?;
-        let trees = threads.map_indices(groups.count_groups(), |group| {
-            find_spanning_tree(scopes.by_group.get_list(group), &overlaps)
-        })?;
+            threads.map_indices(scopes.list.len(), |index| count_overlaps(scopes, index)).await;
+        let trees = threads
+            .map_indices(groups.count_groups(), |group| {
+                find_spanning_tree(scopes.by_group.get_list(group), &overlaps)
+            })
+            .await;
         for (tree, group) in trees.into_iter().zip(0..) {
             for (first, second) in
                 tree.into_iter().flat_map(|(first, second)| [(first, second), (second, first)])
@@ -72,11 +74,12 @@ impl Variables {
             }
         }
         drop(overlaps);
-        let parts =
-            threads.map_indices(problem.row_count(), |row| match scopes.row_counts[row] {
+        let parts = threads
+            .map_indices(problem.row_count(), |row| match scopes.row_counts[row] {
                 0 => split_row(problem, groups, scopes, relaxation, row),
                 _ => Vec::new(),
-            })?;
+            })
+            .await;
         let mut terms = Lists::default();
         for (parts, row) in parts.into_iter().zip(0..) {
             for (table, members, _) in &parts {
@@ -86,17 +89,20 @@ impl Variables {
         }
         let pairs = memberships.iter().map(|&(index, item)| (index as usize, item));
         let memberships = Lists::from_pairs(scopes.list.len(), pairs);
-        let mut tables = threads.map_indices(scopes.list.len(), |index| {
-            SlotTable::new(problem, groups, &scopes.list[index], memberships.get_list(index))
-        })?;
+        let mut tables = threads
+            .map_indices(scopes.list.len(), |index| {
+                SlotTable::new(problem, groups, &scopes.list[index], memberships.get_list(index))
+            })
+            .await;
         for round in 1..=CONSISTENCY_ROUND_COUNT {
-            let masks = threads.map_indices(tables.len(), |index| match_slots(&tables, index))?;
+            let masks =
+                threads.map_indices(tables.len(), |index| match_slots(&tables, index)).await;
             let tasks = tables.iter_mut().zip(masks).filter(|(_, mask)| mask.contains(&false));
-            threads.request_executor()?.map(tasks, |(table, is_matched)| {
+            threads.request_executor().await.map(tasks, |(table, is_matched)| {
                 table.retain_slots(is_matched, round < CONSISTENCY_ROUND_COUNT);
             });
         }
-        Some(Self { tables, terms })
+        Self { tables, terms }
     }
 }
 
