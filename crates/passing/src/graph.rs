@@ -226,7 +226,7 @@ impl GraphBuilder<'_> {
         if chain.iter().any(|node| node.stock.is_none()) {
             return self.add_chain(&mut nodes, ChainEnd::Cost(&|_| Some(0.0)));
         }
-        // The ends of a cycle agree only in their marginals, which is exact where the stock is certain.
+        // Each likely first stock takes its own passes, so the cycle starts where the stock is most certain.
         let compare_costs = |&first: &usize, &second: &usize| {
             nodes[first].unit_cost.total_cmp(&nodes[second].unit_cost)
         };

@@ -12,7 +12,7 @@ use shunter_simd::{Block, InstructionSet, LANE_COUNT, Simd, dispatch, prefetch_s
 
 use crate::{
     FactorGraph,
-    factors::{Factor, FactorState, Sweep, Table, Workspace, borrow_blocks},
+    factors::{Factor, FactorState, Sweep, Table, Workspace, borrow_blocks, convert_to_logarithms},
 };
 
 /// In units of [`Factor::estimate_work`], each of which takes about a nanosecond.
@@ -46,9 +46,9 @@ impl Messages {
                 Factor::Table(table) => {
                     let draw_noise =
                         |_| Block(std::array::from_fn(|_| noise * random.random::<f32>()));
-                    state.costs = table.costs.iter().map(draw_noise).collect();
+                    state.fields = table.costs.iter().map(draw_noise).collect();
                 }
-                Factor::Chain(chain) => state.costs = chain.create_boundary(),
+                Factor::Chain(chain) => state.best_index = chain.relaxed_first_lane,
                 Factor::Price(price) => state.price[0] = price.initial_price,
             }
             let tasks = &mut tasks[usize::from(index >= graph.decoder.scopes.list.len())];
@@ -97,7 +97,7 @@ impl Messages {
     /// Returns the best tuple of each scope in the last sweep with [`Sweep::selects_tuples`].
     pub fn list_best_tuples(&self, graph: &FactorGraph) -> Vec<u16> {
         let labels =
-            self.iterate_scopes(graph).map(|(table, state)| table.labels.get(state.best_tuple));
+            self.iterate_scopes(graph).map(|(table, state)| table.labels.get(state.best_index));
         labels.map(|label| label.copied().unwrap_or(0)).collect()
     }
 }
@@ -112,7 +112,7 @@ fn prefetch_factor(
 ) {
     if let Factor::Table(table) = factor {
         table.prefetch_tuples();
-        prefetch_slice(&state.costs);
+        prefetch_slice(&state.fields);
         prefetch_slice(&state.multipliers);
         let slots = blocks.start * LANE_COUNT..blocks.end * LANE_COUNT;
         for &peer in graph.peers[slots.clone()].iter().step_by(4) {
@@ -157,18 +157,14 @@ fn update_factor<S: Simd>(
         Factor::Price(price) => price.update_price(sweep, state, workspace),
     }
     for (block, multipliers) in state.multipliers.iter().enumerate() {
-        let (marginals, zero) = (simd.load(&workspace.marginals[block]), simd.splat(0.0));
-        let mut logarithms = [simd.load(&workspace.default_marginals[block]), marginals];
-        for values in &mut logarithms {
-            *values = simd.select(
-                simd.compare_greater(*values, zero),
-                simd.estimate_log2(*values),
-                *values,
-            );
-            *values = simd.max(*values, simd.splat(-MAX_BELIEF));
-        }
-        let cavities = simd.sub(simd.sub(logarithms[0], logarithms[1]), simd.load(multipliers));
-
+        let (marginals, floor) = (simd.load(&workspace.marginals[block]), simd.splat(-MAX_BELIEF));
+        let default_logarithms =
+            convert_to_logarithms(simd, simd.load(&workspace.default_marginals[block]));
+        let beliefs = simd.sub(
+            simd.max(default_logarithms, floor),
+            simd.max(convert_to_logarithms(simd, marginals), floor),
+        );
+        let cavities = simd.sub(beliefs, simd.load(multipliers));
         let output = simd.store(simd.select(priced_masks[block], marginals, cavities));
         for (message, value) in own_messages[block].iter().zip(output.0) {
             message.store(value.to_bits(), Relaxed);

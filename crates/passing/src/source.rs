@@ -28,11 +28,14 @@ const MAX_GAP_SHARE: f64 = 0.4;
 /// After another dive, the source pauses for this multiple of its duration.
 const PAUSE_FACTOR: u32 = 8;
 
+/// `None` if the problem has no usable graph.
+type DiveResult = Option<(Arc<FactorGraph>, DivePoint)>;
+
 /// The work that continues across tasks.
 #[derive(Default)]
 struct Progress {
     graph: Option<Arc<FactorGraph>>,
-    dive: Option<Coroutine<Option<(Arc<FactorGraph>, DivePoint)>>>,
+    dive: Option<Coroutine<DiveResult>>,
     dive_count: usize,
 }
 

@@ -6,13 +6,14 @@ use bytemuck::{cast_slice, cast_slice_mut};
 use shunter_simd::{Block, LANE_COUNT, Simd};
 
 use super::{
-    FactorState, INFEASIBLE_COST, MIN_MARGINAL, Sweep, Workspace, borrow_blocks, reduce_min,
+    FactorState, INFEASIBLE_COST, MIN_MARGINAL, Sweep, Workspace, borrow_blocks,
+    convert_to_logarithms, reduce_min,
 };
 
 /// The backward pass subtracts the minimum at this interval of layers, which keeps the precision.
 const NORMALIZATION_INTERVAL: usize = 8;
-/// Limits the costs that one end of a cycle passes to the other.
-const MAX_BOUNDARY_COST: f32 = 2000.0;
+/// A first stock of a cycle counts while it is at most this many bits above the best one.
+const MAX_LEVEL_COST: f32 = 12.0;
 
 /// Adds one term to the sum.
 pub struct Layer {
@@ -22,8 +23,7 @@ pub struct Layer {
     pub slot_count: u16,
     /// The slots after those of the term. Each prices the sum after the layer for one row.
     pub price_count: u16,
-    /// The value of lane 0 after the layer, the last feasible lane, and the cost of one unit.
-    pub offset: f32,
+    /// The last feasible lane after the layer, and the cost of one unit.
     pub max_lane: f32,
     pub unit_cost: f32,
 }
@@ -36,6 +36,10 @@ pub struct Chain {
     pub(super) block_count: usize,
     /// The cost of each last lane. Without them the chain is a cycle.
     pub(super) final_costs: Option<Vec<Block>>,
+    /// The slots that price a sum, each with the value of lane 0 there.
+    pub(super) priced_slots: Vec<(usize, f32)>,
+    /// The lane of the first sum in the relaxation.
+    pub relaxed_first_lane: usize,
 }
 
 type Vector<S, const N: usize> = [<S as Simd>::Single; N];
@@ -56,11 +60,6 @@ impl Chain {
         (20 * self.layers.len() + 8 * self.shifts.len()) * self.block_count
     }
 
-    /// Returns the initial [`FactorState::costs`].
-    pub fn create_boundary(&self) -> Vec<Block> {
-        vec![Block::default(); if self.final_costs.is_some() { 0 } else { 2 * self.block_count }]
-    }
-
     #[inline(always)]
     pub fn compute_marginals<S: Simd>(
         &self,
@@ -70,21 +69,96 @@ impl Chain {
         workspace: &mut Workspace,
     ) {
         match self.block_count {
-            1 => self.run_passes::<S, 1>(simd, sweep, state, workspace),
-            2 => self.run_passes::<S, 2>(simd, sweep, state, workspace),
-            _ => self.run_passes::<S, 4>(simd, sweep, state, workspace),
+            1 => self.mix_first_lanes::<S, 1>(simd, sweep, state, workspace),
+            2 => self.mix_first_lanes::<S, 2>(simd, sweep, state, workspace),
+            _ => self.mix_first_lanes::<S, 4>(simd, sweep, state, workspace),
         }
     }
 
+    /// A cycle is a mixture of chains that start and end at the same lane. The search for those lanes
+    /// goes both ways from the best one of the previous sweep.
     #[inline(always)]
-    fn run_passes<S: Simd, const N: usize>(
+    fn mix_first_lanes<S: Simd, const N: usize>(
         &self,
         simd: S,
         sweep: &Sweep,
         state: &mut FactorState,
         workspace: &mut Workspace,
     ) {
-        let multipliers: &[f32] = cast_slice(&state.multipliers);
+        let (origin, block_count) = (state.best_index, state.multipliers.len());
+        let (mut lane, mut is_descending) = (origin, true);
+        let (mut best_cost, mut total_weight) = (f64::INFINITY, 0.0_f32);
+        loop {
+            let max_cost = best_cost + f64::from(MAX_LEVEL_COST);
+            let cost = self.run_passes::<S, N>(
+                simd,
+                sweep,
+                cast_slice(&state.multipliers),
+                (lane, max_cost),
+                workspace,
+            );
+            if self.final_costs.is_some() {
+                return;
+            }
+            if let Some(cost) = cost {
+                let [old_shift, new_shift] =
+                    [best_cost, cost].map(|value| (best_cost.min(cost) - value).max(-1e9) as f32);
+                let Workspace { marginals, default_marginals, mixture, .. } = workspace;
+                let blocks =
+                    marginals[..block_count].iter().chain(&default_marginals[..block_count]);
+                for (sums, values) in borrow_blocks(mixture, 2 * block_count).iter_mut().zip(blocks)
+                {
+                    let new = simd
+                        .add(convert_to_logarithms(simd, simd.load(values)), simd.splat(new_shift));
+                    let old = simd.add(simd.load(sums), simd.splat(old_shift));
+                    *sums = simd.store(if lane == origin {
+                        new
+                    } else {
+                        add_logarithms(simd, old, new)
+                    });
+                }
+                total_weight = total_weight * old_shift.exp2() + new_shift.exp2();
+                if cost < best_cost {
+                    (best_cost, state.best_index) = (cost, lane);
+                }
+            }
+            (lane, is_descending) = match (is_descending, cost) {
+                (true, Some(_)) if lane > 0 => (lane - 1, true),
+                (true, _) => (origin + 1, false),
+                (false, Some(_)) => (lane + 1, false),
+                (false, None) => break,
+            };
+            if lane == N * LANE_COUNT {
+                break;
+            }
+        }
+        let (sums, default_sums) =
+            borrow_blocks(&mut workspace.mixture, 2 * block_count).split_at(block_count);
+        let log_total = simd.splat(total_weight.log2());
+        for (targets, sums) in
+            [(&mut workspace.marginals, sums), (&mut workspace.default_marginals, default_sums)]
+        {
+            for (target, sums) in targets.iter_mut().zip(sums) {
+                *target =
+                    simd.store(simd.min(simd.sub(simd.load(sums), log_total), simd.splat(0.0)));
+            }
+        }
+        let marginals: &mut [f32] = cast_slice_mut(&mut workspace.marginals);
+        for &(slot, offset) in &self.priced_slots {
+            marginals[slot] = offset + marginals[slot].exp2();
+        }
+    }
+
+    /// Returns the smoothed minimum cost from `first_lane`, and sets the marginals, unless it exceeds `max_cost`.
+    #[inline(always)]
+    fn run_passes<S: Simd, const N: usize>(
+        &self,
+        simd: S,
+        sweep: &Sweep,
+        multipliers: &[f32],
+        (first_lane, max_cost): (usize, f64),
+        workspace: &mut Workspace,
+    ) -> Option<f64> {
         let marginals: &mut [f32] = cast_slice_mut(&mut workspace.marginals);
         let default_marginals: &mut [f32] = cast_slice_mut(&mut workspace.default_marginals);
         let stored =
@@ -94,23 +168,22 @@ impl Chain {
         let lanes = map_blocks!(simd, block => {
             simd.load(&Block(std::array::from_fn(|lane| (block * LANE_COUNT + lane) as f32)))
         });
-        let (mut forward, mut backward) = match &self.final_costs {
-            Some(costs) => (
-                map_blocks!(simd, block => simd.min(simd.mul(lanes[block], infeasible), infeasible)),
-                map_blocks!(simd, block => {
-                    simd.min(simd.mul(simd.load(&costs[block]), simd.splat(inverse_temperature)), infeasible)
-                }),
-            ),
-            None => (
-                map_blocks!(simd, block => simd.load(&state.costs[block])),
-                map_blocks!(simd, block => simd.load(&state.costs[N + block])),
-            ),
+        let mut forward = map_blocks!(simd, block => {
+            let distances = simd.sub(lanes[block], simd.splat(first_lane as f32));
+            simd.mul(simd.min(simd.mul(distances, distances), simd.splat(1.0)), infeasible)
+        });
+        let mut backward = match &self.final_costs {
+            Some(costs) => map_blocks!(simd, block => {
+                simd.min(simd.mul(simd.load(&costs[block]), simd.splat(inverse_temperature)), infeasible)
+            }),
+            None => forward,
         };
+        let mut total_cost = 0.0;
         let mut window = Window::<N>([Block([INFEASIBLE_COST; LANE_COUNT]); WINDOW_BLOCK_COUNT]);
 
         for (index, (layer, stored)) in self.layers.iter().zip(&mut *stored).enumerate().rev() {
             if index % NORMALIZATION_INTERVAL == NORMALIZATION_INTERVAL - 1 {
-                backward = subtract_minimum(simd, backward);
+                total_cost += f64::from(subtract_minimum(simd, &mut backward));
             }
             backward = layer.add_costs(simd, backward, lanes, multipliers, inverse_temperature);
             for block in 0..N {
@@ -127,9 +200,17 @@ impl Chain {
             backward = map_blocks!(simd, block => simd.sub(minimum[block], simd.estimate_log2(sum[block])));
         }
 
+        total_cost += f64::from(find_minimum(
+            simd,
+            map_blocks!(simd, block => simd.add(forward[block], backward[block])),
+        ));
+        if total_cost > max_cost {
+            return None;
+        }
+
         for (index, (layer, stored)) in self.layers.iter().zip(&*stored).enumerate() {
             if index % NORMALIZATION_INTERVAL == NORMALIZATION_INTERVAL - 1 {
-                forward = subtract_minimum(simd, forward);
+                subtract_minimum(simd, &mut forward);
             }
             window.set_vector(simd, forward);
             let (shifts, costs) = layer.get_states(&self.shifts, multipliers);
@@ -154,27 +235,24 @@ impl Chain {
                 default_marginals[slot] = default_marginal;
                 slot += 1;
             }
-            if layer.price_count > 0 {
-                let moments = map_blocks!(simd, block => simd.mul(sum[block], lanes[block]));
-                let mean =
-                    multiply_vectors(simd, moments, paths) / multiply_vectors(simd, sum, paths);
-                marginals[slot..][..layer.price_count.into()].fill(layer.offset + mean);
+            if self.final_costs.is_none() {
+                if layer.price_count > 0 {
+                    let moments = map_blocks!(simd, block => simd.mul(sum[block], lanes[block]));
+                    marginals[slot..][..layer.price_count.into()]
+                        .fill(multiply_vectors(simd, moments, paths).max(MIN_MARGINAL));
+                }
+                let scale = multiply_vectors(simd, sum, paths).recip();
+                for slot in layer.first_slot as usize..slot + usize::from(layer.price_count) {
+                    for value in [&mut marginals[slot], &mut default_marginals[slot]] {
+                        *value = value.min(*value * scale);
+                    }
+                }
             }
             forward = map_blocks!(simd, block => simd.sub(minimum[block], simd.estimate_log2(sum[block])));
             forward = layer.add_costs(simd, forward, lanes, multipliers, inverse_temperature);
         }
 
-        // Both ends of a cycle are one variable, with this factor on either side.
-        let messages = [subtract_minimum(simd, backward), subtract_minimum(simd, forward)];
-        for (index, multiplier) in state.costs.iter_mut().enumerate() {
-            let (side, block, limit) = (index / N, index % N, simd.splat(MAX_BOUNDARY_COST));
-            let (own, peer) = (
-                simd.min(messages[side][block], limit),
-                simd.min(messages[1 - side][block], limit),
-            );
-            *multiplier =
-                simd.store(sweep.move_multipliers(simd, simd.load(multiplier), own, peer));
-        }
+        Some(total_cost)
     }
 }
 
@@ -287,9 +365,18 @@ fn find_minimum<S: Simd, const N: usize>(simd: S, vector: Vector<S, N>) -> f32 {
 }
 
 #[inline(always)]
-fn subtract_minimum<S: Simd, const N: usize>(simd: S, vector: Vector<S, N>) -> Vector<S, N> {
-    let minimum = simd.splat(find_minimum(simd, vector));
-    map_blocks!(simd, block => simd.sub(vector[block], minimum))
+fn subtract_minimum<S: Simd, const N: usize>(simd: S, vector: &mut Vector<S, N>) -> f32 {
+    let minimum = find_minimum(simd, *vector);
+    *vector = map_blocks!(simd, block => simd.sub(vector[block], simd.splat(minimum)));
+    minimum
+}
+
+/// Returns `log2(2^first + 2^second)`.
+#[inline(always)]
+fn add_logarithms<S: Simd>(simd: S, first: S::Single, second: S::Single) -> S::Single {
+    let greater = simd.max(first, second);
+    let ratio = simd.estimate_exp2(simd.sub(simd.min(first, second), greater));
+    simd.add(greater, simd.estimate_log2(simd.add(ratio, simd.splat(1.0))))
 }
 
 /// Returns the dot product.

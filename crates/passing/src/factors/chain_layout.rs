@@ -88,7 +88,9 @@ impl Chain {
             }
         };
         let (mut layers, mut shifts) = (Vec::with_capacity(steps.len()), Vec::new());
-        let (mut peers, mut priced_terms) = (Vec::new(), Vec::new());
+        let (mut peers, mut priced_terms, mut priced_slots) = (Vec::new(), Vec::new(), Vec::new());
+        let relaxed_first_lane =
+            ((first_sum - previous_offset).round() as usize).min(lane_count - 1);
         for step in &steps {
             let (offset, activities) =
                 (get_offset(step), step.term.map_or(&[][..], |term| &term.activities));
@@ -98,7 +100,7 @@ impl Chain {
                 first_shift: shifts.len() as u32,
                 slot_count: activities.len() as u16,
                 price_count: entries.len() as u16,
-                offset: offset as f32,
+
                 max_lane: (step.bounds[1] - offset).clamp(0.0, width) as f32,
                 unit_cost: step.node.map_or(0.0, |node| node.unit_cost as f32),
             });
@@ -116,11 +118,19 @@ impl Chain {
                 let (first_slot, relaxed_activity) = (peers.len() as u32, value * step.relaxed_sum);
                 priced_terms
                     .push((row, Term { first_slot, activities: vec![value], relaxed_activity }));
+                priced_slots.push((peers.len(), offset as f32));
                 peers.push(None);
             }
             previous_offset = offset;
         }
-        let chain = Self { layers, shifts, block_count: lane_count / LANE_COUNT, final_costs };
+        let chain = Self {
+            layers,
+            shifts,
+            block_count: lane_count / LANE_COUNT,
+            final_costs,
+            priced_slots,
+            relaxed_first_lane,
+        };
         ChainLayout { chain, peers, priced_terms }
     }
 }

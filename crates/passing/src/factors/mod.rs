@@ -69,9 +69,10 @@ pub struct Sweep {
 pub struct FactorState {
     /// By slot.
     pub multipliers: Vec<Block>,
-    /// The fields of the tuples of a table, or the costs of the first and last stock of a chain.
-    pub costs: Vec<Block>,
-    pub best_tuple: usize,
+    /// What reinforcement has added to the cost of each tuple.
+    pub fields: Vec<Block>,
+    /// The best tuple of a table, or the best first lane of a chain.
+    pub best_index: usize,
     /// The price of a row, and the proportional part of it.
     pub price: [f64; 2],
 }
@@ -84,6 +85,7 @@ pub struct Workspace {
     multipliers: Box<[f32; SLOT_INDEX_COUNT]>,
     weights: Box<[f64; SLOT_INDEX_COUNT]>,
     energies: Vec<Block>,
+    mixture: Vec<Block>,
 }
 
 impl Default for Workspace {
@@ -94,6 +96,7 @@ impl Default for Workspace {
             multipliers: vec![0.0; SLOT_INDEX_COUNT].try_into().expect("the lengths are equal"),
             weights: vec![0.0; SLOT_INDEX_COUNT].try_into().expect("the lengths are equal"),
             energies: Vec::new(),
+            mixture: Vec::new(),
         }
     }
 }
@@ -133,4 +136,14 @@ impl Sweep {
         let target = simd.sub(simd.mul(simd.splat(self.coupling), simd.add(own, peer)), own);
         simd.mul_add(simd.splat(self.step), simd.sub(target, multipliers), multipliers)
     }
+}
+
+/// See [`MIN_MARGINAL`].
+#[inline(always)]
+pub fn convert_to_logarithms<S: Simd>(simd: S, marginals: S::Single) -> S::Single {
+    simd.select(
+        simd.compare_greater(marginals, simd.splat(0.0)),
+        simd.estimate_log2(marginals),
+        marginals,
+    )
 }

@@ -101,7 +101,8 @@ impl Table {
         state: &mut FactorState,
         workspace: &mut Workspace,
     ) {
-        let Workspace { marginals, default_marginals, multipliers, weights, energies } = workspace;
+        let Workspace { marginals, default_marginals, multipliers, weights, energies, .. } =
+            workspace;
         let slot_count = LANE_COUNT * state.multipliers.len();
         multipliers[..slot_count].copy_from_slice(cast_slice(&state.multipliers));
         weights[..slot_count].fill(0.0);
@@ -110,7 +111,7 @@ impl Table {
         let (mut slots, mut min_energies) = (self.slots.iter(), simd.splat(f32::MAX));
         let inverse_temperature = simd.splat(sweep.temperature.recip());
         for (((energy, cost), field), &length) in
-            energies.iter_mut().zip(&self.costs).zip(&state.costs).zip(&self.lengths)
+            energies.iter_mut().zip(&self.costs).zip(&state.fields).zip(&self.lengths)
         {
             let mut sum = simd.mul_add(simd.load(cost), inverse_temperature, simd.load(field));
             for indices in slots.by_ref().take(length.into()) {
@@ -123,11 +124,12 @@ impl Table {
         let min_energy = reduce_min(simd, min_energies);
         if sweep.selects_tuples {
             let mut values = cast_slice::<_, f32>(energies).iter();
-            state.best_tuple = values.position(|&energy| energy == min_energy).unwrap_or(0);
+            state.best_index = values.position(|&energy| energy == min_energy).unwrap_or(0);
         }
 
         let (mut slots, mut totals) = (self.slots.iter(), [0.0; LANE_COUNT]);
-        for ((energy, field), &length) in energies.iter().zip(&mut state.costs).zip(&self.lengths) {
+        for ((energy, field), &length) in energies.iter().zip(&mut state.fields).zip(&self.lengths)
+        {
             let log_weights = simd.sub(simd.splat(min_energy), simd.load(energy));
             let belief = simd.max(log_weights, simd.splat(-sweep.cap));
             let kept = simd.mul(simd.load(field), simd.splat(1.0 - sweep.decay));
