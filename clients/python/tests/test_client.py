@@ -85,8 +85,8 @@ def test_job_is_updated_resumed_and_deleted(shared_cluster, endless_model, small
     client = shared_cluster.client
     job_id = client.submit_job(endless_model, request_id="lifecycle", time_limit=1000).job_id
     assert client.submit_job(endless_model, request_id="lifecycle").job_id == job_id
-    queued = client.submit_job(small_model)
-    assert queued.waiting_reason == f"queued behind job {job_id}"
+    queued = client.submit_job(small_model, after=job_id)
+    assert queued.waiting_reason == f"queued until job {job_id} ends"
     with pytest.raises(shunter.NoSolutionError):
         client.get_solution(queued.job_id)
     start = {"express": 0, "freight": 0, "local": 1, "overtime": 0}

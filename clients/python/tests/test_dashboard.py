@@ -432,3 +432,41 @@ def test_open_page_refuses_the_next_owner_of_its_job_id(page, small_model, tmp_p
             expect(page.locator("#job-name")).to_have_text(name)
         text = download_file(page, "solution", tmp_path / "best.sol").read_text()
         assert text.startswith(f"=obj= {other_job.objective:g}\n")
+
+
+def test_notices_of_an_outage_end_with_it(page, cluster, small_model):
+    solve_job(cluster, small_model)
+    open_dashboard(page, cluster)
+    cluster.signal_nodes([0], signal.SIGSTOP)
+    expect(page.locator("#failover")).to_contain_text("became unavailable")
+    cluster.signal_nodes([0], signal.SIGCONT)
+    expect(page.locator("#failover")).to_be_hidden()
+    page.context.set_offline(True)
+    page.click("text=Download solution")
+    expect(page.locator("#download-status")).to_contain_text("failed")
+    page.context.set_offline(False)
+    expect(page.locator("#download-status")).to_be_hidden()
+
+
+def test_whole_row_selects_a_job_with_its_ignored_start(page, cluster, small_model):
+    base = cluster.client.wait_for_job(cluster.client.submit_job(small_model).job_id)
+    solve_job(cluster, small_model, name="tight", start=base.values, cutoff=19, priority=3)
+    solve_job(cluster, small_model, start_job="1")
+    page.set_viewport_size({"width": 390, "height": 800})
+    open_dashboard(page, cluster)
+    expect(page.locator("#comparison")).to_contain_text("differs by 0: proven equal")
+    assert page.locator("#job-row-2").bounding_box()["height"] >= 44
+    page.click("#job-row-2 [data-label=Priority]:text('3')")
+    expect(page.locator("#job-name")).to_have_text("tight")
+    expect(page.locator("#ignored-start")).to_contain_text("worse than the cutoff")
+    expect(page.locator("#events")).to_contain_text("admin: submitted")
+    expect(page.locator("#log")).to_contain_text("model: ")
+
+
+def test_report_has_the_history_first_and_the_size_of_the_start(page, cluster, small_model):
+    base = cluster.client.wait_for_job(cluster.client.submit_job(small_model).job_id)
+    solve_job(cluster, small_model, start_job="1", fix={next(iter(base.values)): 0})
+    open_report(page, cluster, "2")
+    assert page.inner_text("#start-size") == str(len(base.values))
+    tables = page.locator("#history, #changes").all()
+    assert [table.get_attribute("id") for table in tables] == ["history", "changes"]

@@ -7,6 +7,7 @@ const REQUEST_TIMEOUT_MS = 5000;
 const DOWNLOAD_TIMEOUT_MS = 300_000;
 // Covers an election.
 const DOWNLOAD_RETRY_MS = 15_000;
+const MIN_MESSAGE_MS = 5000;
 
 const getElement = (id) => document.getElementById(id);
 const parseFragment = () => new URLSearchParams(location.hash.slice(1));
@@ -21,6 +22,9 @@ let activeOrigin = location.origin;
 let refreshController = new AbortController();
 // Aborts the downloads from a replica, by origin.
 const downloadControllers = new Map();
+// Since when the page shows that a download found no replica with a quorum.
+let downloadFailedAt = Infinity;
+let isProbingOwnOrigin = false;
 // Whether the user has selected a job that is not shown yet.
 let isScrollPending = false;
 // Why each replica that answers has no quorum, by host.
@@ -127,6 +131,15 @@ async function requestResource(path, jobIdentity, signal) {
   throw failure;
 }
 
+// Returns to the replica that served the page once it is ready, without delaying a refresh.
+async function probeOwnOrigin() {
+  if (isProbingOwnOrigin) return;
+  isProbingOwnOrigin = true;
+  const response = await fetch("/readyz", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => null);
+  if (response?.ok) activeOrigin = location.origin;
+  isProbingOwnOrigin = false;
+}
+
 async function refreshContent() {
   refreshController.abort();
   const { signal } = (refreshController = new AbortController());
@@ -153,6 +166,8 @@ async function refreshContent() {
     showMessage("banner");
     const note = `${location.host} became unavailable. Live figures now come from ${new URL(activeOrigin).host}.`;
     showMessage("failover", ...(activeOrigin === location.origin ? [] : [note]));
+    if (activeOrigin !== location.origin) probeOwnOrigin();
+    if (performance.now() > downloadFailedAt + MIN_MESSAGE_MS) showMessage("download-status");
   } catch (error) {
     if (signal.aborted) return;
     if (error.error === "unauthorized") sessionStorage.removeItem("token");
@@ -162,6 +177,7 @@ async function refreshContent() {
 
 async function downloadFile({ path, file }, jobIdentity) {
   showMessage("download-status", `Downloading ${file}…`);
+  downloadFailedAt = Infinity;
   const deadline = performance.now() + DOWNLOAD_RETRY_MS;
   for (;;) {
     try {
@@ -171,6 +187,7 @@ async function downloadFile({ path, file }, jobIdentity) {
       return showMessage("download-status");
     } catch (error) {
       if (!isTransientError(error) || performance.now() > deadline) {
+        if (isTransientError(error)) downloadFailedAt = performance.now();
         const cause = error.error ? error.message : "no coordinator answers";
         return showMessage("download-status", `The download of ${file} failed: ${cause}`);
       }
@@ -207,6 +224,8 @@ getElement("login").addEventListener("submit", (event) => {
 });
 document.body.addEventListener("click", (event) => {
   const { target } = event;
+  // The whole row selects its job, unless the click ends a selection of text.
+  if (!target.closest("a") && getSelection().isCollapsed) target.closest("#jobs tr")?.querySelector("a")?.click();
   if (target.dataset.path) downloadFile(target.dataset, target.closest("[data-job]").dataset.identity);
   if (target.matches("a[data-identity]")) jobIdentities.set(target.textContent, target.dataset.identity);
   if (target.matches("a[href^='#job=']")) isScrollPending = true;

@@ -4,6 +4,7 @@ use std::{num::NonZeroUsize, path::PathBuf};
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use jiff::Timestamp;
+use shunter_client::Role;
 use shunter_model::{Format, MAX_FEASIBILITY_TOLERANCE};
 
 /// A fault-tolerant distributed solver for mixed-integer linear programs
@@ -36,7 +37,7 @@ pub enum LogFormat {
 #[derive(Subcommand)]
 pub enum Command {
     /// Solve a model on this machine, or on a cluster with --cluster
-    Solve(SolveArguments),
+    Solve(Box<SolveArguments>),
     #[command(flatten)]
     Cluster(ClusterCommand),
     #[command(flatten)]
@@ -79,7 +80,7 @@ pub enum ClusterCommand {
     /// Create a job, and print its id once it is durable
     Submit {
         #[command(flatten)]
-        job: JobArguments,
+        job: Box<JobArguments>,
         #[command(flatten)]
         cluster: ClusterFile,
     },
@@ -98,8 +99,33 @@ pub enum ClusterCommand {
     },
     /// Stop a job. It keeps its solution and stays resumable
     Cancel(WriteTarget),
-    /// List the jobs
-    Jobs(ClusterFile),
+    /// List the jobs, oldest first
+    Jobs {
+        /// List one page: the active jobs in their order, then the others, latest first
+        #[arg(long, value_name = "N")]
+        page: Option<NonZeroUsize>,
+        /// The jobs on a page [default: 50]
+        #[arg(long, value_name = "N")]
+        page_size: Option<NonZeroUsize>,
+        #[command(flatten)]
+        cluster: ClusterFile,
+    },
+    /// Show who submitted, changed, cancelled, replaced or deleted a job
+    Events(JobTarget),
+    /// Compare the objectives, bounds and solutions of jobs with those of a base job
+    Compare {
+        base: String,
+        #[arg(required = true)]
+        jobs: Vec<String>,
+        /// The changed variables to list for each job
+        #[arg(long, value_name = "N", default_value_t = 10)]
+        limit: usize,
+        #[command(flatten)]
+        cluster: ClusterFile,
+    },
+    /// Create, list or revoke the tokens of users
+    #[command(subcommand)]
+    Token(TokenCommand),
     /// Write the best solution so far
     Solution {
         #[command(flatten)]
@@ -116,7 +142,35 @@ pub enum ClusterCommand {
 }
 
 #[derive(Subcommand)]
+pub enum TokenCommand {
+    /// Create a token, and print it. It cannot be shown again
+    Create {
+        #[arg(long, value_name = "NAME")]
+        user: String,
+        /// viewer (reads), submitter (also submits, and changes the user's own jobs) or admin
+        #[arg(long, value_parser = parse_role)]
+        role: Role,
+        #[command(flatten)]
+        cluster: ClusterFile,
+    },
+    /// List the ids, users and roles of the tokens
+    List(ClusterFile),
+    /// Revoke a token on all replicas
+    Revoke {
+        token_id: String,
+        #[command(flatten)]
+        cluster: ClusterFile,
+    },
+}
+
+fn parse_role(text: &str) -> Result<Role, &'static str> {
+    serde_json::from_value(text.into()).map_err(|_| "expected viewer, submitter or admin")
+}
+
+#[derive(Subcommand)]
 pub enum ExportCommand {
+    /// Print the solver's log of a job: presolve, the root, cuts, and the source of each solution
+    Log(ExportTarget),
     /// Write a self-contained HTML record of a job
     Report {
         #[command(flatten)]
@@ -266,6 +320,10 @@ pub struct LimitArguments {
     /// Stop at this RFC 3339 time, such as 2030-01-31T18:00:00+01:00
     #[arg(long, value_name = "TIME")]
     pub deadline: Option<Timestamp>,
+    /// Stop when the gap has not shrunk by a hundredth in this much running time
+    #[arg(long, value_name = "SECONDS", value_parser = parse_nonnegative)]
+    #[arg(allow_negative_numbers = true)]
+    pub stall_time: Option<f64>,
     /// The job takes the workers of all jobs with a lower priority. For a new job, the default is 0
     #[arg(long, value_name = "N", allow_negative_numbers = true)]
     pub priority: Option<i32>,
@@ -289,6 +347,9 @@ pub struct JobArguments {
     /// Stop the job of --start-job (it stays resumable), and queue this one first
     #[arg(long, requires = "start_job")]
     pub replace: bool,
+    /// Stay queued until this job has ended, and only then read the solution of --start-job
+    #[arg(long, value_name = "JOB", conflicts_with = "replace")]
+    pub after: Option<String>,
     /// Fix the variables that this solution file lists
     #[arg(long, value_name = "FILE")]
     pub fix: Option<PathBuf>,
@@ -385,6 +446,9 @@ pub struct UpdateArguments {
     /// Remove the deadline
     #[arg(long, conflicts_with = "deadline")]
     pub no_deadline: bool,
+    /// Remove the stall time
+    #[arg(long, conflicts_with = "stall_time")]
+    pub no_stall_time: bool,
     /// Remove the thread limit
     #[arg(long, conflicts_with = "max_threads")]
     pub no_max_threads: bool,

@@ -13,7 +13,8 @@ use crate::{
     CommandResult,
     arguments::{ClusterCommand, JobArguments, ResultArguments, SolveArguments, UpdateArguments},
     file_commands::{check_result_paths, read_upload, write_file},
-    output::{Output, describe_cluster, describe_jobs, print_notice, print_warnings, quote_path},
+    output::{Output, describe_cluster, print_notice, print_warnings, quote_path},
+    tables::{describe_comparison, describe_events, describe_job_list},
     watch::JobWatcher,
 };
 
@@ -43,10 +44,24 @@ pub async fn run_command(command: ClusterCommand, output: Output) -> CommandResu
             let client = create_client(&target.cluster.path)?;
             output.print_job(&client.cancel_job(&target.job, target.request_id.as_deref()).await?)
         }
-        ClusterCommand::Jobs(cluster) => {
-            let list = create_client(&cluster.path)?.list_jobs().await?;
-            output.print_result(&list, &describe_jobs(&list.jobs))
+        ClusterCommand::Jobs { page, page_size, cluster } => {
+            let client = create_client(&cluster.path)?;
+            let list = match [page, page_size].map(|number| number.map(usize::from)) {
+                [None, None] => client.list_jobs().await?,
+                [page, page_size] => client.list_job_page(page, page_size).await?,
+            };
+            output.print_result(&list, &describe_job_list(&list))
         }
+        ClusterCommand::Events(target) => {
+            let events = create_client(&target.cluster.path)?.get_events(&target.job).await?;
+            output.print_result(&events, &describe_events(&events))
+        }
+        ClusterCommand::Compare { base, jobs, limit, cluster } => {
+            let comparison =
+                create_client(&cluster.path)?.compare_jobs(&base, &jobs, limit).await?;
+            output.print_result(&comparison, &describe_comparison(&comparison))
+        }
+        ClusterCommand::Token(command) => crate::tokens::run_command(command, output).await,
         ClusterCommand::Solution { target, solution: path } => {
             let solution = create_client(&target.cluster.path)?.get_solution(&target.job).await?;
             write_file(&path, solution.text.as_bytes())?;
@@ -142,6 +157,8 @@ pub fn build_options(job: &JobArguments) -> JobOptions {
         deadline: job.limits.deadline,
         start_job: job.start_job.clone(),
         replace: job.replace,
+        after: job.after.clone(),
+        stall_time: job.limits.stall_time,
         priority: job.limits.priority.unwrap_or(0),
         max_threads: job.limits.max_threads,
         cutoff: job.cutoff,
@@ -166,6 +183,8 @@ fn build_update(arguments: &UpdateArguments) -> Result<JobUpdate, ApiError> {
         priority: limits.priority,
         max_threads: limits.max_threads,
         remove_max_threads: arguments.no_max_threads,
+        stall_time: limits.stall_time,
+        remove_stall_time: arguments.no_stall_time,
         ..JobUpdate::default()
     };
     Ok(update.with_start_file(start.as_ref().map(|start| &*start.content)))

@@ -293,6 +293,10 @@ async fn submit_or_resume(
             deadline: options.deadline,
             remove_time_limit: options.time_limit.is_none(),
             remove_deadline: options.deadline.is_none(),
+            stall_time: options.stall_time,
+            remove_stall_time: options.stall_time.is_none(),
+            max_threads: options.max_threads,
+            remove_max_threads: options.max_threads.is_none(),
             ..JobUpdate::default()
         };
         let update = update.with_start_file(submission.start.as_ref().map(|start| &*start.content));

@@ -1,4 +1,4 @@
-//! `shunter report` and `shunter audit`, from a cluster or from the directory of a local solve.
+//! `shunter log`, `report` and `audit`, from a cluster or from the directory of a local solve.
 
 use std::path::Path;
 
@@ -14,6 +14,7 @@ use crate::{
     embedded::open_solve,
     file_commands::{check_output_path, write_file},
     output::Output,
+    tables::describe_log,
 };
 
 /// Denotes the latest run of a local solve.
@@ -27,6 +28,7 @@ enum Export {
 
 pub async fn run_command(command: ExportCommand, output: Output) -> CommandResult {
     let (export, target, path) = match command {
+        ExportCommand::Log(target) => return print_log(target, output).await,
         ExportCommand::Report { target, output: path } => {
             let path = path.unwrap_or_else(|| format!("job-{}.html", target.job).into());
             (Export::Report, target, path)
@@ -37,13 +39,7 @@ pub async fn run_command(command: ExportCommand, output: Output) -> CommandResul
     let ExportTarget { mut job, cluster, data_dir } = target;
     let content = match data_dir {
         Some(directory) => {
-            let service = open_solve(&directory).await?;
-            // A local solve that restarts its search continues as a new job.
-            if job == LOCAL_SOLVE_JOB_ID
-                && let Some(latest) = service.list_jobs().await?.jobs.pop()
-            {
-                job = latest.job_id;
-            }
+            let service = open_local_job(&directory, &mut job).await?;
             create_export(export, &service, &job).await?
         }
         None => {
@@ -53,6 +49,31 @@ pub async fn run_command(command: ExportCommand, output: Output) -> CommandResul
     write_file(&path, &content)?;
     let result = json!({ "job_id": job, "output": path.to_string_lossy() });
     output.print_result(&result, &format!("Wrote {}", path.display()))
+}
+
+async fn print_log(mut target: ExportTarget, output: Output) -> CommandResult {
+    let log = match target.data_dir {
+        Some(directory) => {
+            open_local_job(&directory, &mut target.job).await?.get_log(&target.job).await?
+        }
+        None => {
+            create_client(&target.cluster.expect("clap requires one of the two"))?
+                .get_log(&target.job)
+                .await?
+        }
+    };
+    output.print_result(&log, &describe_log(&log))
+}
+
+/// A local solve that restarts its search continues as a new job, so this updates `job_id`.
+async fn open_local_job(directory: &Path, job_id: &mut String) -> Result<Service, ApiError> {
+    let service = open_solve(directory).await?;
+    if job_id == LOCAL_SOLVE_JOB_ID
+        && let Some(latest) = service.list_jobs().await?.jobs.pop()
+    {
+        *job_id = latest.job_id;
+    }
+    Ok(service)
 }
 
 async fn download_export(

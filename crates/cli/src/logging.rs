@@ -4,7 +4,11 @@ use std::{io::IsTerminal, sync::Mutex};
 
 use shunter_client::ApiError;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
-use tracing_subscriber::{filter::Targets, fmt::writer::BoxMakeWriter, prelude::*};
+use tracing_subscriber::{
+    filter::{LevelFilter, Targets},
+    fmt::writer::BoxMakeWriter,
+    prelude::*,
+};
 
 use crate::arguments::LogFormat;
 
@@ -20,9 +24,13 @@ pub fn install_logger(
     is_non_blocking: bool,
 ) -> Result<(), ApiError> {
     let levels = std::env::var("SHUNTER_LOG").unwrap_or_else(|_| default_levels.to_owned());
-    let filter: Targets = levels.parse().map_err(|error| {
+    let mut filter: Targets = levels.parse().map_err(|error| {
         ApiError::bad_input(format!("SHUNTER_LOG is {levels:?}: {error}; try \"debug\""))
     })?;
+    // At the level `debug`, it writes 99% of the lines.
+    if !levels.contains("openraft") {
+        filter = filter.with_target("openraft", LevelFilter::OFF);
+    }
     let mut writer = BoxMakeWriter::new(std::io::stderr);
     if is_non_blocking {
         let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_LINE_COUNT);

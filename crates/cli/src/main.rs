@@ -18,6 +18,8 @@ mod output;
 mod progress;
 mod recover;
 mod row_files;
+mod tables;
+mod tokens;
 mod up;
 mod watch;
 
@@ -65,11 +67,7 @@ fn main() -> ExitCode {
 
 fn run_process(cli: Cli, is_node: bool, output: Output) -> CommandResult {
     let is_coordinator = matches!(cli.command, Command::Coordinator(_));
-    logging::install_logger(
-        cli.log_format,
-        if is_node { "info,openraft=off" } else { "warn,openraft=off" },
-        is_coordinator,
-    )?;
+    logging::install_logger(cli.log_format, if is_node { "info" } else { "warn" }, is_coordinator)?;
     let mut builder = tokio::runtime::Builder::new_current_thread();
     if is_coordinator {
         builder = tokio::runtime::Builder::new_multi_thread();
@@ -98,8 +96,8 @@ async fn run_command(command: Command, output: Output) -> CommandResult {
             let inputs = file_commands::list_input_files(&solve.job, is_repeatable);
             file_commands::check_result_paths(&solve.result, &inputs)?;
             match cluster {
-                Some(cluster) => client_commands::solve_on_cluster(&cluster, solve, output).await,
-                None => embedded::solve_locally(solve, output).await,
+                Some(cluster) => client_commands::solve_on_cluster(&cluster, *solve, output).await,
+                None => embedded::solve_locally(*solve, output).await,
             }
         }
         Command::Cluster(command) => client_commands::run_command(command, output).await,

@@ -73,6 +73,7 @@ impl Output {
             | ErrorCode::BadFile
             | ErrorCode::TooLarge
             | ErrorCode::Unauthorized
+            | ErrorCode::Forbidden
             | ErrorCode::VersionMismatch
             | ErrorCode::UnknownJob
             | ErrorCode::Conflict => 2,
@@ -134,20 +135,24 @@ fn describe_job(job: &JobStatus) -> String {
         format_count(job.thread_count),
         100.0 * job.busy_fraction
     );
+    let is_sharing = !job.status.is_finished() && job.assigned_thread_count < job.thread_count;
     let format_positive = |count: u64| (count > 0).then(|| format_count(count));
     let rows = [
         ("Job", Some(format!("{}{label}", job.job_id))),
         ("Status", Some(status)),
         ("Waiting", job.waiting_reason.clone()),
         ("Detail", job.detail.clone()),
+        ("Advice", job.advice.clone()),
         ("Objective", Some(format_objective(job.objective))),
         ("Bound", Some(format_objective(job.bound))),
         ("Gap", Some(format_gap(job.gap))),
         ("Feasible points", job.solution_count.map(|count| count.to_string())),
         ("Nodes", Some(nodes)),
         ("Time", Some(format_duration(job.elapsed_seconds))),
+        ("Priority", (job.options.priority != 0).then(|| job.options.priority.to_string())),
         ("Workers", (job.worker_count != 1).then(|| format_count(job.worker_count))),
         ("Threads", Some(threads)),
+        ("Threads of this job", is_sharing.then(|| job.format_threads())),
         ("Start", job.start.as_ref().map(ToString::to_string)),
         ("Uncertified bounds", format_positive(job.uncertified_bound_count)),
         ("Quarantined leaves", format_positive(job.quarantined_leaf_count)),
@@ -193,22 +198,6 @@ fn describe_plan(plan: &PlanSummary) -> Vec<(&'static str, Option<String>)> {
     lines
 }
 
-pub fn describe_jobs(jobs: &[JobStatus]) -> String {
-    let header = ["JOB", "STATUS", "OBJECTIVE", "BOUND", "GAP", "TIME", "NAME"].map(String::from);
-    let rows = jobs.iter().map(|job| {
-        [
-            job.job_id.clone(),
-            job.status.to_string(),
-            format_objective(job.objective),
-            format_objective(job.bound),
-            format_gap(job.gap),
-            format_duration(job.elapsed_seconds),
-            job.name.as_ref().unwrap_or(&job.model.name).clone(),
-        ]
-    });
-    format_table([header].into_iter().chain(rows))
-}
-
 pub fn describe_cluster(cluster: &ClusterStatus) -> String {
     let replicas = cluster.replicas.iter().map(|replica| {
         let health = if replica.is_healthy { "healthy" } else { "unavailable" };
@@ -230,11 +219,14 @@ pub fn describe_cluster(cluster: &ClusterStatus) -> String {
         format_count(cluster.busy_thread_count),
     ];
     let machines = format_table([header].into_iter().chain(machines).chain([total]));
-    let running = cluster.running_job_id.as_deref().unwrap_or("none");
+    let running = match &cluster.running_job_ids[..] {
+        [] | [_] => format!("job: {}", cluster.running_job_id.as_deref().unwrap_or("none")),
+        ids => format!("jobs: {}", ids.join(", ")),
+    };
     let failures = cluster.failing_workers.iter().take(MAX_MACHINE_ROWS);
     let failures: String = failures.map(|worker| format!("{worker}\n")).collect();
     format!(
-        "{replicas}\n{machines}\n{failures}Running job: {running}. Queued: {}.",
+        "{replicas}\n{machines}\n{failures}Running {running}. Queued: {}.",
         cluster.queued_job_count
     )
 }

@@ -18,7 +18,8 @@ use crate::{
     CommandResult,
     arguments::RecoverArguments,
     file_commands::write_file,
-    output::{Output, describe_jobs, print_warnings},
+    output::{Output, print_warnings},
+    tables::describe_jobs,
 };
 
 const STALENESS_WARNING: &str = "this is one replica's disk, read without a quorum: \

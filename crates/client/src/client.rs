@@ -13,11 +13,12 @@ use shunter_transport::{ClusterConfig, Member};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    ApiError, ClusterStatus, ErrorCode, HttpTransport, JobConflict, JobHistory, JobList,
-    JobOptions, JobSolution, JobStatus, JobUpdate, JobViolations, MAX_JSON_BYTES, MAX_UPLOAD_BYTES,
-    NewReplica, REQUEST_ID_HEADER,
+    ApiError, ClusterStatus, ErrorCode, HttpTransport, JobComparison, JobConflict, JobEvents,
+    JobHistory, JobList, JobLog, JobOptions, JobSolution, JobStatus, JobUpdate, JobViolations,
+    MAX_JSON_BYTES, MAX_UPLOAD_BYTES, NewReplica, NewToken, REQUEST_ID_HEADER, Role, TokenList,
+    TokenStatus,
     failover::{LeaderRouter, build_base_url, send_request},
-    generate_request_id,
+    generate_request_id, generate_token,
     identity::{KnownJobs, attach_identity},
 };
 
@@ -125,6 +126,65 @@ impl Client {
 
     pub async fn list_jobs(&self) -> Result<JobList, ApiError> {
         self.get_json("/v1/jobs").await
+    }
+
+    /// Returns a page of the active jobs in their order, followed by the finished ones, latest first.
+    pub async fn list_job_page(
+        &self,
+        number: Option<usize>,
+        size: Option<usize>,
+    ) -> Result<JobList, ApiError> {
+        let attach_query = |request: RequestBuilder| {
+            request.query(&[("page", number.or(Some(1))), ("page_size", size)])
+        };
+        decode_reply(
+            &self.router.deliver_request(Method::GET, "/v1/jobs", attach_query).await?,
+            "/v1/jobs",
+        )
+    }
+
+    pub async fn get_events(&self, job_id: &str) -> Result<JobEvents, ApiError> {
+        self.read_job_json(job_id, "/events").await
+    }
+
+    pub async fn get_log(&self, job_id: &str) -> Result<JobLog, ApiError> {
+        self.read_job_json(job_id, "/log").await
+    }
+
+    /// Lists at most `limit` changed variables for each job.
+    pub async fn compare_jobs(
+        &self,
+        base_id: &str,
+        job_ids: &[String],
+        limit: usize,
+    ) -> Result<JobComparison, ApiError> {
+        let attach_query = |request: RequestBuilder| {
+            request.query(&[("jobs", job_ids.join(",")), ("limit", limit.to_string())])
+        };
+        decode_reply(&self.read_job(base_id, "/comparison", attach_query).await?, "/comparison")
+    }
+
+    pub async fn create_token(&self, user: String, role: Role) -> Result<TokenStatus, ApiError> {
+        let token = NewToken { user, role, token: Some(generate_token()) };
+        let attach_body = |request: RequestBuilder| request.json(&token);
+        decode_reply(
+            &self.router.deliver_request(Method::POST, "/v1/tokens", attach_body).await?,
+            "/v1/tokens",
+        )
+    }
+
+    pub async fn list_tokens(&self) -> Result<TokenList, ApiError> {
+        self.get_json("/v1/tokens").await
+    }
+
+    pub async fn revoke_token(&self, token_id: &str) -> Result<(), ApiError> {
+        if token_id.is_empty() || !token_id.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+            return Err(ApiError::bad_input(
+                "the token id is not hexadecimal; `shunter token list` shows the ids",
+            ));
+        }
+        let path = format!("/v1/tokens/{token_id}");
+        self.router.deliver_request(Method::DELETE, &path, |request| request).await.map(drop)
     }
 
     pub async fn get_solution(&self, job_id: &str) -> Result<JobSolution, ApiError> {

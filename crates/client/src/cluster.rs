@@ -75,7 +75,10 @@ pub struct ClusterStatus {
     pub busy_thread_count: usize,
     /// Open leaves that no worker holds.
     pub pool_leaf_count: usize,
+    /// The first of `running_job_ids`.
     pub running_job_id: Option<String>,
+    #[serde(default)]
+    pub running_job_ids: Vec<String>,
     pub queued_job_count: usize,
     pub machines: Vec<MachineStatus>,
     /// The losses that this leader saw in the last hour, latest first.

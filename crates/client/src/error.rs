@@ -16,6 +16,8 @@ pub enum ErrorCode {
     TooLarge,
     /// The token is missing or wrong.
     Unauthorized,
+    /// The token's role or user may not do this.
+    Forbidden,
     /// The two sides use different format versions.
     VersionMismatch,
     UnknownJob,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use shunter_tree::ThreadSeconds;
 use utoipa::ToSchema;
 
-use crate::{ApiError, LevelStatus, PlanSummary};
+use crate::{ApiError, LevelStatus, PlanSummary, format_count};
 
 /// The options of a new job.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -51,6 +51,12 @@ pub struct JobOptions {
     /// The job uses at most this many threads, and leaves the other workers to later jobs.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_threads: Option<u32>,
+    /// Stop when the gap has not shrunk by a hundredth in this many seconds of running time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stall_time: Option<f64>,
+    /// Stay queued until this job has ended, and only then read the solution of `start_job`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub after: Option<String>,
 }
 
 /// A change to a job. An omitted field keeps its value.
@@ -75,6 +81,10 @@ pub struct JobUpdate {
     pub max_threads: Option<u32>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub remove_max_threads: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stall_time: Option<f64>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub remove_stall_time: bool,
 }
 
 impl JobUpdate {
@@ -268,6 +278,14 @@ pub struct JobStatus {
     pub assigned_worker_count: usize,
     #[serde(default)]
     pub assigned_thread_count: usize,
+    /// The running time since the gap last shrank by a hundredth. `null` without an objective.
+    pub stalled_seconds: Option<f64>,
+    /// Says that a running job has stopped gaining, or has more threads than it can use.
+    pub advice: Option<String>,
+    /// The user who submitted the job.
+    pub owner: Option<String>,
+    /// The job that a submit with `replace` has put in the place of this one.
+    pub replaced_by: Option<String>,
     /// Thread time in tree search over all connected thread time.
     pub busy_fraction: f64,
     pub thread_seconds: ThreadSeconds,
@@ -290,10 +308,33 @@ pub struct JobStatus {
     pub revision: String,
 }
 
-/// All jobs, oldest first.
+impl JobStatus {
+    /// Returns the threads that the job has now, and its limit.
+    pub fn format_threads(&self) -> String {
+        let count = format_count(self.assigned_thread_count);
+        match self.options.max_threads {
+            _ if self.status.is_finished() => "-".to_owned(),
+            Some(limit) => format!("{count} (limit {})", format_count(limit)),
+            None => count,
+        }
+    }
+}
+
+/// All jobs, oldest first, or one page of them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct JobList {
     pub jobs: Vec<JobStatus>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub page: Option<PagePosition>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PagePosition {
+    /// From 1.
+    pub number: usize,
+    pub page_count: usize,
+    /// On all pages.
+    pub job_count: usize,
 }
 
 /// The best solution of a job, and the status at the same instant.

@@ -9,7 +9,9 @@
 mod client;
 mod cluster;
 mod commit_marks;
+mod comparison;
 mod error;
+mod events;
 mod failover;
 mod format;
 mod identity;
@@ -17,22 +19,27 @@ mod job;
 mod levels;
 mod plan;
 mod timeouts;
+mod tokens;
 
 pub use client::{Client, Upload};
 pub use cluster::{
     ClusterStatus, FailingWorker, MachineStatus, NewReplica, ReplicaStatus, WorkerLoss,
 };
+pub use comparison::{ChangedVariable, ComparedJob, JobComparison, Verdict};
 pub use error::{ApiError, ErrorCode, format_error_chain};
+pub use events::{EventAction, JobEvent, JobEvents, JobLog, LogLine};
 pub use failover::{HttpTransport, build_base_url};
 pub use format::{format_count, format_duration, format_gap, format_objective};
 pub use identity::format_job_identity;
 pub use job::{
     EarlierResult, JobHistory, JobList, JobOptions, JobSolution, JobState, JobStatus, JobUpdate,
-    ModelSummary, Outage, ProgressPoint, StartMatch, StartOutcome, StartReport, UtilizationPoint,
+    ModelSummary, Outage, PagePosition, ProgressPoint, StartMatch, StartOutcome, StartReport,
+    UtilizationPoint,
 };
 pub use levels::LevelStatus;
 pub use plan::{JobConflict, JobViolations, PlanSummary, ViolatedRow};
 pub use timeouts::{BODY_STALL_TIMEOUT, MAX_POLL_TIMEOUT, MAX_SHORT_BODY_BYTES, send_with_timeout};
+pub use tokens::{NewToken, Role, TokenList, TokenStatus, USER_TOKEN_PREFIX, generate_token};
 
 /// The limit on the body of a submit: over ten times the MPS file of a full-size weekly model.
 pub const MAX_UPLOAD_BYTES: usize = 2 << 30;

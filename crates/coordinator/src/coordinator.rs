@@ -13,8 +13,7 @@ use rustc_hash::FxHashMap;
 use shunter_ledger::{
     Action, BlobHash, Command, JobClock, JobId, Ledger, LedgerError, Reply, RunId,
 };
-use shunter_model::{DecodeError, Problem};
-use shunter_reformulate::Penalties;
+use shunter_model::DecodeError;
 use shunter_replication::{Replica, ReplicaError, ReplicaOptions};
 use shunter_scheduler::{ClusterSummary, SchedulerConfig};
 use tokio::{
@@ -25,7 +24,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     LedgerMachine, LedgerReplica, MarkKey, audit_archives, blob_cells::BlobCells, cluster_version,
-    connections, lost_blobs, served_blobs::ServedBlobs, term,
+    connections, lost_blobs, problem_cache::ProblemCache, served_blobs::ServedBlobs, term,
 };
 
 /// The model, the presolved model, a solution base and a starting solution.
@@ -93,8 +92,7 @@ pub(crate) struct Shared {
     /// The scheduler's latest reading for each running job, and its time.
     /// A clock that is paused has no time.
     pub job_clocks: Mutex<BTreeMap<JobId, (JobClock, Option<Instant>)>>,
-    /// The original problem that solutions were last verified against.
-    pub problem: Mutex<Option<(BlobHash, (Problem, Penalties))>>,
+    pub problems: ProblemCache,
     pub served_blobs: ServedBlobs,
     solution_locks: Mutex<FxHashMap<JobId, Weak<RwLock<()>>>>,
     /// Thousands of workers ask for the same blob at once.
@@ -133,7 +131,7 @@ impl Coordinator {
             term: watch::Sender::new(None),
             summary: Mutex::default(),
             job_clocks: Mutex::default(),
-            problem: Mutex::default(),
+            problems: ProblemCache::default(),
             served_blobs: ServedBlobs::default(),
             solution_locks: Mutex::default(),
             blobs: BlobCells::default(),
@@ -224,7 +222,7 @@ impl Coordinator {
     pub fn clear_caches(&self) {
         self.shared.blobs.clear_cells();
         self.shared.served_blobs.clear_blobs();
-        *self.shared.problem.lock() = None;
+        self.shared.problems.clear_entries();
     }
 
     /// Returns the leader's recent view of its workers. It is empty on a follower.

@@ -15,6 +15,7 @@ mod connections;
 mod coordinator;
 mod lost_blobs;
 mod machine;
+mod problem_cache;
 mod served_blobs;
 mod solutions;
 mod term;

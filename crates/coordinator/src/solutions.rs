@@ -3,12 +3,8 @@
 use bytes::Bytes;
 use shunter_acceptance::{accept_solution, select_objective};
 use shunter_ledger::{Action, BlobHash, Incumbent, JobId, Ledger, LedgerError, Reply, RunId};
-use shunter_model::{
-    Array, DecodeError, Problem, Violation, decode_solution, encode_solution,
-    encode_solution_difference,
-};
+use shunter_model::{Violation, decode_solution, encode_solution, encode_solution_difference};
 use shunter_protocol::decode_incumbent;
-use shunter_reformulate::Penalties;
 use shunter_transport::run_blocking;
 use shunter_tree::is_bound_undercut;
 
@@ -151,27 +147,6 @@ impl Coordinator {
         let Ok(values) = decode_solution(&values, column_count) else { return Ok(false) };
         let outcome = self.commit_values(job_id, Some(objective), values).await?;
         Ok(matches!(outcome, SolutionOutcome::Improved { .. } | SolutionOutcome::NotBetter))
-    }
-
-    pub(crate) async fn load_problem(
-        &self,
-        hash: BlobHash,
-    ) -> Result<(Problem, Penalties), CoordinatorError> {
-        if let Some((_, problem)) =
-            self.shared.problem.lock().as_ref().filter(|(cached, _)| *cached == hash)
-        {
-            return Ok(problem.clone());
-        }
-        let blob = Array::from_owner(self.get_blob(hash).await?);
-        let decode = move || {
-            Ok::<_, DecodeError>((
-                Problem::decode_blob(blob.clone())?,
-                Penalties::decode_blob(blob)?,
-            ))
-        };
-        let problem = run_blocking(decode).await?;
-        *self.shared.problem.lock() = Some((hash, problem.clone()));
-        Ok(problem)
     }
 
     /// Returns a stored base, and a small difference from it to `values`.

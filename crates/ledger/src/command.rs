@@ -5,8 +5,9 @@ use shunter_policy::TaskKind;
 use shunter_tree::{LeafId, ObjectiveLattice, Refinement, Statistics};
 
 use crate::{
-    AuditArchive, BlobHash, ConversionVerdict, Incumbent, JobId, JobStatus, LevelSwitch, Operation,
-    Outage, Request, Rollback, RootPart, RunId, StartOutcome, WorkerId,
+    AuditArchive, BlobHash, CheckedStart, ConversionVerdict, Incumbent, JobId, JobStatus,
+    LevelSwitch, LogLine, Operation, Outage, Request, Rollback, RootPart, RunId, StartOutcome,
+    WorkerId,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,6 +84,9 @@ pub enum Action {
     CommitGuidedSolution(JobId, Incumbent),
     /// Runs a queued job beside the first one.
     StartJob(JobId),
+    /// Ends the wait of a job for its predecessor, and gives it the present solution of its start source.
+    ReleaseJob(JobId, Option<Box<CheckedStart>>),
+    AppendLog(JobId, Vec<LogLine>),
 }
 
 /// New limits for a job.
@@ -98,6 +102,8 @@ pub struct JobChange {
     pub priority: Option<i32>,
     #[serde(default)]
     pub max_thread_count: LimitChange<u32>,
+    #[serde(default)]
+    pub stall_limit_seconds: LimitChange<f64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -208,6 +214,18 @@ pub enum LedgerError {
         "this operation needs cluster version {required}, and the cluster has {current}; upgrade all coordinators"
     )]
     ClusterVersionTooLow { required: u32, current: u32 },
+    #[error(
+        "the API token is unknown or revoked; an admin creates one with `shunter token create`"
+    )]
+    InvalidToken,
+    #[error("the role of the API token does not allow this operation")]
+    InsufficientRole,
+    #[error("job {job} was not submitted by {user}; only its owner or an admin can change it")]
+    NotOwner { job: JobId, user: String },
+    #[error("this token has been created before; use a new random one")]
+    TokenExists,
+    #[error("the cluster has reached its limit of {0} tokens")]
+    TooManyTokens(usize),
     /// The leader's refusal of a request. `code` is opaque to the ledger.
     #[error("{message}")]
     Refused { code: String, message: String },
@@ -229,6 +247,7 @@ impl Command {
             Action::ArchiveAudit { archive, .. } => vec![archive.blob],
             Action::CommitGuidedSolution(_, solution) => solution.list_blobs(),
             Action::SwitchLevel(_, switch) => switch.list_blobs(),
+            Action::ReleaseJob(_, Some(start)) => start.list_blobs(),
             Action::ReplicateBlob(hash) => vec![*hash],
             _ => Vec::new(),
         }

@@ -9,7 +9,7 @@ use shunter_tree::{Cutoff, CutoffRule, LeafId, Refinement, Subtree, SubtreeNode}
 use crate::{
     AuditLog, BlobHash, Conflict, History, HistoryPoint, Incumbent, JobChange, JobClock, JobId,
     JobRecord, JobSpec, JobStatus, LedgerError, LimitChange, OpenTree, Preparation,
-    RefinementBatch, RefinementOutcome, Reply, RootState, WorkerId,
+    RefinementBatch, RefinementOutcome, Reply, RootState, SolverLog, WorkerId,
 };
 
 /// Without a new incumbent, the history gets at most one point in this interval.
@@ -22,6 +22,8 @@ const PREFETCH_COUNT: usize = 64;
 pub struct Job {
     pub record: JobRecord,
     pub history: History,
+    #[serde(default)]
+    pub log: SolverLog,
     /// `None` before presolve, and once nothing is left to resume.
     pub tree: Option<OpenTree>,
     /// A subset of the open leaves.
@@ -48,6 +50,7 @@ impl Job {
         Self {
             record,
             history: History::default(),
+            log: SolverLog::default(),
             tree: None,
             quarantined_leaves: BTreeSet::new(),
             audit_log: AuditLog::default(),
@@ -142,6 +145,7 @@ impl Job {
         change.time_limit_seconds.update_limit(&mut options.time_limit_seconds);
         change.deadline_unix_ms.update_limit(&mut options.deadline_unix_ms);
         change.max_thread_count.update_limit(&mut options.max_thread_count);
+        change.stall_limit_seconds.update_limit(&mut options.stall_limit_seconds);
         options.priority = change.priority.unwrap_or(options.priority);
         Ok(())
     }
@@ -354,6 +358,7 @@ impl Job {
         if self.record.solution_count == u128::MAX {
             return self.fail_job("the solution count exceeds 2^128 - 2".into(), unix_ms);
         }
+        self.record.record_gain();
         match self.settle_level(self.find_final_status(unix_ms), unix_ms) {
             Some(JobStatus::Failed) => {
                 let count = self.quarantined_leaves.len();
@@ -413,6 +418,7 @@ impl Job {
     pub(crate) fn is_out_of_time(&self, unix_ms: u64) -> bool {
         let limit = self.record.spec.options.time_limit_seconds;
         self.is_past_deadline(unix_ms)
+            || self.record.is_past_stall_limit()
             || limit.is_some_and(|limit| self.record.running_seconds >= limit)
     }
 

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, BlobHash, ChangeKind, CheckedStart, Command, CommitLog, Job, JobChange, JobId,
-    JobRecord, JobStatus, LedgerError, Levels, NewJob, Operation, Reply, Request, RunId,
-    request_log::RequestLog,
+    Action, BlobHash, ChangeKind, CheckedStart, Command, CommitLog, Job, JobChange, JobEvent,
+    JobId, JobRecord, JobRelations, JobStatus, LedgerError, Levels, NewJob, Operation, Reply,
+    Request, RunId, Tokens, events::EventLog, request_log::RequestLog,
 };
 
 /// The replicated state.
@@ -21,7 +21,11 @@ pub struct Ledger {
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) concurrent_ids: BTreeSet<JobId>,
     jobs_by_request_id: BTreeMap<String, JobId>,
-    submitted_count: u64,
+    pub(crate) submitted_count: u64,
+    #[serde(default)]
+    pub tokens: Tokens,
+    #[serde(default)]
+    pub(crate) events: EventLog,
     #[serde(default)]
     pub commits: CommitLog,
     pub(crate) requests: RequestLog,
@@ -130,6 +134,10 @@ impl Ledger {
             }
             Action::RaiseBound(id, bound) => self.get_running_job_mut(id)?.root.commit_bound(bound),
             Action::Tick => {}
+            Action::ReleaseJob(id, start) => {
+                self.get_job_mut(id, JobStatus::is_active)?.release_job(start, unix_ms)
+            }
+            Action::AppendLog(id, lines) => self.get_job_mut(id, |_| true)?.log.append_lines(lines),
             Action::StartJob(id) => self.start_job(id)?,
             Action::BeginTerm(term_id) => self.commits.begin_term(term_id),
             Action::RecordRollback(rollback) => self.commits.rollback = Some(rollback),
@@ -157,15 +165,38 @@ impl Ledger {
     }
 
     fn apply_request(&mut self, request: Request, unix_ms: u64) -> Result<Reply, LedgerError> {
-        let Request { key, operation } = request;
+        let Request { key, operation, author } = request;
         if let Some(result) = key.and_then(|key| self.requests.find_result(key)) {
             return result;
         }
-        let result = match operation {
-            Operation::Submit(job) if self.is_replacement_outdated(&job) => {
-                return Ok(Reply::Ignored);
+        let user = author.map(|author| self.authorize_operation(author, &operation)).transpose();
+        if user.is_ok()
+            && matches!(&operation, Operation::Submit(job) if self.is_replacement_outdated(job))
+        {
+            return Ok(Reply::Ignored);
+        }
+        let result = user.and_then(|user| {
+            let events = self.predict_events(&operation);
+            let reply = self.apply_operation(operation, user.clone(), unix_ms)?;
+            for ((id, kind), user) in events.into_iter().zip(user.into_iter().cycle()) {
+                self.events.record_event(id, JobEvent { unix_ms, user, kind });
             }
-            Operation::Submit(job) => self.submit_job(job, unix_ms).map(Reply::Submitted),
+            Ok(reply)
+        });
+        if let Some(key) = key {
+            self.requests.record_result(key, result.clone(), unix_ms);
+        }
+        result
+    }
+
+    fn apply_operation(
+        &mut self,
+        operation: Operation,
+        user: Option<String>,
+        unix_ms: u64,
+    ) -> Result<Reply, LedgerError> {
+        match operation {
+            Operation::Submit(job) => self.submit_job(job, user, unix_ms).map(Reply::Submitted),
             Operation::Change { job, .. } | Operation::Resubmit { job, .. }
                 if self.get_job(job).is_ok_and(|job| job.record.conversion.is_some()) =>
             {
@@ -187,15 +218,18 @@ impl Ledger {
                 }
                 Reply::Submitted(id)
             }),
-        };
-        if let Some(key) = key {
-            self.requests.record_result(key, result.clone(), unix_ms);
+            Operation::CreateToken { hash, user, role } => {
+                self.tokens.create_token(hash, user, role, unix_ms).map(|()| Reply::Done)
+            }
+            Operation::RevokeToken(hash) => {
+                self.tokens.revoke_token(hash, unix_ms);
+                Ok(Reply::Done)
+            }
         }
-        result
     }
 
     /// A submit with the request id of a retired job is no repetition. It creates the successor.
-    fn find_repeated_job(&self, request_id: &str) -> Option<&Job> {
+    pub(crate) fn find_repeated_job(&self, request_id: &str) -> Option<&Job> {
         self.find_job_by_request_id(request_id).filter(|job| job.record.get_retirement().is_none())
     }
 
@@ -207,9 +241,22 @@ impl Ledger {
             })
     }
 
-    fn submit_job(&mut self, job: NewJob, unix_ms: u64) -> Result<JobId, LedgerError> {
+    fn submit_job(
+        &mut self,
+        job: NewJob,
+        owner: Option<String>,
+        unix_ms: u64,
+    ) -> Result<JobId, LedgerError> {
         let NewJob {
-            spec, tolerances, submission_hash, starts, replaced_job, level_bounds, ..
+            spec,
+            tolerances,
+            submission_hash,
+            starts,
+            replaced_job,
+            level_bounds,
+            predecessor,
+            start_source,
+            ..
         } = job;
         if let Some(job) = self.find_repeated_job(&spec.request_id) {
             return job.match_submission(&spec, submission_hash);
@@ -217,12 +264,15 @@ impl Ledger {
         let replaced_index = replaced_job.and_then(|id| self.find_queue_index(id));
         if let Some(replaced_job) = replaced_job {
             self.cancel_job(replaced_job, unix_ms)?;
+            self.get_job_mut(replaced_job, |_| true)?.record.relations.replaced_by =
+                Some(JobId(self.submitted_count + 1));
         }
         self.submitted_count += 1;
         let id = JobId(self.submitted_count);
         self.jobs_by_request_id.insert(spec.request_id.clone(), id);
         let mut job = Job::new(JobRecord::new(id, spec, tolerances, unix_ms));
         job.submission_hash = submission_hash;
+        job.record.relations = JobRelations { owner, replaced_by: None, predecessor, start_source };
         job.record.levels = Levels::new(job.record.spec.model, level_bounds);
         starts.into_iter().for_each(|start| job.add_checked_start(start, unix_ms));
         self.jobs.insert(id, job);
@@ -300,6 +350,7 @@ impl Ledger {
         job.change_options(change)?;
         job.quarantined_leaves.clear();
         job.record.quarantined_leaf_count = 0;
+        (job.record.relations.replaced_by, job.record.last_gain) = (None, None);
         (job.record.status, job.record.finished_unix_ms) = (JobStatus::Queued, None);
         (job.record.message, job.record.conflict_rows) = (None, Vec::new());
         self.enqueue_job(id);

@@ -315,6 +315,7 @@ impl Job {
     /// Takes the fields that belong to the whole job. Every other field belongs to one level.
     fn take_shared_state(&mut self, source: &mut Job) {
         swap(&mut self.history, &mut source.history);
+        swap(&mut self.log, &mut source.log);
         swap(&mut self.suspended_levels, &mut source.suspended_levels);
         self.connected_thread_seconds = source.connected_thread_seconds;
         self.submission_hash = source.submission_hash;
@@ -322,6 +323,7 @@ impl Job {
         swap(&mut record.starts, &mut source.starts);
         record.spec.clone_from(&source.spec);
         (record.status, record.epoch) = (source.status, source.epoch);
+        (record.relations, record.last_gain) = (source.relations.clone(), source.last_gain);
         (record.statistics, record.running_seconds) = (source.statistics, source.running_seconds);
         record.last_improvement_unix_ms = source.last_improvement_unix_ms;
         record.finished_unix_ms = source.finished_unix_ms;

@@ -12,11 +12,13 @@
 //! - With several objective levels, all this holds for each level (see `levels`).
 //! - Only the ledger ends a job. The first job of the queue runs, and so does each that the leader starts.
 
+mod access;
 mod audit_log;
 mod cluster_version;
 mod command;
 mod commit_log;
 mod conversion;
+mod events;
 mod history;
 mod ids;
 mod job;
@@ -28,8 +30,11 @@ mod record;
 mod request;
 mod request_log;
 mod root_state;
+mod solver_log;
+mod stall;
 mod starts;
 
+pub use access::{Author, CLUSTER_USER, Role, Token, Tokens};
 pub use audit_log::{AuditArchive, AuditLog};
 pub use command::{
     Action, Command, Conflict, JobChange, JobClock, LedgerError, LimitChange, Preparation,
@@ -37,13 +42,18 @@ pub use command::{
 };
 pub use commit_log::{CommitId, CommitLog, Rollback};
 pub use conversion::{Conversion, ConversionVerdict, Retirement};
+pub use events::{EventKind, JobEvent};
 pub use history::{History, HistoryPoint, Outage};
 pub use ids::{BlobHash, JobId, RunId, WorkerId};
 pub use job::Job;
 pub use ledger::Ledger;
 pub use levels::{Level, LevelSetup, LevelSwitch, Levels};
 pub use open_tree::OpenTree;
-pub use record::{Incumbent, JobOptions, JobRecord, JobSpec, JobStatus, Start, StartOutcome};
+pub use record::{
+    Incumbent, JobOptions, JobRecord, JobRelations, JobSpec, JobStatus, Start, StartOutcome,
+    StartSource,
+};
 pub use request::{ChangeKind, NewJob, Operation, Request, RequestKey};
 pub use root_state::{ConfirmedBound, RootPart, RootState};
+pub use solver_log::{FIRST_LINE_COUNT, LogLine, SolverLog};
 pub use starts::CheckedStart;

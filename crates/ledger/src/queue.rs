@@ -7,7 +7,9 @@ use crate::{Job, JobId, JobRecord, JobStatus, Ledger, LedgerError};
 impl JobRecord {
     /// Returns whether the job is queued, and waits only for a worker.
     pub fn is_ready(&self) -> bool {
-        self.status == JobStatus::Queued && !self.is_unchecked()
+        self.status == JobStatus::Queued
+            && !self.is_unchecked()
+            && self.relations.predecessor.is_none()
     }
 
     pub fn is_running(&self) -> bool {
@@ -134,7 +136,11 @@ impl Ledger {
             }
         }
         if !ended_ids.is_empty() {
+            let has_first_ended = self.queue.front().is_some_and(|id| ended_ids.contains(id));
             self.queue.retain(|id| !ended_ids.contains(id));
+            if has_first_ended {
+                self.advance_queue(unix_ms);
+            }
         }
     }
 }

@@ -22,6 +22,8 @@ pub struct JobOptions {
     pub priority: i32,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_thread_count: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stall_limit_seconds: Option<f64>,
 }
 
 /// What a client submits.
@@ -90,6 +92,26 @@ pub struct Start {
     pub message: String,
 }
 
+/// The user and the other jobs that a job depends on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct JobRelations {
+    pub owner: Option<String>,
+    pub replaced_by: Option<JobId>,
+    /// The job stays queued until [`crate::Action::ReleaseJob`], which follows the end of this one.
+    pub predecessor: Option<JobId>,
+    pub start_source: Option<StartSource>,
+}
+
+/// The job whose solution the leader reads again before [`crate::Action::ReleaseJob`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StartSource {
+    pub job: JobId,
+    /// Of the solution that the submit has read.
+    pub objective: Option<f64>,
+}
+
 /// A job without its tree and history: cheap to clone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -121,6 +143,10 @@ pub struct JobRecord {
     pub finished_unix_ms: Option<u64>,
     pub tolerances: Tolerances,
     pub conversion: Option<Conversion>,
+    #[serde(default)]
+    pub relations: JobRelations,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_gain: Option<crate::stall::Gain>,
 }
 
 impl JobRecord {
@@ -149,6 +175,8 @@ impl JobRecord {
             finished_unix_ms: None,
             tolerances,
             conversion: None,
+            relations: JobRelations::default(),
+            last_gain: None,
         }
     }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use shunter_tree::Tolerances;
 
-use crate::{BlobHash, CheckedStart, JobChange, JobId, JobSpec, LedgerError, Reply};
+use crate::{Author, BlobHash, CheckedStart, JobChange, JobId, JobSpec, LedgerError, Reply, Role};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -11,6 +11,9 @@ pub struct Request {
     /// Of the requests with one key, only the first is applied, and the others get its result.
     pub key: Option<RequestKey>,
     pub operation: Operation,
+    /// Without one, the request is not authorized by the ledger, and has no event.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub author: Option<Author>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,6 +48,12 @@ pub enum Operation {
         job: JobId,
         start: CheckedStart,
     },
+    CreateToken {
+        hash: BlobHash,
+        user: String,
+        role: Role,
+    },
+    RevokeToken(BlobHash),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +72,11 @@ pub struct NewJob {
     /// The [`crate::Level::trivial_bound`] of each objective level, if there are several.
     #[serde(default)]
     pub level_bounds: Vec<f64>,
+    /// See [`crate::JobRelations`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub predecessor: Option<JobId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub start_source: Option<crate::StartSource>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +100,8 @@ impl NewJob {
             replaced_job: None,
             replaced_objective: None,
             level_bounds: Vec::new(),
+            predecessor: None,
+            start_source: None,
         }
     }
 }
@@ -103,13 +119,17 @@ impl Operation {
             }
             Self::Change { start, .. } => start.iter().flat_map(CheckedStart::list_blobs).collect(),
             Self::Resubmit { start, .. } => start.list_blobs(),
-            Self::Cancel(_) | Self::Delete(_) | Self::RecordResult(_) => Vec::new(),
+            Self::Cancel(_)
+            | Self::Delete(_)
+            | Self::RecordResult(_)
+            | Self::CreateToken { .. }
+            | Self::RevokeToken(_) => Vec::new(),
         }
     }
 }
 
 impl From<Operation> for crate::Action {
     fn from(operation: Operation) -> Self {
-        Self::Request(Box::new(Request { key: None, operation }))
+        Self::Request(Box::new(Request { key: None, operation, author: None }))
     }
 }

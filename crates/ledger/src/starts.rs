@@ -63,6 +63,13 @@ impl Job {
         starts.push(start);
     }
 
+    pub(crate) fn release_job(&mut self, start: Option<Box<CheckedStart>>, unix_ms: u64) {
+        self.record.relations.predecessor = None;
+        if let Some(start) = self.record.relations.start_source.take().and(start) {
+            self.add_checked_start(*start, unix_ms);
+        }
+    }
+
     fn commit_start_solution(&mut self, start: &mut Start, solution: Incumbent, unix_ms: u64) {
         let (objective, record) = (solution.objective, &self.record);
         let is_worse = record.get_objective().is_some_and(|incumbent| incumbent < objective);

@@ -20,6 +20,9 @@ pub enum ToCoordinator {
         run_id: RunId,
         objective: f64,
         values: Option<Bytes>,
+        /// What found it, for the log.
+        #[serde(default)]
+        method: String,
     },
     /// Opaque to the coordinator, which relays them to the other workers.
     Hints(RunId, Bytes),
@@ -55,6 +58,8 @@ pub enum ToCoordinator {
     /// Answers [`crate::ToWorker::LeaveJob`] once every checkpoint is acknowledged. After a timeout the
     /// answer is [`Self::Goodbye`], so that no late acknowledgement reaches the worker's next search.
     JobLeft,
+    /// A line of the job's log, and the objective or bound that follows it.
+    Log(RunId, String, Option<f64>),
 }
 
 /// A checkpoint, and the changes in what the worker holds that come with it.

@@ -255,6 +255,10 @@ impl RelaxSource {
             (root.get_round_count(), root.get_bound().get_value(), root.lp.cuts.len());
         let thread_count = root.get_solver().get_executor().get_thread_count();
         let progress = root.get_solver().get_progress();
+        self.job.log.add_line(
+            format!("first-order root: round {round}, {cut_count} cuts, bound"),
+            Some(bound),
+        );
         tracing::debug!(
             round,
             thread_count,

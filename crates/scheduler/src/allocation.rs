@@ -1,4 +1,4 @@
-//! Divides whole workers among jobs. It is a pure function, and its result is a fixed point of it.
+//! Divides whole workers among jobs. It is a pure function.
 //!
 //! Each job makes several claims, and all claims have one order. A claim keeps the workers that its job
 //! has, then takes free ones, then those of the last claims. See `journal/several-jobs.md`.
@@ -147,3 +147,6 @@ fn find_holders(claims: &[Claim], members: &[Vec<usize>], workers: &[WorkerSuppl
     }
     holders
 }
+
+#[cfg(test)]
+mod tests;

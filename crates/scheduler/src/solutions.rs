@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shunter_ledger::RunId;
 use shunter_protocol::ToWorker;
+use shunter_tree::is_bound_undercut;
 
 use crate::{ConnectionId, Output, members::Members, outbox::Outbox};
 
@@ -15,8 +16,9 @@ const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 /// A burst of improvements is coalesced, so that broadcasts take a bounded share of the leader.
 const BROADCAST_INTERVAL_PER_WORKER: Duration = Duration::from_micros(25);
 
-#[derive(Clone, Copy)]
 struct Offer {
+    /// The method and the worker that found it.
+    source: String,
     connection: ConnectionId,
     run_id: RunId,
     objective: f64,
@@ -41,7 +43,7 @@ impl SolutionIntake {
     pub fn handle_offer(
         &mut self,
         (connection, run_id, objective): (ConnectionId, RunId, f64),
-        values: Option<Bytes>,
+        values: Option<(Bytes, String)>,
         now: Duration,
         outbox: &mut Outbox,
     ) {
@@ -53,13 +55,21 @@ impl SolutionIntake {
         let is_covered =
             |(requested, expiry): (f64, Duration)| requested <= objective && now < expiry;
         match values {
-            Some(values) => self.waiting = Some((Offer { connection, run_id, objective }, values)),
+            Some((values, source)) => {
+                self.waiting = Some((Offer { source, connection, run_id, objective }, values))
+            }
             None if self.requested.is_some_and(is_covered) => {}
             None => {
                 self.requested = Some((objective, now + FETCH_TIMEOUT));
                 outbox.send_message(connection, ToWorker::RequestSolution);
             }
         }
+    }
+
+    /// Returns the source and the objective of the offer that has just become the incumbent.
+    pub fn find_committed_offer(&self) -> Option<(&str, f64)> {
+        let (offer, objective) = self.committing.as_ref().zip(self.committed_objective)?;
+        (!is_bound_undercut(offer.objective, objective)).then_some((&offer.source, objective))
     }
 
     /// The finder hears first, because its checkpoints wait for this commit.
@@ -81,8 +91,8 @@ impl SolutionIntake {
         if self.committing.is_none()
             && let Some((offer, values)) = self.waiting.take()
         {
-            self.committing = Some(offer);
             outbox.push_output(Output::CommitSolution(offer.run_id, offer.objective, values));
+            self.committing = Some(offer);
         }
         if let Some(objective) = self.committed_objective
             && self.poll_timeout().is_some_and(|timeout| now >= timeout)

@@ -73,6 +73,8 @@ pub struct LiveJob {
     pub phase: Phase,
     pub worker_count: usize,
     pub thread_count: u64,
+    /// The threads that have recently gained something, once that is measured.
+    pub useful_thread_count: Option<u64>,
     pub waiting_reason: Option<String>,
     pub elapsed_seconds: f64,
     /// Bundles of leaves that wait for a worker.

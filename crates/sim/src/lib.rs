@@ -15,6 +15,7 @@ mod faults;
 mod groups_scenario;
 mod history_scenario;
 mod instance;
+mod jobs_workload;
 mod ledger_checker;
 mod log_workload;
 mod network;
@@ -38,6 +39,8 @@ pub enum Scenario {
     History,
     /// Up to three groups of workers that exchange task messages while their heads fail.
     Groups,
+    /// As `solve`, with up to nine jobs whose priorities and thread limits keep changing.
+    Jobs,
 }
 
 pub fn run_simulation(scenario: Scenario, seed: u64) -> Outcome {
@@ -45,6 +48,7 @@ pub fn run_simulation(scenario: Scenario, seed: u64) -> Outcome {
         Scenario::Log => scenario::run_scenario::<log_workload::LogWorkload>(seed),
         Scenario::Solve => scenario::run_scenario::<solve_workload::SolveWorkload>(seed),
         Scenario::Groups => groups_scenario::run_scenario(seed),
+        Scenario::Jobs => scenario::run_scenario::<jobs_workload::JobsWorkload>(seed),
         Scenario::History => history_scenario::run_scenario(seed),
     }
 }

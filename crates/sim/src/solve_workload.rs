@@ -3,6 +3,7 @@
 //! The clients run on every replica, so a cut-off leader keeps getting requests.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -77,7 +78,7 @@ struct History {
 
 #[derive(Clone)]
 pub struct SolveWorkload {
-    context: Context,
+    pub context: Context,
     cluster: Cluster,
     jobs: Arc<[PlannedJob]>,
     scheduler_config: SchedulerConfig,
@@ -85,10 +86,16 @@ pub struct SolveWorkload {
     /// If present, the broken worker searches, but gets bounds wrong.
     bound_fault: Option<BoundFault>,
     history: Arc<Mutex<History>>,
+    start_operator: fn(&Self, Coordinator),
 }
 
-impl Workload for SolveWorkload {
-    fn new(cluster: Cluster) -> Self {
+impl SolveWorkload {
+    /// `start_operator` starts a further client on each boot of a coordinator.
+    pub fn with_jobs(
+        cluster: Cluster,
+        job_counts: Range<u64>,
+        start_operator: fn(&Self, Coordinator),
+    ) -> Self {
         let (context, mut history) = (cluster.context.clone(), History::default());
         let plan_job = |index| {
             let (request_id, instance) = (format!("request-{index}"), Instance::draw(&context));
@@ -98,7 +105,7 @@ impl Workload for SolveWorkload {
             history.checker.expect_job(request_id.clone(), instance.clone(), options);
             PlannedJob { request_id, instance, options }
         };
-        let jobs = (0..context.draw_number(1..4)).map(plan_job).collect();
+        let jobs = (0..context.draw_number(job_counts)).map(plan_job).collect();
         let mut scheduler_config = SchedulerConfig {
             ramp_up: if context.draw_bool(0.3) { RampUp::Racing } else { RampUp::Automatic },
             ..SchedulerConfig::default()
@@ -121,8 +128,19 @@ impl Workload for SolveWorkload {
             scheduler_config,
             has_broken_worker,
             bound_fault,
+            start_operator,
             history: Arc::new(Mutex::new(history)),
         }
+    }
+
+    pub fn is_finishing(&self) -> bool {
+        self.history.lock().is_finishing
+    }
+}
+
+impl Workload for SolveWorkload {
+    fn new(cluster: Cluster) -> Self {
+        Self::with_jobs(cluster, 1..4, |_, _| {})
     }
 
     fn create_replica_program(&self) -> Program {
@@ -197,6 +215,7 @@ impl SolveWorkload {
             Err(error) => return self.context.report_violation(format!("cannot start: {error}")),
         };
         tokio::spawn(self.clone().run_client(coordinator.clone()));
+        (self.start_operator)(&self, coordinator.clone());
         let (history, mut leadership) =
             (self.history.clone(), coordinator.get_replica().watch_leadership());
         tokio::spawn(async move {

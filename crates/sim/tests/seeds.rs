@@ -38,6 +38,14 @@ fn solve_scenario_has_no_violation() {
 }
 
 #[test]
+fn jobs_scenario_has_no_violation() {
+    let events = assert_no_violation(Scenario::Jobs, 60);
+    for expected in ["status with workers in several jobs", "status after a preemption"] {
+        assert!(events.contains(expected), "no seed has the event {expected:?}");
+    }
+}
+
+#[test]
 fn history_scenario_has_no_violation() {
     let events = assert_no_violation(Scenario::History, 60);
     let procedures = ["second bootstrap", "override", "restore", "cluster resized"];

@@ -116,6 +116,7 @@ struct JobState {
 pub struct Job {
     /// The threads of this process.
     pub thread_count: usize,
+    pub log: crate::SolverLog,
     state: Mutex<JobState>,
     unsent_bytes: ByKind<UnsentBytes>,
     on_event: Box<dyn Fn(JobEvent) + Send + Sync>,
@@ -348,6 +349,7 @@ impl Job {
             thread_count,
             state: Mutex::new(state),
             unsent_bytes: ByKind::default(),
+            log: Default::default(),
             on_event: Box::new(on_event),
         }
     }

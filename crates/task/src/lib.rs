@@ -12,6 +12,7 @@
 mod backpressure;
 mod context;
 mod job;
+mod log;
 mod offer;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -21,6 +22,7 @@ pub use context::{
     CancelCondition, SubMip, SubMipEffort, SubMipResult, SubMipTree, TaskContext, TaskSource,
 };
 pub use job::{Job, JobEvent, Message, PublishedState, RootRelaxation, Solution, StartPlan};
+pub use log::{SolverLog, describe_method, run_as_method};
 pub use offer::BoundOffer;
 pub use shunter_engine::Submission;
 pub use shunter_policy::{Assignment, ByKind, Recipient, TaskKind};

@@ -90,6 +90,7 @@ impl SearchBackend for SolverBackend {
                 settings: Settings::default(),
                 max_open_node_count: usize::MAX,
             };
+            log_presolved_size(&config);
             let pool = start_pool(config.clone(), setup.single_thread_run, model, setup.events);
             Ok(SolverSearch {
                 pool,
@@ -100,6 +101,14 @@ impl SearchBackend for SolverBackend {
         })
         .await
     }
+}
+
+fn log_presolved_size(config: &PoolConfig) {
+    let problem = config.prepared.get_problem();
+    let [rows, columns, nonzeros] =
+        [problem.row_count(), problem.column_count(), problem.nonzero_count()];
+    let text = format!("presolve: {rows} rows, {columns} columns and {nonzeros} nonzeros remain");
+    config.job.iter().for_each(|job| job.log.add_line(text.clone(), None));
 }
 
 impl Search for SolverSearch {

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import partial
 
 from .engine_jobs import ENGINES
+from .jobs_workload import JobsWorkload
 from .local_run import RunOptions, record_local_run
 from .maintenance_run import record_maintenance_run
 from .progress_run import record_progress_run
@@ -14,6 +15,7 @@ SCENARIOS: dict[str, Callable[[RunOptions], None]] = {
     "mixed": record_local_run,
     "maintenance": record_maintenance_run,
     "restores": record_restore_run,
+    "jobs": partial(record_local_run, workload_type=JobsWorkload),
     "requests": partial(record_local_run, workload_type=RequestWorkload),
     **{f"progress-{engine}": partial(record_progress_run, engine=engine) for engine in ENGINES},
 }

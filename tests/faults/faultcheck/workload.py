@@ -66,8 +66,7 @@ class Workload(ClientPool):
         for address in addresses:
             self.add_address(address)
         generator = random.Random(f"families-{self._options.seed}")
-        count_family = generator.choice(["count", "count", "count_cutoff"])
-        for family in (count_family, generator.choice(["blocks", "mixed", "sparse"])):
+        for family in self._choose_families(generator):
             thread = self._start_client(family, partial(self._own_jobs, family))
             self._owner_threads.append(thread)
         if self._options.should_delete_old_jobs:
@@ -131,6 +130,10 @@ class Workload(ClientPool):
         if self._options.command_client:
             self._options.command_client.close()
         super().stop()
+
+    def _choose_families(self, generator: random.Random) -> list[str]:
+        count_family = generator.choice(["count", "count", "count_cutoff"])
+        return [count_family, generator.choice(["blocks", "mixed", "sparse"])]
 
     def _choose_long_job(self, generator: random.Random) -> str | None:
         job_ids = list(self._long_job_ids.values())

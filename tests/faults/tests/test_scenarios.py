@@ -19,6 +19,7 @@ from faultcheck.unreliable_writer import DELIVERY_FAULTS
 SCHEDULES = {f"progress-{engine}": ("kill_minority", "cut_one_way") for engine in ENGINES}
 SCHEDULES["restores"] = ()
 SCHEDULES["requests"] = ("kill_minority", "isolate_minority", "kill_all", "pause_minority")
+SCHEDULES["jobs"] = ("kill_minority", "isolate_minority", "kill_all")
 SCHEDULES["maintenance"] = ()
 
 
@@ -83,4 +84,9 @@ def test_job_progresses_after_the_last_fault(runs, engine):
 def test_promises_hold_through_a_rolling_restart_and_a_rotation(runs):
     counts = check_scenario(runs, "maintenance")
     assert (counts["fault upgrade"], counts["fault rotation_stage"]) == (5, 3)
+    assert counts["jobs counted"] and counts["jobs optimal"]
+
+
+def test_promises_hold_for_jobs_that_preempt_each_other(runs):
+    counts = check_scenario(runs, "jobs")
     assert counts["jobs counted"] and counts["jobs optimal"]

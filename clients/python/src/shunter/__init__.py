@@ -11,11 +11,13 @@ from .client import Client
 from .errors import NoQuorumError, NoSolutionError, OutcomeUnknownError, ShunterError
 from .solver import solve
 from .types import (
+    JobEvent,
     JobOptions,
     JobState,
     JobStatus,
     JobUpdate,
     LevelStatus,
+    LogLine,
     PlanSummary,
     Result,
     ViolatedRow,
@@ -23,11 +25,13 @@ from .types import (
 
 __all__ = [
     "Client",
+    "JobEvent",
     "JobOptions",
     "JobState",
     "JobStatus",
     "JobUpdate",
     "LevelStatus",
+    "LogLine",
     "NoQuorumError",
     "NoSolutionError",
     "OutcomeUnknownError",

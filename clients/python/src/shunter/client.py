@@ -7,6 +7,7 @@ import dataclasses
 import json
 import math
 import os
+import secrets
 import uuid
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
@@ -17,10 +18,13 @@ from .errors import NoQuorumError, OutcomeUnknownError, ShunterError
 from .failover import LeaderRouter, Request
 from .output_files import write_file
 from .types import (
+    JobEvent,
     JobOptions,
     JobStatus,
     JobUpdate,
+    LogLine,
     Result,
+    Role,
     StrPath,
     ViolatedRow,
     convert_numpy_values,
@@ -93,14 +97,32 @@ class Client:
     def get_status(self, job_id: str) -> JobStatus:
         return self._read_status(job_id, "")
 
-    def list_jobs(self) -> list[JobStatus]:
-        body = self._request_json(Request("GET", "/v1/jobs"))
+    def list_jobs(self, page: int | None = None, page_size: int | None = None) -> list[JobStatus]:
+        """Return all jobs, oldest first, or the `page` with this number, from 1.
+
+        Pages have the active jobs in their order, and then the others, latest first.
+        """
+        fields = {"page": page, "page_size": page_size}
+        query = urlencode({key: value for key, value in fields.items() if value is not None})
+        body = self._request_json(Request("GET", f"/v1/jobs?{query}".rstrip("?")))
         return [self._record_job(job["job_id"], job) for job in body["jobs"]]
 
     def get_solution(self, job_id: str) -> Result:
         """Return the best solution so far, or raise `NoSolutionError`."""
         body = self._read_job(job_id, "/solution")
         return Result(self._record_job(job_id, body["job"]), parse_solution(body["text"]))
+
+    def get_events(self, job_id: str) -> list[JobEvent]:
+        """Return who submitted, changed, cancelled, replaced or deleted the job, oldest first."""
+        return list(self._read_job(job_id, "/events")["events"])
+
+    def get_log(self, job_id: str) -> list[LogLine]:
+        return list(self._read_job(job_id, "/log")["lines"])
+
+    def compare_jobs(self, base_id: str, *job_ids: str, limit: int = 100) -> dict[str, Any]:
+        """Return the object of `shunter compare --json`, with `limit` variables for each job."""
+        query = urlencode({"jobs": ",".join(job_ids), "limit": limit})
+        return self._read_job(base_id, f"/comparison?{query}")
 
     def get_conflict(self, job_id: str) -> list[str]:
         """Return the names of rows of an infeasible job that have no common solution."""
@@ -133,7 +155,7 @@ class Client:
     def update_job(
         self, job_id: str, *, request_id: str | None = None, **update: Unpack[JobUpdate]
     ) -> JobStatus:
-        """Change the gap or the limits, or add a solution. A limit of None is removed."""
+        """Change the gap, the priority or a limit, or add a solution. None removes a limit."""
         request = Request("PATCH", build_job_path(job_id), [encode_update(update)])
         return JobStatus.parse_json(json.loads(self._deliver_write(job_id, request, request_id)))
 
@@ -150,6 +172,17 @@ class Client:
     def get_cluster(self) -> dict[str, Any]:
         """Return the replicas, the workers by machine and the running job."""
         return self._request_json(Request("GET", "/v1/cluster"))
+
+    def create_token(self, user: str, role: Role) -> dict[str, Any]:
+        """Return a new `token`, which cannot be read again, with its `token_id`."""
+        body = {"user": user, "role": role, "token": f"shunter_{secrets.token_hex(32)}"}
+        return self._request_json(Request("POST", "/v1/tokens", [encode_json(body)]))
+
+    def list_tokens(self) -> list[dict[str, Any]]:
+        return list(self._request_json(Request("GET", "/v1/tokens"))["tokens"])
+
+    def revoke_token(self, token_id: str) -> None:
+        self._router.deliver_request(Request("DELETE", f"/v1/tokens/{quote(token_id, safe='')}"))
 
     def watch_job(self, job_id: str) -> Iterator[JobStatus]:
         """Yield the status after each improvement, at least once a second, and at the end."""
@@ -299,6 +332,11 @@ def encode_update(update: JobUpdate) -> bytes:
         "remove_time_limit": "time_limit" in update and update["time_limit"] is None,
         "remove_deadline": "deadline" in update and deadline is None,
     }
+    for key, value in update.items():
+        if key in ("max_threads", "stall_time") and value is None:
+            body[f"remove_{key}"] = True
+        elif key in ("max_threads", "stall_time", "priority"):
+            body[key] = value
     if (start := update.get("start")) is not None:
         content = encode_assignment(start)
         try:

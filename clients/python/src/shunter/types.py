@@ -30,6 +30,9 @@ JobState = Literal[
 ]
 
 
+Role = Literal["viewer", "submitter", "admin"]
+
+
 class JobUpdate(TypedDict, total=False):
     """The options that `Client.update_job` and `Client.resume_job` change."""
 
@@ -37,6 +40,9 @@ class JobUpdate(TypedDict, total=False):
     time_limit: float | None
     deadline: datetime | None
     start: Assignment
+    priority: int
+    max_threads: int | None
+    stall_time: float | None
 
 
 class JobOptions(JobUpdate, total=False):
@@ -48,6 +54,7 @@ class JobOptions(JobUpdate, total=False):
     decomposition: StrPath
     start_job: str
     replace: bool
+    after: str
     cutoff: float
     count: bool
     audit: bool
@@ -81,6 +88,22 @@ class PlanSummary(TypedDict):
     total_violation: float
     # The 100 largest violations.
     violated_rows: list[ViolatedRow]
+
+
+class JobEvent(TypedDict):
+    """A user's change to a job."""
+
+    time: str
+    user: str
+    action: Literal["submitted", "updated", "resumed", "cancelled", "replaced", "deleted"]
+    detail: str | None
+
+
+class LogLine(TypedDict):
+    """A line of the solver's log, at the running time `elapsed_seconds`."""
+
+    elapsed_seconds: float
+    text: str
 
 
 class LevelStatus(TypedDict):
@@ -129,6 +152,11 @@ class JobStatus:
     def levels(self) -> list[LevelStatus]:
         """The objective levels, if there are several. `objective` is that of the last one."""
         return list(self.fields.get("levels", ()))
+
+    @property
+    def assigned_thread_count(self) -> int:
+        """The threads that this job has now. `thread_count` is that of the cluster."""
+        return int(self.fields.get("assigned_thread_count", 0))
 
     @property
     def has_solution(self) -> bool:

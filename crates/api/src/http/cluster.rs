@@ -1,7 +1,7 @@
 //! The handlers for the cluster and for one replica. Their comments are the OpenAPI descriptions.
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Path, State},
     http::{StatusCode, header},
     response::{Html, IntoResponse, Response},
@@ -31,7 +31,7 @@ pub struct DashboardQuery {
 
 /// Get the replicas, the workers by machine and the queue.
 #[utoipa::path(get, path = "/v1/cluster", responses((status = OK, body = ClusterStatus)))]
-pub async fn get_cluster(State(service): State<Service>) -> JsonResult<ClusterStatus> {
+pub async fn get_cluster(Extension(service): Extension<Service>) -> JsonResult<ClusterStatus> {
     Ok(Json(service.get_cluster().await?))
 }
 
@@ -39,7 +39,7 @@ pub async fn get_cluster(State(service): State<Service>) -> JsonResult<ClusterSt
 #[utoipa::path(post, path = "/v1/replicas", params(RequestId), request_body = NewReplica,
     responses((status = NO_CONTENT)))]
 pub async fn add_replica(
-    State(service): State<Service>,
+    Extension(service): Extension<Service>,
     RequestId(request_id): RequestId,
     JsonBody(replica): JsonBody<NewReplica>,
 ) -> EmptyResult {
@@ -51,7 +51,7 @@ pub async fn add_replica(
 #[utoipa::path(delete, path = "/v1/replicas/{id}", params(RequestId),
     responses((status = NO_CONTENT)))]
 pub async fn remove_replica(
-    State(service): State<Service>,
+    Extension(service): Extension<Service>,
     RequestId(request_id): RequestId,
     Path(id): Path<String>,
 ) -> EmptyResult {
@@ -64,7 +64,7 @@ pub async fn remove_replica(
 #[utoipa::path(get, path = "/v1/dashboard", params(DashboardQuery),
     responses((status = OK, body = String, content_type = "text/html")))]
 pub async fn get_dashboard(
-    State(service): State<Service>,
+    Extension(service): Extension<Service>,
     QueryString(query): QueryString<DashboardQuery>,
 ) -> Result<Html<String>, ErrorResponse> {
     Ok(Html(crate::pages::render_dashboard(&service, query.job_id, query.page.unwrap_or(1)).await?))
@@ -72,21 +72,23 @@ pub async fn get_dashboard(
 
 /// Succeed only if this replica is the leader and a quorum confirms it. Never forwarded.
 #[utoipa::path(get, path = "/v1/leader", responses((status = NO_CONTENT)))]
-pub async fn confirm_leader(State(service): State<Service>) -> EmptyResult {
+pub async fn confirm_leader(Extension(service): Extension<Service>) -> EmptyResult {
     service.confirm_leader().await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// Start a new cluster of the replicas in this coordinator's `cluster.toml`. Never forwarded.
 #[utoipa::path(post, path = "/v1/bootstrap", responses((status = NO_CONTENT)))]
-pub async fn bootstrap_cluster(State(service): State<Service>) -> EmptyResult {
+pub async fn bootstrap_cluster(Extension(service): Extension<Service>) -> EmptyResult {
     service.bootstrap_cluster().await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
 /// Get this replica's metrics in the OpenMetrics text format. Never forwarded.
 #[utoipa::path(get, path = "/metrics", responses((status = OK, body = String)))]
-pub async fn get_metrics(State(service): State<Service>) -> Result<Response, ErrorResponse> {
+pub async fn get_metrics(
+    Extension(service): Extension<Service>,
+) -> Result<Response, ErrorResponse> {
     Ok(([(header::CONTENT_TYPE, OPEN_METRICS_TYPE)], service.encode_metrics()?).into_response())
 }
 

@@ -1,18 +1,18 @@
 //! The handlers under `/v1/jobs`. Their comments are the OpenAPI descriptions.
 
-use std::time::Duration;
+use std::{num::NonZeroUsize, time::Duration};
 
 use axum::{
-    Json,
+    Extension, Json,
     body::Body,
-    extract::{Path, Request, State},
+    extract::{Path, Request},
     http::{StatusCode, header},
     response::{IntoResponse, Response},
 };
 use serde::Deserialize;
 use shunter_client::{
-    ApiError, JobConflict, JobHistory, JobList, JobSolution, JobStatus, JobUpdate, JobViolations,
-    MAX_POLL_TIMEOUT,
+    ApiError, JobComparison, JobConflict, JobEvents, JobHistory, JobList, JobLog, JobSolution,
+    JobStatus, JobUpdate, JobViolations, MAX_POLL_TIMEOUT,
 };
 use utoipa::IntoParams;
 
@@ -24,6 +24,29 @@ use super::{
 use crate::Service;
 
 const MAX_POLL_TIMEOUT_SECONDS: f64 = MAX_POLL_TIMEOUT.as_secs_f64();
+
+const DEFAULT_PAGE_SIZE: usize = 50;
+const DEFAULT_CHANGE_LIMIT: usize = 100;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PageQuery {
+    /// From 1.
+    #[param(value_type = Option<usize>)]
+    page: Option<NonZeroUsize>,
+    /// Default: 50.
+    #[param(value_type = Option<usize>)]
+    page_size: Option<NonZeroUsize>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ComparisonQuery {
+    /// Up to 100 job ids, separated by commas.
+    jobs: String,
+    /// The changed variables to list for each job. Default: 100.
+    limit: Option<usize>,
+}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -51,7 +74,7 @@ impl PollQuery {
     request_body(content = SubmitForm, content_type = "multipart/form-data"),
     responses((status = OK, body = JobStatus)))]
 pub async fn submit_job(
-    State(service): State<Service>,
+    Extension(service): Extension<Service>,
     RequestId(request_id): RequestId,
     request: Request,
 ) -> JsonResult<JobStatus> {
@@ -63,17 +86,56 @@ pub async fn submit_job(
     Ok(Json(service.submit_job(submission?, request_id.as_deref()).await?))
 }
 
-/// List all jobs.
-#[utoipa::path(get, path = "/v1/jobs", responses((status = OK, body = JobList)))]
-pub async fn list_jobs(State(service): State<Service>) -> JsonResult<JobList> {
-    Ok(Json(service.list_jobs().await?))
+/// List all jobs, oldest first. Pages have the active jobs in their order, then the others, latest first.
+#[utoipa::path(get, path = "/v1/jobs", params(PageQuery), responses((status = OK, body = JobList)))]
+pub async fn list_jobs(
+    Extension(service): Extension<Service>,
+    QueryString(query): QueryString<PageQuery>,
+) -> JsonResult<JobList> {
+    if query.page.or(query.page_size).is_none() {
+        return Ok(Json(service.list_jobs().await?));
+    }
+    let size = query.page_size.map_or(DEFAULT_PAGE_SIZE, usize::from);
+    let (jobs, page) = service.list_job_page(query.page.map_or(1, usize::from), size).await?;
+    Ok(Json(JobList { jobs, page: Some(page) }))
+}
+
+/// Get who submitted, changed, cancelled, replaced or deleted a job, and when.
+#[utoipa::path(get, path = "/v1/jobs/{job_id}/events", responses((status = OK, body = JobEvents)))]
+pub async fn get_events(
+    Extension(service): Extension<Service>,
+    Path(job_id): Path<String>,
+) -> JsonResult<JobEvents> {
+    Ok(Json(service.get_events(&job_id).await?))
+}
+
+/// Get the solver's log: presolve, the root, cuts, and the source of each solution.
+#[utoipa::path(get, path = "/v1/jobs/{job_id}/log", responses((status = OK, body = JobLog)))]
+pub async fn get_log(
+    Extension(service): Extension<Service>,
+    Path(job_id): Path<String>,
+) -> JsonResult<JobLog> {
+    Ok(Json(service.get_log(&job_id).await?))
+}
+
+/// Compare the objectives, bounds and solutions of other jobs with those of this one.
+#[utoipa::path(get, path = "/v1/jobs/{job_id}/comparison", params(ComparisonQuery),
+    responses((status = OK, body = JobComparison)))]
+pub async fn compare_jobs(
+    Extension(service): Extension<Service>,
+    Path(job_id): Path<String>,
+    QueryString(query): QueryString<ComparisonQuery>,
+) -> JsonResult<JobComparison> {
+    let (job_ids, limit) =
+        (Vec::from_iter(query.jobs.split(',')), query.limit.unwrap_or(DEFAULT_CHANGE_LIMIT));
+    Ok(Json(service.compare_jobs(&job_id, &job_ids, limit).await?))
 }
 
 /// Get the status of a job, or wait for it to change.
 #[utoipa::path(get, path = "/v1/jobs/{job_id}", params(PollQuery),
     responses((status = OK, body = JobStatus)))]
 pub async fn get_job(
-    State(service): State<Service>,
+    Extension(service): Extension<Service>,
     Path(job_id): Path<String>,
     QueryString(query): QueryString<PollQuery>,
 ) -> JsonResult<JobStatus> {
@@ -85,7 +147,7 @@ pub async fn get_job(
 #[utoipa::path(patch, path = "/v1/jobs/{job_id}", params(RequestId), request_body = JobUpdate,
     responses((status = OK, body = JobStatus)))]
 pub async fn update_job(
-    State(service): State<Service>,
+    Extension(service): Extension<Service>,
     RequestId(request_id): RequestId,
     Path(job_id): Path<String>,
     request: Request,
@@ -102,7 +164,7 @@ pub async fn update_job(
 #[utoipa::path(delete, path = "/v1/jobs/{job_id}", params(RequestId),
     responses((status = NO_CONTENT)))]
 pub async fn delete_job(
-    State(service): State<Service>,
+    Extension(service): Extension<Service>,
     RequestId(request_id): RequestId,
     Path(job_id): Path<String>,
 ) -> Result<StatusCode, ErrorResponse> {
@@ -114,7 +176,7 @@ pub async fn delete_job(
 #[utoipa::path(post, path = "/v1/jobs/{job_id}/cancel", params(RequestId),
     responses((status = OK, body = JobStatus)))]
 pub async fn cancel_job(
-    State(service): State<Service>,
+    Extension(service): Extension<Service>,
     RequestId(request_id): RequestId,
     Path(job_id): Path<String>,
 ) -> JsonResult<JobStatus> {
@@ -125,7 +187,7 @@ pub async fn cancel_job(
 #[utoipa::path(post, path = "/v1/jobs/{job_id}/resume", params(RequestId), request_body = JobUpdate,
     responses((status = OK, body = JobStatus)))]
 pub async fn resume_job(
-    State(service): State<Service>,
+    Extension(service): Extension<Service>,
     RequestId(request_id): RequestId,
     Path(job_id): Path<String>,
     request: Request,
@@ -141,7 +203,7 @@ pub async fn resume_job(
 /// Get the best solution so far, with the status at the same instant.
 #[utoipa::path(get, path = "/v1/jobs/{job_id}/solution", responses((status = OK, body = JobSolution)))]
 pub async fn get_solution(
-    State(service): State<Service>,
+    Extension(service): Extension<Service>,
     Path(job_id): Path<String>,
 ) -> JsonResult<JobSolution> {
     Ok(Json(service.get_solution(&job_id).await?))
@@ -150,7 +212,7 @@ pub async fn get_solution(
 /// Get the best solution so far as a MIPLIB solution file.
 #[utoipa::path(get, path = "/v1/jobs/{job_id}/solution.sol", responses((status = OK, body = String)))]
 pub async fn get_solution_file(
-    State(service): State<Service>,
+    Extension(service): Extension<Service>,
     Path(job_id): Path<String>,
 ) -> Result<String, ErrorResponse> {
     Ok(service.get_solution(&job_id).await?.text)
@@ -159,7 +221,7 @@ pub async fn get_solution_file(
 /// Get all rows of the conflict of an infeasible job.
 #[utoipa::path(get, path = "/v1/jobs/{job_id}/conflict", responses((status = OK, body = JobConflict)))]
 pub async fn get_conflict(
-    State(service): State<Service>,
+    Extension(service): Extension<Service>,
     Path(job_id): Path<String>,
 ) -> JsonResult<JobConflict> {
     Ok(Json(service.get_conflict(&job_id).await?))
@@ -168,7 +230,7 @@ pub async fn get_conflict(
 /// Get all relaxed rows that the best solution so far violates.
 #[utoipa::path(get, path = "/v1/jobs/{job_id}/violations", responses((status = OK, body = JobViolations)))]
 pub async fn get_violations(
-    State(service): State<Service>,
+    Extension(service): Extension<Service>,
     Path(job_id): Path<String>,
 ) -> JsonResult<JobViolations> {
     Ok(Json(service.get_violations(&job_id).await?))
@@ -177,7 +239,7 @@ pub async fn get_violations(
 /// Get the objective, the bound and the utilization over time.
 #[utoipa::path(get, path = "/v1/jobs/{job_id}/history", responses((status = OK, body = JobHistory)))]
 pub async fn get_history(
-    State(service): State<Service>,
+    Extension(service): Extension<Service>,
     Path(job_id): Path<String>,
 ) -> JsonResult<JobHistory> {
     Ok(Json(service.get_history(&job_id).await?.1))
@@ -187,7 +249,7 @@ pub async fn get_history(
 #[utoipa::path(get, path = "/v1/jobs/{job_id}/report",
     responses((status = OK, body = String, content_type = "text/html")))]
 pub async fn get_report(
-    State(service): State<Service>,
+    Extension(service): Extension<Service>,
     Path(job_id): Path<String>,
 ) -> Result<Response, ErrorResponse> {
     let html = crate::pages::render_report(&service, &job_id).await?;
@@ -198,7 +260,7 @@ pub async fn get_report(
 #[utoipa::path(get, path = "/v1/jobs/{job_id}/audit",
     responses((status = OK, body = String, content_type = "application/jsonl")))]
 pub async fn get_audit(
-    State(service): State<Service>,
+    Extension(service): Extension<Service>,
     Path(job_id): Path<String>,
 ) -> Result<Response, ErrorResponse> {
     let export = Body::from_stream(service.export_audit(&job_id).await?);

@@ -1,4 +1,4 @@
-//! Authentication, forwarding to the leader, and the response headers.
+//! Forwarding to the leader, and the response headers.
 
 use std::time::Duration;
 
@@ -15,18 +15,16 @@ use shunter_client::{
     JOB_IDENTITY_HEADER, MAX_JSON_BYTES, MAX_SHORT_BODY_BYTES, MAX_UPLOAD_BYTES, NO_FORWARD_HEADER,
     REQUEST_ID_HEADER, build_base_url, send_with_timeout,
 };
-use shunter_transport::Reloading;
-use subtle::ConstantTimeEq;
 use tokio::time::Instant;
 use tower_http::timeout::TimeoutBody;
 
-use super::deadline::run_handler;
+use super::{access::copy_authorization, deadline::run_handler};
 use crate::Service;
 
 /// Marks a follower's request. Its client counts against that follower's connection limit.
 pub const FORWARDED_HEADER: &str = "shunter-forwarded";
 /// Covers an election, so that a plain HTTP client does not see a failover.
-const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
+pub const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
 /// For a request that does not wait by design. With [`LEADER_TIMEOUT`], it stays below the promised
 /// 10 s.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(7);
@@ -47,7 +45,15 @@ impl IntoResponse for ErrorResponse {
         let status = match self.0.code {
             ErrorCode::BadInput | ErrorCode::BadFile => StatusCode::BAD_REQUEST,
             ErrorCode::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            ErrorCode::Unauthorized => StatusCode::UNAUTHORIZED,
+            ErrorCode::Unauthorized => {
+                return (
+                    StatusCode::UNAUTHORIZED,
+                    [(header::WWW_AUTHENTICATE, "Bearer")],
+                    Json(self.0),
+                )
+                    .into_response();
+            }
+            ErrorCode::Forbidden => StatusCode::FORBIDDEN,
             ErrorCode::UnknownJob | ErrorCode::NoSolution | ErrorCode::VersionMismatch => {
                 StatusCode::NOT_FOUND
             }
@@ -58,27 +64,6 @@ impl IntoResponse for ErrorResponse {
         };
         (status, Json(self.0)).into_response()
     }
-}
-
-pub async fn require_token(
-    State(tokens): State<Reloading<Vec<String>>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let is_authorized = (request.headers().get(header::AUTHORIZATION))
-        .and_then(|value| value.to_str().ok()?.split_once(' '))
-        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-        .is_some_and(|(_, given)| {
-            let is_given = |token: &String| given.trim().as_bytes().ct_eq(token.as_bytes()).into();
-            tokens.get_current().iter().any(is_given)
-        });
-    if is_authorized {
-        return next.run(request).await;
-    }
-    let message = "the API token is missing or wrong; use credentials/api.token from the directory \
-                   that `shunter init` or `shunter up` wrote for this cluster";
-    let error = ErrorResponse(ApiError::new(ErrorCode::Unauthorized, message));
-    ([(header::WWW_AUTHENTICATE, "Bearer")], error).into_response()
 }
 
 /// Lets any replica answer, so that browsers and scripts need no leader discovery. The hint that
@@ -108,7 +93,8 @@ pub async fn forward_to_leader(
     let path = head.uri.path_and_query().map_or("/", |path| path.as_str());
     let mut forwarded = transport
         .build_request(head.method.clone(), &leader_url, path)
-        .header(FORWARDED_HEADER, "1");
+        .header(FORWARDED_HEADER, "1")
+        .headers(copy_authorization(&head.headers));
     if !head.method.is_safe() {
         forwarded = forwarded.body(reqwest::Body::wrap_stream(body.into_data_stream()));
     }

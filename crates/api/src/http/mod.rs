@@ -1,5 +1,6 @@
 //! The routes of the HTTP API, and its OpenAPI document.
 
+mod access;
 mod cluster;
 pub(crate) mod deadline;
 mod draining;
@@ -9,13 +10,14 @@ pub(crate) mod memory;
 mod middleware;
 mod polling;
 mod server;
+mod tokens;
 mod upload;
 
 use axum::{
     Json, Router,
     extract::DefaultBodyLimit,
     http::{Method, StatusCode, Uri, header},
-    middleware::{from_fn_with_state, map_request, map_response, map_response_with_state},
+    middleware::{from_fn, from_fn_with_state, map_request, map_response, map_response_with_state},
     response::{Html, IntoResponse, Response},
     routing::get,
 };
@@ -55,12 +57,15 @@ fn build_router(
     transport: HttpTransport,
     tokens: Reloading<Vec<String>>,
 ) -> Router {
+    let authentication = from_fn_with_state(
+        (service.clone(), transport.clone(), tokens),
+        access::authenticate_request,
+    );
     let forwarding = (
         from_fn_with_state((service.clone(), transport), middleware::forward_to_leader),
         from_fn_with_state(service.clone(), identity::exchange_commit_marks),
         from_fn_with_state(service.clone(), identity::check_job_identity),
     );
-    let authentication = from_fn_with_state(tokens, middleware::require_token);
     let polling = from_fn_with_state(service.clone(), polling::wait_on_follower);
     let job_routes =
         OpenApiRouter::new().routes(routes!(jobs::get_job, jobs::update_job, jobs::delete_job));
@@ -75,18 +80,25 @@ fn build_router(
         .routes(routes!(jobs::get_conflict))
         .routes(routes!(jobs::get_violations))
         .routes(routes!(jobs::get_history))
+        .routes(routes!(jobs::get_events))
+        .routes(routes!(jobs::get_log))
+        .routes(routes!(jobs::compare_jobs))
         .routes(routes!(jobs::get_report))
         .routes(routes!(jobs::get_audit))
+        .routes(routes!(tokens::create_token, tokens::list_tokens))
+        .routes(routes!(tokens::revoke_token))
+        .routes(routes!(tokens::get_current_token))
         .routes(routes!(cluster::get_cluster))
         .routes(routes!(cluster::add_replica))
         .routes(routes!(cluster::remove_replica))
         .routes(routes!(cluster::get_dashboard))
         .route_layer(forwarding.clone())
         .merge(job_routes.route_layer(forwarding).route_layer(polling))
-        .route_layer(map_request(draining::drain_dropped_body))
         .routes(routes!(cluster::confirm_leader))
         .routes(routes!(cluster::bootstrap_cluster))
         .routes(routes!(cluster::get_metrics))
+        .route_layer(from_fn(access::require_role))
+        .route_layer(map_request(draining::drain_dropped_body))
         .route_layer(map_response_with_state(service.clone(), identity::add_members))
         .route_layer(authentication)
         .routes(routes!(cluster::check_liveness))

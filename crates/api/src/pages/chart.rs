@@ -96,12 +96,18 @@ impl Chart {
             _ => f64::INFINITY,
         };
         let is_plotted = |objective: f64| objective.abs() <= max_magnitude;
+        let bounds = select_progress(history, |point| point.bound);
+        // A start, or a plan that violates relaxed rows, can precede the first useful bound.
+        let is_near = |&bound: &f64| {
+            bounds.last().zip(objectives.last()).is_none_or(|(&(_, last), &(_, objective))| {
+                (bound - last).abs() <= last.abs().max(objective.abs()).max(1.0)
+            })
+        };
         let points = history.progress.iter();
         let values = points
             .filter(|point| point.objective.is_some_and(is_plotted) || objectives.is_empty())
-            .flat_map(|point| point.objective.into_iter().chain(point.bound));
+            .flat_map(|point| point.objective.into_iter().chain(point.bound.filter(is_near)));
         let axis = Axis::enclose_values(values, 2e-7);
-        let bounds = select_progress(history, |point| point.bound);
         let series = [("objective", "primary", objectives), ("bound", "secondary", bounds)];
         let format_value = |value| format_objective(Some(value));
         Self { note, ..Self::plot_series("Objective and bound", job, &series, &axis, format_value) }

@@ -5,14 +5,15 @@ mod chart;
 use askama::Template;
 use jiff::Timestamp;
 use shunter_client::{
-    ApiError, ClusterStatus, ErrorCode, JobHistory, JobStatus, ProgressPoint, format_count,
-    format_duration, format_gap, format_job_identity, format_objective,
+    ApiError, ClusterStatus, ComparedJob, ErrorCode, JobEvent, JobHistory, JobStatus, LogLine,
+    PagePosition, ProgressPoint, format_count, format_duration, format_gap, format_job_identity,
+    format_objective,
 };
 
 use self::chart::Chart;
 use crate::{
     Service,
-    service::{JobPage, PlanChanges},
+    service::{PlanChanges, compare_results},
 };
 
 pub const DASHBOARD_PAGE: &str = include_str!("../../assets/index.html");
@@ -21,6 +22,8 @@ pub const STYLE_SHEET: &str = include_str!("../../assets/style.css");
 
 /// These limits keep the page small with any number of workers and jobs.
 const MAX_MACHINE_ROWS: usize = 16;
+const MAX_EVENT_ROWS: usize = 20;
+const MAX_LOG_ROWS: usize = 100;
 const JOBS_PER_PAGE: usize = 20;
 
 type Table = (&'static str, Vec<(&'static str, String)>);
@@ -29,10 +32,21 @@ type Table = (&'static str, Vec<(&'static str, String)>);
 #[template(path = "dashboard.html")]
 struct Dashboard {
     cluster: ClusterStatus,
-    page: JobPage,
+    jobs: Vec<JobStatus>,
+    page: PagePosition,
     /// The job that was requested, if it does not exist.
     missing_job_id: Option<String>,
-    selected_job: Option<(JobStatus, JobHistory)>,
+    selected_job: Option<SelectedJob>,
+}
+
+struct SelectedJob {
+    job: JobStatus,
+    history: JobHistory,
+    /// The latest ones, latest first.
+    events: Vec<JobEvent>,
+    log_lines: Vec<LogLine>,
+    /// Against the job of `start_job` or `after`, with its id.
+    comparison: Option<(String, ComparedJob)>,
 }
 
 #[derive(Template)]
@@ -55,22 +69,41 @@ pub async fn render_dashboard(
     cluster.machines.sort_by_key(|machine| {
         std::cmp::Reverse(machine.thread_count.saturating_sub(machine.busy_thread_count))
     });
-    let page = service.list_job_page(page_number, JOBS_PER_PAGE).await?;
-    let mut selected_job = find_history(service, job_id.as_deref()).await?;
+    let (mut jobs, mut page) = service.list_job_page(page_number.max(1), JOBS_PER_PAGE).await?;
+    if page.number > page.page_count {
+        (jobs, page) = service.list_job_page(page.page_count, JOBS_PER_PAGE).await?;
+    }
+    let mut selected_job = find_selected_job(service, job_id.as_deref()).await?;
     let missing_job_id = job_id.clone().filter(|_| selected_job.is_none());
     if job_id.is_none() {
-        let first_job = service.list_job_page(1, 1).await?.jobs.pop();
-        selected_job = find_history(service, first_job.as_ref().map(|job| &*job.job_id)).await?;
+        let first_job = service.list_job_page(1, 1).await?.0.pop();
+        selected_job =
+            find_selected_job(service, first_job.as_ref().map(|job| &*job.job_id)).await?;
     }
-    Dashboard { cluster, page, missing_job_id, selected_job }.render().map_err(ApiError::failed)
+    Dashboard { cluster, jobs, page, missing_job_id, selected_job }
+        .render()
+        .map_err(ApiError::failed)
 }
 
-async fn find_history(
+async fn find_selected_job(
     service: &Service,
     job_id: Option<&str>,
-) -> Result<Option<(JobStatus, JobHistory)>, ApiError> {
+) -> Result<Option<SelectedJob>, ApiError> {
     let Some(job_id) = job_id else { return Ok(None) };
-    match service.get_history(job_id).await {
+    let read_job = async {
+        let (job, history) = service.get_history(job_id).await?;
+        let (events, log) = tokio::try_join!(service.get_events(job_id), service.get_log(job_id))?;
+        let mut comparison = None;
+        if let Some(base_id) = job.options.start_job.as_ref().or(job.options.after.as_ref())
+            && let Ok(base) = service.describe_committed_job(base_id).await
+        {
+            comparison = Some((base_id.clone(), compare_results(&base, job.clone())));
+        }
+        let events = events.events.into_iter().rev().take(MAX_EVENT_ROWS).collect();
+        let log_lines = log.lines.into_iter().rev().take(MAX_LOG_ROWS).collect();
+        Ok::<_, ApiError>(SelectedJob { job, history, events, log_lines, comparison })
+    };
+    match read_job.await {
         Err(error) if error.code == ErrorCode::UnknownJob => Ok(None),
         result => result.map(Some),
     }
@@ -137,6 +170,7 @@ fn tabulate_run(job: &JobStatus) -> Table {
         ),
         ("Nonzeros", format_count(model.nonzero_count)),
         ("Submitted", job.submitted_at.to_string()),
+        ("Owner", format_optional(job.owner.as_ref())),
         ("Last improvement", format_optional(job.last_improvement_at)),
         ("Finished", format_optional(job.finished_at)),
         ("Core-hours", format!("{:.4}", job.thread_seconds.get_total() / 3600.0)),
@@ -152,6 +186,10 @@ fn tabulate_options(job: &JobStatus) -> Table {
         ("Gap", options.gap.to_string()),
         ("Time limit", format_optional(options.time_limit.map(format_duration))),
         ("Deadline", format_optional(options.deadline)),
+        ("Stall time", format_optional(options.stall_time.map(format_duration))),
+        ("Priority", options.priority.to_string()),
+        ("Thread limit", format_optional(options.max_threads)),
+        ("After job", format_optional(options.after.as_ref())),
         ("Cutoff", format_objective(options.cutoff)),
         ("Start", format_optional(job.start.as_ref())),
         ("Start job", format_optional(options.start_job.as_ref())),

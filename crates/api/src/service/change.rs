@@ -84,9 +84,10 @@ impl Service {
         request_id: Option<&str>,
     ) -> Result<JobStatus, ApiError> {
         let mut id = parse_job_id(job_id)?;
-        validate_limits(update.gap, update.time_limit, update.max_threads)?;
+        validate_limits(update.gap, [update.time_limit, update.stall_time], update.max_threads)?;
         let change = JobChange {
             gap: update.gap,
+            stall_limit_seconds: merge_limit(update.stall_time, update.remove_stall_time)?,
             priority: update.priority,
             max_thread_count: merge_limit(update.max_threads, update.remove_max_threads)?,
             time_limit_seconds: merge_limit(update.time_limit, update.remove_time_limit)?,
@@ -157,13 +158,13 @@ fn merge_limit<T>(new_limit: Option<T>, is_removed: bool) -> Result<LimitChange<
 
 pub fn validate_limits(
     gap: Option<f64>,
-    time_limit: Option<f64>,
+    [time_limit, stall_time]: [Option<f64>; 2],
     max_threads: Option<u32>,
 ) -> Result<(), ApiError> {
     if max_threads == Some(0) {
         return Err(ApiError::bad_input("max_threads is 0; expected at least 1"));
     }
-    for (option, value) in [("gap", gap), ("time_limit", time_limit)] {
+    for (option, value) in [("gap", gap), ("time_limit", time_limit), ("stall_time", stall_time)] {
         if let Some(value) = value.filter(|value| !(0.0..=1e15).contains(value)) {
             return Err(ApiError::bad_input(format!("{option} is {value}; expected 0 to 1e15")));
         }

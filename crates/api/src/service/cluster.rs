@@ -71,11 +71,11 @@ impl Service {
 
     pub async fn get_cluster(&self) -> Result<ClusterStatus, ApiError> {
         let read_queue = self.coordinator.read(|ledger| {
-            let running_job_id =
-                ledger.iter_running_jobs().next().map(|job| job.record.id.to_string());
-            (running_job_id, ledger.iter_queue().len() - ledger.iter_running_jobs().count())
+            let ids =
+                Vec::from_iter(ledger.iter_running_jobs().map(|job| job.record.id.to_string()));
+            (ledger.iter_queue().len() - ids.len(), ids)
         });
-        let (running_job_id, queued_job_count) = read_queue.await.map_err(convert_error)?;
+        let (queued_job_count, running_job_ids) = read_queue.await.map_err(convert_error)?;
         let (health, summary) =
             (self.coordinator.get_replica().get_health(), self.coordinator.get_summary());
         let mut machines = BTreeMap::<&str, MachineStatus>::new();
@@ -117,7 +117,8 @@ impl Service {
             thread_count: summary.thread_count as usize,
             busy_thread_count: summary.busy_thread_count as usize,
             pool_leaf_count: summary.count_pooled_bundles(),
-            running_job_id,
+            running_job_id: running_job_ids.first().cloned(),
+            running_job_ids,
             queued_job_count,
             machines: machines.into_values().collect(),
             worker_losses,

@@ -49,6 +49,10 @@ fn convert_ledger_error(error: LedgerError) -> ApiError {
             let message = format!("job {id} has the status {}; {remedy}", convert_state(status));
             ApiError::new(ErrorCode::Conflict, message)
         }
+        LedgerError::InvalidToken => ApiError::new(ErrorCode::Unauthorized, error),
+        LedgerError::InsufficientRole | LedgerError::NotOwner { .. } => {
+            ApiError::new(ErrorCode::Forbidden, error)
+        }
         LedgerError::TimeLimitExpired { .. } => ApiError::bad_input(error),
         LedgerError::Refused { code, message } => {
             ApiError::new(serde_plain::from_str(&code).unwrap_or(ErrorCode::Failed), message)

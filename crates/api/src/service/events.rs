@@ -1,59 +1,57 @@
-//! The job events in a coordinator's log.
+//! The events of a job.
 
-use std::collections::BTreeMap;
+use std::fmt::Display;
 
-use shunter_coordinator::LedgerMachine;
-use shunter_ledger::{JobId, JobRecord, JobStatus};
+use shunter_client::{ApiError, EventAction, JobEvent, JobEvents};
+use shunter_ledger::{self as ledger, EventKind, JobChange, Ledger, LimitChange};
 
-use super::{Service, describe_job};
+use super::{Service, error::convert_error, parse_job_id, status::convert_time};
 
-impl Service {
-    /// Logs each change of a job's status that this replica sees as the leader. Never returns.
-    pub async fn log_job_events(self) {
-        let replica = self.coordinator.get_replica();
-        let (mut changes, leadership) =
-            (self.coordinator.subscribe_changes(), replica.watch_leadership());
-        let mut observer = JobObserver::default();
-        while changes.changed().await.is_ok() {
-            let records = replica.with_state(|state| observer.collect_changes(state));
-            let jobs = records.iter().filter_map(|record| describe_job(record).ok());
-            for job in jobs.filter(|_| leadership.borrow().is_leader) {
-                tracing::info!(
-                    job_id = job.job_id,
-                    name = job.name,
-                    objective = job.objective,
-                    bound = job.bound,
-                    node_count = job.node_count,
-                    elapsed_seconds = job.elapsed_seconds,
-                    detail = job.detail,
-                    "job {}",
-                    job.status
-                );
-            }
-        }
+fn describe_limit<T, Text: Display>(
+    name: &str,
+    change: LimitChange<T>,
+    convert: fn(T) -> Text,
+) -> Option<String> {
+    match change {
+        LimitChange::Keep => None,
+        LimitChange::Set(None) => Some(format!("no {name}")),
+        LimitChange::Set(Some(limit)) => Some(format!("{name} {}", convert(limit))),
     }
 }
 
-/// Finds changes in time that depends on the queue, not on the number of finished jobs.
-#[derive(Default)]
-struct JobObserver {
-    active_statuses: BTreeMap<JobId, JobStatus>,
-    latest_id: Option<JobId>,
+fn describe_change(change: JobChange, has_start: bool) -> Option<String> {
+    let parts = [
+        change.gap.map(|gap| format!("gap {gap}")),
+        describe_limit("time_limit", change.time_limit_seconds, f64::from),
+        describe_limit("deadline", change.deadline_unix_ms, convert_time),
+        describe_limit("stall_time", change.stall_limit_seconds, f64::from),
+        change.priority.map(|priority| format!("priority {priority}")),
+        describe_limit("max_threads", change.max_thread_count, u32::from),
+        has_start.then(|| "a start".to_owned()),
+    ];
+    parts.into_iter().flatten().reduce(|text, part| format!("{text}, {part}"))
 }
 
-impl JobObserver {
-    fn collect_changes(&mut self, LedgerMachine(ledger): &LedgerMachine) -> Vec<JobRecord> {
-        let previous_statuses = std::mem::take(&mut self.active_statuses);
-        let new_jobs =
-            ledger.iter_jobs().rev().take_while(|job| Some(job.record.id) > self.latest_id);
-        let known_jobs = previous_statuses.keys().filter_map(|&id| ledger.get_job(id).ok());
-        let candidates = new_jobs.chain(known_jobs).chain(ledger.iter_queue());
-        let records: BTreeMap<_, _> = candidates.map(|job| (job.record.id, &job.record)).collect();
-        self.latest_id = self.latest_id.max(records.keys().next_back().copied());
-        self.active_statuses =
-            ledger.iter_queue().map(|job| (job.record.id, job.record.status)).collect();
-        let is_changed =
-            |record: &&JobRecord| previous_statuses.get(&record.id) != Some(&record.status);
-        records.into_values().filter(is_changed).cloned().collect()
+fn describe_event(event: &ledger::JobEvent) -> JobEvent {
+    let (action, detail) = match event.kind {
+        EventKind::Submitted => (EventAction::Submitted, None),
+        EventKind::Changed { is_resumed, change, has_start } => {
+            let action = if is_resumed { EventAction::Resumed } else { EventAction::Updated };
+            (action, describe_change(change, has_start))
+        }
+        EventKind::Cancelled => (EventAction::Cancelled, None),
+        EventKind::Replaced(id) => (EventAction::Replaced, Some(format!("by job {id}"))),
+        EventKind::Deleted => (EventAction::Deleted, None),
+    };
+    JobEvent { time: convert_time(event.unix_ms), user: event.user.clone(), action, detail }
+}
+
+impl Service {
+    pub async fn get_events(&self, job_id: &str) -> Result<JobEvents, ApiError> {
+        let id = parse_job_id(job_id)?;
+        let list_events =
+            |ledger: &Ledger| Some(ledger.find_events(id)?.iter().map(describe_event).collect());
+        let events = self.coordinator.read(list_events).await.map_err(convert_error)?;
+        Ok(JobEvents { events: events.ok_or_else(|| ApiError::unknown_job(job_id))? })
     }
 }

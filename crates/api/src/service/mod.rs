@@ -4,7 +4,9 @@ mod audit;
 mod audit_certificate;
 mod change;
 mod cluster;
+mod comparison;
 mod converted_jobs;
+mod dependencies;
 mod detail;
 mod error;
 mod estimate;
@@ -17,15 +19,18 @@ mod plan;
 mod request;
 mod resubmit;
 mod solution;
+mod solver_log;
 mod start;
 mod start_checks;
 mod status;
+mod status_log;
 mod streaming;
 mod submission;
 mod submit;
 mod successor;
 #[cfg(test)]
 mod tests;
+mod tokens;
 mod variable_keys;
 
 use std::{
@@ -35,11 +40,12 @@ use std::{
 };
 
 use bytes::Bytes;
+pub use comparison::compare_results;
 pub use converted_jobs::judge_converted_job;
 use parking_lot::Mutex;
-use shunter_client::{ApiError, JobHistory, JobList, JobState, JobStatus};
+use shunter_client::{ApiError, JobHistory, JobList, JobState, JobStatus, PagePosition};
 use shunter_coordinator::{ClusterSummary, Coordinator};
-use shunter_ledger::{BlobHash, Job, JobId, JobRecord, Ledger};
+use shunter_ledger::{Author, BlobHash, Job, JobId, JobRecord, Ledger};
 use shunter_transport::Member;
 pub use solution::{PlanChanges, format_solution};
 pub use status::{compute_gap, describe_job};
@@ -53,6 +59,7 @@ const FULL_DISKS_MESSAGE: &str = "the disks of the coordinators are full; free s
 #[derive(Clone)]
 pub struct Service {
     coordinator: Coordinator,
+    author: Author,
     /// The replicas that a bootstrap starts the cluster with.
     initial_members: Arc<[Member]>,
     cached_model: Arc<tokio::sync::Mutex<model_cache::ModelCache>>,
@@ -66,23 +73,16 @@ pub struct Service {
     conversion_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
-pub struct JobPage {
-    pub jobs: Vec<JobStatus>,
-    pub number: usize,
-    pub page_count: usize,
-    /// On all pages.
-    pub job_count: usize,
-}
-
 fn parse_job_id(job_id: &str) -> Result<JobId, ApiError> {
     job_id.parse().map_err(|_| ApiError::unknown_job(job_id))
 }
 
 impl Service {
-    /// Also starts the task that switches objective levels, which ends with `coordinator`.
+    /// Also starts the tasks that switch objective levels and release jobs, which end with `coordinator`.
     pub fn new(coordinator: Coordinator, initial_members: Vec<Member>) -> Self {
         let service = Self {
             coordinator,
+            author: Author::ClusterToken,
             initial_members: initial_members.into(),
             cached_model: Arc::default(),
             cached_plans: Arc::default(),
@@ -93,6 +93,7 @@ impl Service {
         };
         service.coordinator.spawn_task(service.clone().switch_levels());
         service.coordinator.spawn_task(service.clone().check_converted_jobs());
+        service.coordinator.spawn_task(service.clone().release_jobs());
         service
     }
 
@@ -163,29 +164,31 @@ impl Service {
 
     pub async fn list_jobs(&self) -> Result<JobList, ApiError> {
         let jobs = self.read_statuses(|ledger| ledger.iter_jobs().collect()).await?;
-        Ok(JobList { jobs })
+        Ok(JobList { jobs, page: None })
     }
 
     /// Returns a page of the queue followed by the finished jobs, latest first. `number` counts
-    /// from 1, and is clamped to the pages that exist.
-    pub async fn list_job_page(&self, number: usize, size: usize) -> Result<JobPage, ApiError> {
-        let mut page = JobPage { jobs: Vec::new(), number, page_count: 0, job_count: 0 };
-        page.jobs = self
-            .read_statuses(|ledger| {
-                page.job_count = ledger.iter_jobs().count();
-                page.page_count = page.job_count.div_ceil(size).max(1);
-                page.number = number.clamp(1, page.page_count);
-                let finished =
-                    ledger.iter_jobs().rev().filter(|job| !job.record.status.is_active());
-                ledger
-                    .iter_queue()
-                    .chain(finished)
-                    .skip((page.number - 1) * size)
-                    .take(size)
-                    .collect()
-            })
-            .await?;
-        Ok(page)
+    /// from 1.
+    pub async fn list_job_page(
+        &self,
+        number: usize,
+        size: usize,
+    ) -> Result<(Vec<JobStatus>, PagePosition), ApiError> {
+        let mut job_count = 0;
+        let jobs = self.read_statuses(|ledger| {
+            job_count = ledger.iter_jobs().count();
+            let finished = ledger.iter_jobs().rev().filter(|job| !job.record.status.is_active());
+            ledger
+                .iter_queue()
+                .chain(finished)
+                .skip((number - 1).saturating_mul(size))
+                .take(size)
+                .collect()
+        });
+        Ok((
+            jobs.await?,
+            PagePosition { number, page_count: job_count.div_ceil(size).max(1), job_count },
+        ))
     }
 
     pub async fn get_history(&self, job_id: &str) -> Result<(JobStatus, JobHistory), ApiError> {
@@ -250,6 +253,7 @@ impl Service {
         {
             job.phase = serde_plain::to_string(&live.phase).map_err(ApiError::failed)?;
             job.waiting_reason = live.waiting_reason.clone();
+            job.advice = status::build_advice(record, live);
             job.elapsed_seconds = job.elapsed_seconds.max(live.elapsed_seconds);
             (job.assigned_worker_count, job.assigned_thread_count) =
                 (live.worker_count, live.thread_count as usize);

@@ -143,7 +143,9 @@ impl Service {
         if self.lacks_space_for(key, &operation) {
             return Ok((self.find_committed_reply(key, &operation).await?, guard));
         }
-        let action = Action::Request(Box::new(Request { key, operation }));
+        // A result that the leader has found changes nothing, and must not become a refusal.
+        let author = (!matches!(operation, Operation::RecordResult(_))).then_some(self.author);
+        let action = Action::Request(Box::new(Request { key, operation, author }));
         Ok((self.coordinator.propose(action).await.map_err(convert_error)?, guard))
     }
 
@@ -156,6 +158,7 @@ impl Service {
         let may_free_space = || match operation {
             Operation::Cancel(id) => is_active(id) == Some(true),
             Operation::Delete(id) => is_active(id) == Some(false),
+            Operation::RevokeToken(_) => true,
             // The result of a membership change, which can replace a full disk.
             Operation::RecordResult(result) => matches!(result, Ok(Reply::Done)),
             _ => false,

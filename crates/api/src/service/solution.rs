@@ -33,12 +33,13 @@ const ACCEPTED_START_MESSAGE: &str = "feasible as given";
 const INACCURATE_START_MESSAGE: &str = "as given, it uses the feasibility tolerance";
 
 /// Bounds the memory in which solution files are built. Further requests wait.
-static SOLUTION_PERMITS: Semaphore = Semaphore::const_new(4);
+pub(super) static SOLUTION_PERMITS: Semaphore = Semaphore::const_new(4);
 
 /// How the best solution differs from the first starting solution that the user gave.
 pub struct PlanChanges {
     /// The variables that the start decides.
     pub compared_count: usize,
+    pub nonzero_count: usize,
     /// The name, the value in the start and the value in the solution.
     pub variables: Vec<(String, f64, f64)>,
 }
@@ -125,6 +126,7 @@ impl Service {
             (model.linear.column_names[column].clone(), start_values[column], values[column])
         };
         Ok(Some(PlanChanges {
+            nonzero_count: decided.clone().filter(|&column| start_values[column] != 0.0).count(),
             compared_count: decided.count(),
             variables: changed.map(describe_change).collect(),
         }))

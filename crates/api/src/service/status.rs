@@ -4,9 +4,9 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use shunter_client::{
     ApiError, EarlierResult, JobHistory, JobOptions, JobState, JobStatus, ModelSummary, Outage,
-    ProgressPoint, StartMatch, StartOutcome, StartReport, UtilizationPoint,
+    ProgressPoint, StartMatch, StartOutcome, StartReport, UtilizationPoint, format_duration,
 };
-use shunter_coordinator::ClusterSummary;
+use shunter_coordinator::{ClusterSummary, LiveJob};
 use shunter_ledger::{self as ledger, History, Incumbent, JobRecord, Ledger, Level};
 use shunter_model::Sense;
 
@@ -19,6 +19,8 @@ use super::{
 
 /// Workers report thread time in batches, so shorter means would be noisy.
 const MIN_UTILIZATION_INTERVAL_SECONDS: f64 = 2.0;
+/// A shorter time without a gain is common in any search.
+const MIN_REPORTED_STALL_SECONDS: f64 = 30.0;
 /// The message of a feasible start that the leader has left to a worker.
 pub const CHECK_TIMEOUT_MESSAGE: &str =
     "its check timed out in the coordinator, and is left to a worker of the running job";
@@ -65,7 +67,7 @@ pub fn cap_bound(bound: f64, objective: Option<f64>) -> f64 {
     bound.min(objective.unwrap_or(f64::INFINITY))
 }
 
-fn convert_time(unix_ms: u64) -> Timestamp {
+pub fn convert_time(unix_ms: u64) -> Timestamp {
     let timestamp = i64::try_from(unix_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
     timestamp.unwrap_or(Timestamp::MAX)
 }
@@ -113,6 +115,7 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         deadline: record.spec.options.deadline_unix_ms.map(convert_time),
         priority: record.spec.options.priority,
         max_threads: record.spec.options.max_thread_count,
+        stall_time: record.spec.options.stall_limit_seconds,
         ..metadata.options
     };
     let earlier_result = record.get_retirement().map(|earlier| EarlierResult {
@@ -135,7 +138,10 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         earlier_result,
         phase: if status.is_finished() { "finished".to_owned() } else { status.to_string() },
         waiting_reason: None,
-        detail: describe_retirement(record).or(detail).or_else(|| describe_unproven_level(&levels)),
+        detail: describe_retirement(record)
+            .or(detail)
+            .or_else(|| describe_stop(record))
+            .or_else(|| describe_unproven_level(&levels)),
         last_improvement_at: record.last_improvement_unix_ms.map(convert_time),
         uncertified_bound_count: record.statistics.uncertified_bound_count,
         quarantined_leaf_count: record.quarantined_leaf_count,
@@ -144,6 +150,10 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         thread_count: 0,
         assigned_worker_count: 0,
         assigned_thread_count: 0,
+        stalled_seconds: record.get_stalled_seconds(),
+        advice: None,
+        owner: record.relations.owner.clone(),
+        replaced_by: record.relations.replaced_by.map(|id| id.to_string()),
         busy_fraction: if total_seconds > 0.0 {
             thread_seconds.search / total_seconds
         } else {
@@ -172,6 +182,9 @@ pub fn explain_lack_of_workers(
     ledger: &Ledger,
     summary: &ClusterSummary,
 ) -> Option<String> {
+    if let Some(id) = record.relations.predecessor {
+        return Some(format!("queued until job {id} ends"));
+    }
     let others =
         summary.jobs.iter().filter(|other| other.job_id != record.id && other.thread_count > 0);
     let largest_id = others.rev().max_by_key(|other| other.thread_count).map(|other| other.job_id);
@@ -188,6 +201,35 @@ pub fn explain_lack_of_workers(
         Some(id) => format!("queued behind job {id}"),
         None => "queued".to_owned(),
     })
+}
+
+/// Answers whether waiting or more machines would help the running job of `record`.
+pub fn build_advice(record: &JobRecord, live: &LiveJob) -> Option<String> {
+    let min_seconds = MIN_REPORTED_STALL_SECONDS.max(record.running_seconds / 3.0);
+    if let Some(seconds) = record.get_stalled_seconds().filter(|&seconds| seconds >= min_seconds) {
+        return Some(format!(
+            "the gap has shrunk by less than a hundredth in the last {}, so more time or threads are \
+             unlikely to close it; --stall-time stops such a job",
+            format_duration(seconds)
+        ));
+    }
+    let LiveJob { thread_count, useful_thread_count, .. } = live;
+    useful_thread_count.filter(|count| count < thread_count).map(|count| {
+        format!("about {count} of the {thread_count} threads gain something, so more machines will not help")
+    })
+}
+
+fn describe_stop(record: &JobRecord) -> Option<String> {
+    match record.status {
+        ledger::JobStatus::Cancelled => {
+            Some(format!("replaced by job {}", record.relations.replaced_by?))
+        }
+        ledger::JobStatus::TimeLimit if record.is_past_stall_limit() => Some(format!(
+            "stopped by stall_time: the gap shrank by less than a hundredth in {}",
+            format_duration(record.get_stalled_seconds()?)
+        )),
+        _ => None,
+    }
 }
 
 fn describe_retirement(record: &JobRecord) -> Option<String> {

@@ -70,7 +70,11 @@ pub(super) fn get_content(upload: &Option<Upload>) -> &[u8] {
 }
 
 pub(super) fn validate_options(options: &JobOptions) -> Result<(), ApiError> {
-    validate_limits(Some(options.gap), options.time_limit, options.max_threads)?;
+    validate_limits(
+        Some(options.gap),
+        [options.time_limit, options.stall_time],
+        options.max_threads,
+    )?;
     options.name.iter().try_for_each(|name| validate_label("name", name))?;
     options.request_id.iter().try_for_each(|request_id| validate_request_id(request_id))?;
     let mut pattern_lengths = options.relax_rows.iter().map(String::len);
@@ -86,6 +90,14 @@ pub(super) fn validate_options(options: &JobOptions) -> Result<(), ApiError> {
         return Err(ApiError::bad_input(format!(
             "feasibility_tolerance is {value}; expected 0 to {MAX_FEASIBILITY_TOLERANCE}"
         )));
+    }
+    if options.after.is_some() && options.replace {
+        return Err(ApiError::bad_input("give after or replace, not both"));
+    }
+    if options.after.is_some() && options.start_job.is_some() && options.change_penalty.is_some() {
+        return Err(ApiError::bad_input(
+            "change_penalty needs its plan at the submit, and after reads start_job later; wait for that job, or give start",
+        ));
     }
     if options.replace && options.start_job.is_none() {
         return Err(ApiError::bad_input("replace needs start_job, the job to stop"));

@@ -1,8 +1,11 @@
 //! The operations that create jobs.
 
 use shunter_client::{ApiError, ErrorCode, JobOptions, JobStatus, generate_request_id};
-use shunter_ledger::{self as ledger, BlobHash, JobId, JobSpec, Ledger, NewJob, Operation, Reply};
-use shunter_model::{Array, decode_variable_keys, read_compression_header};
+use shunter_ledger::{
+    self as ledger, BlobHash, JobId, JobRecord, JobSpec, Ledger, NewJob, Operation, Reply,
+    StartSource,
+};
+use shunter_model::{Array, VariableKeys, decode_variable_keys, read_compression_header};
 use shunter_transport::run_blocking;
 
 use super::{
@@ -11,6 +14,7 @@ use super::{
     error::convert_error,
     job_builder::{BuiltJob, build_job},
     levels::{LevelSummary, build_level_spec},
+    parse_job_id,
     request::{convert_error_after_commit, create_key},
     start::{POSITIONAL_NAMES_WARNING, run_preparation},
     status::{JobMetadata, get_sense},
@@ -177,6 +181,10 @@ impl Service {
         findings: &mut Option<StartFindings>,
     ) -> Result<NewJob, ApiError> {
         let (options, start_job) = (submission.options.clone(), submission.parse_start_job()?);
+        let predecessor = options.after.as_deref().map(parse_job_id).transpose()?;
+        if let Some(id) = predecessor {
+            self.read_job(id, |_| ()).await?;
+        }
         let (start_objective, job_solution) = match start_job {
             Some(id) => self.load_start_from_job(id, &mut submission).await?.unzip(),
             None => (None, None),
@@ -206,6 +214,10 @@ impl Service {
         let mut job = NewJob::from_spec(build_spec(model, &metadata)?);
         (job.submission_hash, job.replaced_job) =
             (Some(submission_hash), start_job.filter(|_| options.replace));
+        job.predecessor = predecessor;
+        job.start_source = (start_job
+            .filter(|_| !options.replace && options.change_penalty.is_none()))
+        .map(|job| StartSource { job, objective: start_objective });
         job.level_bounds = metadata.levels.iter().map(LevelSummary::get_trivial_bound).collect();
         let spec = build_level_spec(&job.spec, model, metadata.levels.is_empty());
         let mut starts = starts.into_iter();
@@ -223,29 +235,41 @@ impl Service {
         Ok(NewJob { replaced_objective: start_objective, ..job })
     }
 
+    pub(super) async fn load_variable_keys(
+        &self,
+        record: &JobRecord,
+    ) -> Result<VariableKeys, ApiError> {
+        let blob = Array::from_owner(self.get_blob(record.spec.model).await?);
+        run_blocking(move || decode_variable_keys(blob)).await.map_err(ApiError::failed)
+    }
+
+    pub(super) async fn load_keyed_solution(
+        &self,
+        id: JobId,
+        needs_keys: bool,
+    ) -> Result<(JobRecord, KeyedSolution), ApiError> {
+        let (record, model, values) = self.load_solution(id).await?;
+        let keys = if needs_keys { self.load_variable_keys(&record).await? } else { Vec::new() };
+        let name_solution = move || {
+            KeyedSolution::new(model.name_solution(&values), &model.linear.column_names, &keys)
+        };
+        Ok((record, run_blocking(name_solution).await))
+    }
+
     /// Returns the objective and the solution of job `id`. A replacement must run even without one.
     pub(super) async fn load_start_from_job(
         &self,
         id: JobId,
         submission: &mut Submission,
     ) -> Result<Option<(f64, KeyedSolution)>, ApiError> {
-        match self.load_solution(id).await {
-            Ok((record, model, values)) => {
-                let mut keys = Vec::new();
-                if submission.variable_keys.is_some() {
-                    let blob = Array::from_owner(self.get_blob(record.spec.model).await?);
-                    let decoded = run_blocking(move || decode_variable_keys(blob)).await;
-                    keys = decoded.map_err(ApiError::failed)?;
-                }
-                let name_solution = move || {
-                    KeyedSolution::new(
-                        model.name_solution(&values),
-                        &model.linear.column_names,
-                        &keys,
-                    )
-                };
-                let solution = run_blocking(name_solution).await;
+        match self.load_keyed_solution(id, submission.variable_keys.is_some()).await {
+            Ok((record, solution)) => {
                 Ok(record.get_best_objective().map(|objective| (objective, solution)))
+            }
+            Err(error)
+                if error.code == ErrorCode::NoSolution && submission.options.after.is_some() =>
+            {
+                Ok(None)
             }
             Err(error) if error.code == ErrorCode::NoSolution => {
                 submission
@@ -273,6 +297,7 @@ pub(super) fn build_spec(model: BlobHash, metadata: &JobMetadata) -> Result<JobS
             is_counting: options.count,
             is_audited: options.audit,
             seed: options.seed,
+            stall_limit_seconds: options.stall_time,
             priority: options.priority,
             max_thread_count: options.max_threads,
         },

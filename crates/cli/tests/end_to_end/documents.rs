@@ -64,6 +64,8 @@ fn weekly_example_keeps_the_published_duties() {
     assert!(!kept_duties.is_empty());
     kept_duties.iter().for_each(|line| assert_contains(&plan, line));
     assert_contains(&sandbox.read_file("changed.html"), "Changes from the starting plan");
+    assert_contains(&sandbox.read_file("scenarios.txt"), "no E64 leases");
+    assert_contains(&sandbox.read_file("events.txt"), "dispatch  submitted");
     assert_contains(&sandbox.read_file("conflict.txt"), "fleet_");
     assert_contains(&sandbox.read_file("violations.txt"), "power_");
 }

@@ -89,6 +89,7 @@ impl Fixture {
 fn create_request(id: &str, content: &str, operation: Operation) -> Action {
     let [id_hash, content_hash] = [id, content].map(|text| BlobHash::hash_bytes(text.as_bytes()));
     Action::Request(Box::new(Request {
+        author: None,
         key: Some(RequestKey { id_hash, content_hash }),
         operation,
     }))
@@ -298,7 +299,7 @@ fn replacement_applies_only_with_the_last_objective_of_the_replaced_job() {
         let hash = BlobHash::hash_bytes(b"second");
         let key = Some(RequestKey { id_hash: hash, content_hash: hash });
         let operation = Operation::Submit(NewJob { replaced_objective, ..job });
-        Action::Request(Box::new(Request { key, operation }))
+        Action::Request(Box::new(Request { key, operation, author: None }))
     };
     let mut fixture = Fixture::start_job(JobOptions::default(), vec![create_start(150.0)]);
     for outdated_objective in [None, Some(200.0)] {

@@ -27,6 +27,10 @@ impl Demand {
         self.maxima[1] = self.maxima[1].max(estimate);
     }
 
+    pub fn get_measured_thread_count(&self) -> Option<u64> {
+        self.maxima.into_iter().max().filter(|&count| count < u64::MAX)
+    }
+
     pub fn get_thread_count(&self, running_seconds: f64) -> u64 {
         if running_seconds < SINGLE_WORKER_SECONDS { 1 } else { self.maxima[0].max(self.maxima[1]) }
     }

@@ -25,6 +25,11 @@ impl JobScheduler {
         }
         update_rate(&mut self.nodes_per_second, &mut self.sampled_node_count, node_count, interval);
         self.members.expire_shortages(now);
+        self.log.record_progress(
+            context.job,
+            self.members.worker_count(),
+            self.members.thread_count(),
+        );
         self.demand.record_estimate(
             self.sharing.estimate_useful_thread_count(),
             self.clock.reading.running_seconds,
@@ -80,6 +85,7 @@ impl JobScheduler {
                 .map_or(Phase::Presolve, |(run, tree)| run.get_phase(tree)),
             worker_count: self.members.worker_count(),
             thread_count: self.members.thread_count(),
+            useful_thread_count: self.demand.get_measured_thread_count(),
             waiting_reason: (self.view_workers(workers).find_common_shortage())
                 .map(|shortage| shortage.to_string())
                 .or(waiting_reason.map(String::from)),

@@ -1,6 +1,7 @@
 //! The scheduler of one running job: its clock, its presolve, its tree and what its workers share.
 
 mod demand;
+mod log;
 mod maintenance;
 mod worker_events;
 
@@ -46,6 +47,7 @@ pub(crate) struct JobScheduler {
     pub sharing: Sharing,
     pub solutions: SolutionIntake,
     pub outbox: Outbox,
+    pub log: log::JobLog,
     /// The worker that repairs each starting solution.
     start_assignees: BTreeMap<BlobHash, ConnectionId>,
     /// Searches that failed without a leaf while all workers did, since the node count last rose.
@@ -78,6 +80,7 @@ impl JobScheduler {
             sharing: Sharing::new(job, is_inherited, now),
             solutions: SolutionIntake::new(record.get_objective()),
             outbox,
+            log: log::JobLog::default(),
             start_assignees: BTreeMap::new(),
             failure_count: 0,
             shortage_since: None,
@@ -108,7 +111,7 @@ impl JobScheduler {
         if is_new_run || record.presolved_blob != self.description.presolved_blob {
             let previous =
                 std::mem::replace(self, Self::new(job, context.config, false, context.now));
-            (self.members, self.clock) = (previous.members, previous.clock);
+            (self.members, self.clock, self.log) = (previous.members, previous.clock, previous.log);
             for connection in Vec::from_iter(self.members.iter_connections()) {
                 self.send_job(connection, context);
             }
@@ -122,14 +125,27 @@ impl JobScheduler {
         self.update_run(context, |run, context| run.advance(context));
     }
 
-    /// Drops the messages for a worker that has left, since it would apply them to its next job.
-    pub fn poll_output(&mut self) -> Option<Output> {
-        std::iter::from_fn(|| self.outbox.pop_output()).find(|output| match output {
-            Output::Send(connection, _) => {
-                self.members.get_member_thread_count(*connection).is_some()
+    pub fn move_outputs(&mut self, target: &mut Outbox) {
+        while let Some(output) = self.outbox.pop_output() {
+            match output {
+                // A worker that has left would apply the message to its next job.
+                Output::Send(connection, _)
+                    if self.members.get_member_thread_count(connection).is_none() =>
+                {
+                    continue;
+                }
+                Output::Propose(..) | Output::Refine(..) => self.propose_log(target),
+                _ => {}
             }
-            _ => true,
-        })
+            target.push_output(output);
+        }
+    }
+
+    pub fn propose_log(&mut self, target: &mut Outbox) {
+        self.log
+            .take_action(self.members.job_id)
+            .into_iter()
+            .for_each(|action| target.propose_action(action));
     }
 
     pub fn poll_timeout(&self) -> Duration {
@@ -173,6 +189,7 @@ impl JobScheduler {
             is_responsive && self.view_workers(context.workers).find_common_shortage().is_none();
         let thread_count = if is_working { self.members.thread_count() } else { 0 };
         self.clock.advance_clock(&context.job.record, thread_count, time);
+        self.log.set_time(self.clock.reading.running_seconds, context.job);
         if self.clock.take_limit_announcement(context.now) {
             for connection in self.members.iter_connections() {
                 self.outbox.send_message(connection, ToWorker::RequestCheckpoint);

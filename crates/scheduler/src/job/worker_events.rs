@@ -96,11 +96,21 @@ impl JobScheduler {
                     run.relay.update_worker(connection, context.now, context.outbox);
                 })
             }
+            ToCoordinator::Log(_, text, value) => {
+                let get_rank = |id| {
+                    self.members
+                        .get_member_thread_count(id)
+                        .map(|_| self.sharing.count_roles(id).min(1))
+                };
+                self.log.add_worker_line(connection, (text, value), get_rank);
+            }
             ToCoordinator::Hints(_, hints) => {
                 self.update_run(context, |run, _| run.relay.set_hints(connection, hints));
             }
-            ToCoordinator::OfferSolution { run_id, objective, values } => {
+            ToCoordinator::OfferSolution { run_id, objective, values, method } => {
                 let offer = (connection, run_id, objective);
+                let values =
+                    values.map(|values| (values, format!("{method} on {}", description.name)));
                 self.solutions.handle_offer(offer, values, context.now, &mut self.outbox);
             }
             ToCoordinator::Sharing(_, report) => self.sharing.handle_report(
@@ -118,6 +128,15 @@ impl JobScheduler {
             }
             _ => {}
         }
+    }
+
+    pub fn handle_solution_result(&mut self, is_feasible: bool) {
+        if let Some((source, objective)) =
+            self.solutions.find_committed_offer().filter(|_| is_feasible)
+        {
+            self.log.add_line(format!("solution: {source}, objective"), Some(objective));
+        }
+        self.solutions.handle_result(is_feasible, &mut self.outbox);
     }
 
     /// Passes the leaves and the roles of a worker to the others.

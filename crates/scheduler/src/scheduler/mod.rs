@@ -94,9 +94,7 @@ impl Scheduler {
 
     /// Handles the end of an [`Output::CommitSolution`].
     pub fn handle_solution_result(&mut self, run_id: RunId, is_feasible: bool, ledger: &Ledger) {
-        self.update_current_run(run_id, ledger, |job, _| {
-            job.solutions.handle_result(is_feasible, &mut job.outbox)
-        });
+        self.update_current_run(run_id, ledger, |job, _| job.handle_solution_result(is_feasible));
     }
 
     /// Handles the end of an [`Output::EncodeVector`].
@@ -168,9 +166,7 @@ impl Scheduler {
             now: self.now,
         };
         let result = update(job, &mut context);
-        while let Some(output) = job.poll_output() {
-            self.outbox.push_output(output);
-        }
+        job.move_outputs(&mut self.outbox);
         Some(result)
     }
 
@@ -206,7 +202,8 @@ impl Scheduler {
             self.jobs.extract_if(.., |&id, _| ledger.find_running_job(id).is_none()),
         );
         let mut has_changed = !ended_jobs.is_empty();
-        for (id, job) in ended_jobs {
+        for (id, mut job) in ended_jobs {
+            job.propose_log(&mut self.outbox);
             self.workers.failures.end_run(id);
             job.members.iter_connections().for_each(|connection| self.release_worker(connection));
         }

@@ -99,6 +99,7 @@ impl Scheduler {
             ToCoordinator::Load(id, _)
             | ToCoordinator::Checkpoint(id, ..)
             | ToCoordinator::Hints(id, _)
+            | ToCoordinator::Log(id, ..)
             | ToCoordinator::OfferSolution { run_id: id, .. }
             | ToCoordinator::Sharing(id, _)
             | ToCoordinator::UnboundedRay(id)

@@ -71,7 +71,11 @@ impl Shared {
             return Submission::Rejected;
         }
         if !std::mem::replace(&mut queue.is_running, true) {
-            self.spawn_background(|shared| shared.submit_waiting_candidates());
+            self.spawn_background(|shared| {
+                shunter_task::run_as_method("completion of a heuristic point", || {
+                    shared.submit_waiting_candidates()
+                })
+            });
         }
         drop(queue);
         replies.recv_timeout(SUBMISSION_TIMEOUT).unwrap_or(Submission::Rejected)

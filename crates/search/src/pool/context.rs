@@ -243,7 +243,9 @@ impl<'a> ThreadContext<'a> {
         self.has_improved.store(false, Relaxed);
         self.is_preemptible = attempt.funding == Funding::IdleThread;
         let was_in_heuristic = std::mem::replace(&mut self.is_in_heuristic, true);
-        attempt.heuristic.run_attempt(self, attempt.call_index);
+        shunter_task::run_as_method(attempt.heuristic.get_name(), || {
+            attempt.heuristic.run_attempt(self, attempt.call_index)
+        });
         self.is_in_heuristic = was_in_heuristic;
         // The floor keeps an attempt that returns at once from being repeated without limit.
         self.work = self.work.max(start_work + 50.0);

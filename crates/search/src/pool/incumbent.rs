@@ -55,6 +55,11 @@ impl Shared {
         self.submit_original_solution(self.prepared.restore_solution(values))
     }
 
+    /// See [`shunter_task::SolverLog::add_line`].
+    pub fn add_log_line(&self, text: std::fmt::Arguments, value: Option<f64>) {
+        self.job.iter().for_each(|job| job.log.add_line(text.to_string(), value));
+    }
+
     pub fn is_finished(&self) -> bool {
         self.signals.is_finished.load(Relaxed)
     }
@@ -73,6 +78,7 @@ impl Shared {
         let is_accepted = self.update_state(|state| {
             let is_accepted = state.accepts_objective(objective);
             if is_accepted {
+                self.job.iter().for_each(|job| job.log.record_solution(objective));
                 self.emit_event(SearchEvent::Solution { objective, values: values.clone() });
                 state.incumbent_objective = Some(objective);
                 state.best_solution = Some(Solution { objective, values: values.clone() });

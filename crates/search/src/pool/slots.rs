@@ -35,7 +35,7 @@ impl ThreadContext<'_> {
             state.sources.as_ref().expect("the thread has a slot").get_source(kind)
         };
         self.kind = kind;
-        source.run_task(self);
+        shunter_task::run_as_method(shunter_task::describe_method(kind), || source.run_task(self));
         (self.kind, self.is_preempted) = (TaskKind::Tree, false.into());
         let mut state = self.shared.lock_state();
         state.sources.as_mut().expect("the thread has a slot").finish_task(self.thread_index, kind);

@@ -206,6 +206,13 @@ fn strengthen_root(context: &mut ThreadContext, input: &RootInput) -> Result<Roo
     let have_cuts_won = matches!(with_cuts, Ok(Some(_)));
     if shared.settings.logs_progress {
         tracing::debug!(have_cuts_won, "cuts");
+        shared.add_log_line(
+            format_args!(
+                "cuts: the tree {} them",
+                if have_cuts_won { "uses" } else { "does not use" }
+            ),
+            None,
+        );
     }
     if !have_cuts_won {
         race.root.should_separate.store(false, Relaxed);
@@ -309,6 +316,12 @@ fn solve_root_lp(
             (relaxation.problem.column_count(), relaxation.lp.get_problem().row_count());
         let iterations = relaxation.lp.get_iteration_count();
         if context.shared.settings.logs_progress {
+            context.shared.add_log_line(
+                format_args!(
+                    "root LP: {rows} rows, {columns} columns, {iterations} iterations, bound"
+                ),
+                Some(bound.get_value()),
+            );
             tracing::debug!(
                 ?status,
                 bound = bound.get_value(),

@@ -20,6 +20,7 @@ const MIN_OFFER_INTERVAL: Duration = Duration::from_millis(2);
 struct Candidate {
     objective: f64,
     values: Arc<[f64]>,
+    method: &'static str,
     is_offered: bool,
     are_values_requested: bool,
 }
@@ -37,11 +38,12 @@ pub(super) struct Findings {
 }
 
 impl Findings {
-    pub fn set_candidate(&mut self, objective: f64, values: Arc<[f64]>) {
+    pub fn set_candidate(&mut self, objective: f64, values: Arc<[f64]>, method: &'static str) {
         if self.candidate.as_ref().is_none_or(|candidate| objective < candidate.objective) {
             self.candidate = Some(Candidate {
                 objective,
                 values,
+                method,
                 is_offered: false,
                 are_values_requested: false,
             });
@@ -119,6 +121,7 @@ impl Findings {
                 messages.push_back(ToCoordinator::OfferSolution {
                     run_id,
                     objective: candidate.objective,
+                    method: candidate.method.to_owned(),
                     values: is_sent.then_some(values),
                 });
                 (candidate.is_offered, self.offered_at) = (true, Some(now));

@@ -283,8 +283,9 @@ impl<S: Search> Session<S> {
     pub fn handle_search_event(&mut self, event: SearchEvent, now: Instant) -> Result<(), String> {
         match event {
             SearchEvent::Solution { objective, values } => {
+                let method = self.search.get_job().and_then(|job| job.log.take_method(objective));
                 if self.job.objective.is_none_or(|committed| objective < committed) {
-                    self.findings.set_candidate(objective, values);
+                    self.findings.set_candidate(objective, values, method.unwrap_or("search"));
                 }
             }
             SearchEvent::FrontierChanged => {
@@ -351,6 +352,9 @@ impl<S: Search> Session<S> {
             self.search.repair_start(&start);
         }
         if self.is_connected {
+            for (text, value) in self.search.get_job().iter().flat_map(|job| job.log.take_lines()) {
+                self.messages.push_back(ToCoordinator::Log(self.job.run_id, text, value));
+            }
             self.findings.send_reports(self.job.run_id, now, &mut self.messages);
             self.send_sharing_reports(now);
             if now >= self.inspect_at {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use shunter_client::{ApiError, LevelStatus, Upload};
 use shunter_ledger::{BlobHash, JobRecord, JobSpec, Level};
+use shunter_model::NamedSolution;
 use shunter_model::ObjectiveLevel;
 use shunter_reformulate::JobModel;
 use shunter_tree::is_bound_undercut;
@@ -52,8 +53,17 @@ impl Service {
         upload: Upload,
     ) -> Result<(JobSpec, PreparedStart), ApiError> {
         let model = self.load_model(record).await?;
-        let solution =
-            Arc::new(run_preparation(move |_| parse_upload(&upload, &model.linear)).await?);
+        let solution = run_preparation(move |_| parse_upload(&upload, &model.linear)).await?;
+        self.prepare_level_start(record, solution).await
+    }
+
+    /// As [`Self::prepare_start_file`], for a solution that is parsed.
+    pub(super) async fn prepare_level_start(
+        &self,
+        record: &JobRecord,
+        solution: NamedSolution,
+    ) -> Result<(JobSpec, PreparedStart), ApiError> {
+        let solution = Arc::new(solution);
         let (levels, mut hash, mut index) = (record.list_levels(), record.spec.model, 0);
         loop {
             let (model, solution) = (self.load_model_blob(hash).await?, solution.clone());

@@ -1,0 +1,105 @@
+"""The tokens of users, their roles on every route and replica, and the events of jobs."""
+
+import json
+import re
+import shutil
+import signal
+import ssl
+from contextlib import closing
+from http.client import HTTPSConnection
+
+import pytest
+
+import shunter
+
+PUBLIC_PATHS = ("/healthz", "/readyz")
+
+
+def create_user_client(cluster, user, role):
+    token = cluster.client.create_token(user, role)
+    directory = cluster.file.parent.with_name(token["token_id"])
+    (directory / "credentials").mkdir(parents=True)
+    for name in ("cluster.toml", "credentials/ca.pem"):
+        shutil.copy(cluster.file.parent / name, directory / name)
+    (directory / "credentials/api.token").write_text(token["token"])
+    return shunter.Client(directory / "cluster.toml")
+
+
+def send_request(cluster, url, token, method, path):
+    context = ssl.create_default_context(cafile=cluster.file.parent / "credentials/ca.pem")
+    with closing(HTTPSConnection(url.removeprefix("https://"), context=context)) as connection:
+        connection.request(method, path, headers={"Authorization": f"Bearer {token}"})
+        response = connection.getresponse()
+        return response.status, response.read()
+
+
+def list_routes(cluster):
+    document = json.loads(send_request(cluster, cluster.urls[0], "", "GET", "/openapi.json")[1])
+    return [
+        (method.upper(), re.sub(r"\{\w+\}", "1", path))
+        for path, methods in document["paths"].items()
+        for method in methods
+        if path not in PUBLIC_PATHS
+    ]
+
+
+def test_viewer_changes_nothing_and_revoked_token_reads_nothing(cluster, small_model):
+    cluster.client.wait_for_job(cluster.client.submit_job(small_model).job_id)
+    token, routes = cluster.client.create_token("vera", "viewer"), list_routes(cluster)
+    assert {("POST", "/v1/bootstrap"), ("DELETE", "/v1/jobs/1"), ("GET", "/metrics")} <= set(routes)
+    for url in cluster.urls:
+        assert send_request(cluster, url, token["token"], "GET", "/v1/jobs/1/solution")[0] == 200
+        for method, path in routes:
+            status, _ = send_request(cluster, url, token["token"], method, path)
+            assert (status == 403) == (method != "GET" or path == "/v1/tokens"), (method, path)
+    cluster.client.revoke_token(token["token_id"])
+    for url in cluster.urls:
+        assert {send_request(cluster, url, token["token"], *route)[0] for route in routes} == {401}
+    [listed] = cluster.client.list_tokens()
+    assert listed["revoked_at"] and "token" not in listed
+    files = [path for path in cluster.file.parent.rglob("*") if path.is_file()]
+    assert not any(token["token"][-64:].encode() in path.read_bytes() for path in files)
+
+
+def test_replica_that_missed_the_revocation_does_not_accept_the_token(cluster):
+    token, index = cluster.client.create_token("vera", "viewer"), cluster.find_leader_index()
+    request = (cluster, cluster.urls[index], token["token"], "GET", "/metrics")
+    assert send_request(*request)[0] == 200
+    cluster.signal_nodes([index], signal.SIGSTOP)
+    shunter.Client(cluster.file).revoke_token(token["token_id"])
+    cluster.signal_nodes({0, 1, 2} - {index}, signal.SIGKILL)
+    cluster.signal_nodes([index], signal.SIGCONT)
+    assert send_request(*request)[0] in (401, 503)
+
+
+def test_submitter_changes_only_own_jobs_and_events_name_the_users(cluster, endless_model):
+    anna, ben = (create_user_client(cluster, user, "submitter") for user in ("anna", "ben"))
+    assert anna.submit_job(endless_model, request_id="week").fields["owner"] == "anna"
+    for write in [
+        lambda: ben.cancel_job("1"),
+        lambda: ben.update_job("1", priority=-1),
+        lambda: ben.resume_job("1"),
+        lambda: ben.delete_job("1"),
+        lambda: ben.submit_job(endless_model, start_job="1", replace=True),
+        lambda: ben.submit_job(endless_model, request_id="week", start={"item_0": 1}),
+        lambda: ben.create_token("ben", "admin"),
+    ]:
+        with pytest.raises(shunter.ShunterError) as error:
+            write()
+        assert error.value.code == "forbidden"
+    for _ in range(2):
+        anna.update_job("1", gap=0.001, request_id="once")
+    create_user_client(cluster, "olga", "admin").cancel_job("1")
+    anna.resume_job("1")
+    anna.submit_job(endless_model, start_job="1", replace=True)
+    replaced = ben.get_status("1")
+    assert (replaced.fields["replaced_by"], replaced.detail) == ("2", "replaced by job 2")
+    cluster.client.delete_job("1")
+    assert [(event["user"], event["action"], event["detail"]) for event in ben.get_events("1")] == [
+        ("anna", "submitted", None),
+        ("anna", "updated", "gap 0.001"),
+        ("olga", "cancelled", None),
+        ("anna", "resumed", None),
+        ("anna", "replaced", "by job 2"),
+        ("admin", "deleted", None),
+    ]

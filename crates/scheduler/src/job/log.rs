@@ -1,0 +1,97 @@
+//! The lines of a job's log. They commit with its other proposals, so they cause no write of their own.
+
+use std::collections::BTreeMap;
+
+use shunter_ledger::{Action, Job, JobId, LogLine};
+
+use crate::ConnectionId;
+
+/// Bounds the lines between two proposals, which are at most a second apart.
+const MAX_PENDING_LINE_COUNT: usize = 32;
+const MAX_TOPIC_COUNT: usize = 64;
+const MAX_LINE_BYTES: usize = 256;
+/// Progress is logged after this fraction of the running time, so a long job has few more lines.
+const PROGRESS_INTERVAL_FRACTION: f64 = 0.1;
+const MIN_PROGRESS_INTERVAL_SECONDS: f64 = 1.0;
+
+#[derive(Default)]
+pub(crate) struct JobLog {
+    pending_lines: Vec<LogLine>,
+    running_seconds: f64,
+    level_index: usize,
+    /// The worker whose lines on each topic are kept.
+    authors: BTreeMap<String, ConnectionId>,
+    last_worker_lines: BTreeMap<String, (String, Option<f64>)>,
+    /// What the latest lines have said.
+    worker_count: usize,
+    tree_epoch: Option<u64>,
+    progress: (f64, u64),
+    progress_seconds: f64,
+}
+
+impl JobLog {
+    pub fn set_time(&mut self, running_seconds: f64, job: &Job) {
+        (self.running_seconds, self.level_index) =
+            (running_seconds, job.record.levels.current_index);
+    }
+
+    /// `value` is an objective or a bound, which follows `text`.
+    pub fn add_line(&mut self, mut text: String, value: Option<f64>) {
+        text.truncate(text.floor_char_boundary(MAX_LINE_BYTES));
+        self.pending_lines.truncate(MAX_PENDING_LINE_COUNT - 1);
+        let Self { running_seconds, level_index, .. } = *self;
+        self.pending_lines.push(LogLine { running_seconds, text, value, level_index });
+    }
+
+    /// Many workers solve the same root, so a topic passes only to a worker of a higher rank.
+    pub fn add_worker_line(
+        &mut self,
+        connection: ConnectionId,
+        line: (String, Option<f64>),
+        get_rank: impl Fn(ConnectionId) -> Option<u32>,
+    ) {
+        let topic = line.0.split(':').next().unwrap_or_default().to_owned();
+        if self.authors.len() == MAX_TOPIC_COUNT {
+            return;
+        }
+        let author = self.authors.entry(topic.clone()).or_insert(connection);
+        if *author == connection || get_rank(*author) < get_rank(connection) {
+            *author = connection;
+            if self.last_worker_lines.insert(topic, line.clone()).as_ref() != Some(&line) {
+                self.add_line(line.0, line.1);
+            }
+        }
+    }
+
+    pub fn record_progress(
+        &mut self,
+        Job { record, root, .. }: &Job,
+        worker_count: usize,
+        thread_count: u64,
+    ) {
+        if std::mem::replace(&mut self.worker_count, worker_count) != worker_count {
+            self.add_line(format!("workers: {worker_count}, threads: {thread_count}"), None);
+        }
+        if self.tree_epoch.replace(root.tree_epoch).is_some_and(|epoch| epoch < root.tree_epoch) {
+            self.add_line("tree: restarted".to_owned(), None);
+        }
+        let interval =
+            (PROGRESS_INTERVAL_FRACTION * self.running_seconds).max(MIN_PROGRESS_INTERVAL_SECONDS);
+        let progress @ (bound, node_count) = (record.bound, record.statistics.node_count);
+        if self.running_seconds >= self.progress_seconds + interval
+            && progress != self.progress
+            && record.presolved_blob.is_some()
+        {
+            (self.progress, self.progress_seconds) = (progress, self.running_seconds);
+            let suffix = if bound.is_finite() { ", bound" } else { "" };
+            let text =
+                format!("progress: {node_count} nodes, {} open{suffix}", record.open_node_count);
+            self.add_line(text, bound.is_finite().then_some(bound));
+        }
+    }
+
+    pub fn take_action(&mut self, id: JobId) -> Option<Action> {
+        (!self.pending_lines.is_empty())
+            .then(|| Action::AppendLog(id, std::mem::take(&mut self.pending_lines)))
+    }
+}
