@@ -7,6 +7,8 @@ use crate::{
     structure::{ColumnRole, Groups, RowCost, Scopes, StockChain},
 };
 
+const TOLERANCE: f64 = 1e-6;
+
 pub struct Decoder {
     pub stocks: Stocks,
     pub groups: Groups,
@@ -67,4 +69,52 @@ fn set_stocks(problem: &Problem, chain: &StockChain, values: &mut [f64]) {
         sums.extend(node.stock.map(|column| (column, sum)));
     }
     sums.into_iter().for_each(|(column, sum)| values[column] = first_stock + sum);
+}
+
+/// Repairs the rows for which one column suffices, such as the capacity of a depot. Returns the number
+/// of rows that stay violated.
+pub fn fit_single_columns(problem: &Problem, values: &mut [f64]) -> usize {
+    let mut activities = vec![0.0; problem.row_count()];
+    let add_change = |activities: &mut [f64], column: usize, change: f64| {
+        problem
+            .get_column(column)
+            .iter()
+            .for_each(|(row, value)| activities[row] += value * change);
+    };
+    for (column, &value) in values.iter().enumerate().filter(|entry| *entry.1 != 0.0) {
+        add_change(&mut activities, column, value);
+    }
+    let get_shortfall = |row: usize, activity: f64| {
+        Some(activity.max(problem.row_lower[row]).min(problem.row_upper[row]) - activity)
+            .filter(|shortfall| shortfall.abs() > TOLERANCE)
+    };
+    let rows = 0..problem.row_count();
+    for row in rows.clone() {
+        let Some(shortfall) = get_shortfall(row, activities[row]) else { continue };
+        let find_change = |(column, value): (usize, f64)| {
+            let change = shortfall / value;
+            let change = if problem.is_integer[column] {
+                (change.abs() - 1e-9).ceil().copysign(change)
+            } else {
+                change
+            };
+            let is_no_worse = |(row, value): (usize, f64)| {
+                let [old, new] = [0.0, value * change]
+                    .map(|shift| get_shortfall(row, activities[row] + shift).map(f64::abs));
+                new <= old
+            };
+            ((problem.column_lower[column]..=problem.column_upper[column])
+                .contains(&(values[column] + change))
+                && problem.get_column(column).iter().all(is_no_worse))
+            .then_some((problem.objective[column] * change, column, change))
+        };
+        let changes = problem.get_row(row).iter().filter_map(find_change);
+        if let Some((_, column, change)) =
+            changes.min_by(|first, second| first.0.total_cmp(&second.0))
+        {
+            values[column] += change;
+            add_change(&mut activities, column, change);
+        }
+    }
+    rows.filter_map(|row| get_shortfall(row, activities[row])).count()
 }

@@ -3,7 +3,9 @@
 use rand::Rng;
 use shunter_model::Problem;
 
-use crate::{FactorGraph, Threads, factors::Sweep, messages::Messages};
+use crate::{
+    FactorGraph, Threads, decoding::fit_single_columns, factors::Sweep, messages::Messages,
+};
 
 /// This share of the sweeps has no reinforcement.
 const WARM_UP_SHARE: f64 = 0.1;
@@ -13,11 +15,11 @@ const COUPLING: f32 = 1.0;
 /// From this progress on, the coupling rises at this rate, which removes the last conflicts.
 const GROWTH_PROGRESS: f64 = 1.0;
 const COUPLING_GROWTH: f64 = 0.1;
-const STEP: f32 = 0.7;
+const STEP: f32 = 0.65;
 const MAX_REINFORCED_BELIEF: f32 = 3.0;
 const DECAY: f64 = 0.0;
 const INTEGRAL_GAIN: f64 = 0.3;
-const PROPORTIONAL_GAIN: f64 = 3.0;
+const PROPORTIONAL_GAIN: f64 = 1.4;
 const BOOST: f64 = 1.05;
 const MAX_BOOST: f64 = 5.0;
 const MARGIN: f64 = 0.1;
@@ -29,7 +31,6 @@ const STALL_PROGRESS: f64 = 0.4;
 const MAX_PROGRESS: f64 = 2.5;
 /// What the repair of a violated row is expected to cost, in typical costs.
 const VIOLATION_COST: f64 = 4.0;
-const TOLERANCE: f64 = 1e-5;
 
 #[derive(Clone, Copy, Debug)]
 pub struct DiveSettings {
@@ -102,9 +103,9 @@ impl Dive {
             self.messages.run_sweep(graph, &sweep, threads.request_executor().await);
             self.sweep_index += 1;
             if sweep.selects_tuples {
-                let values =
+                let mut values =
                     graph.decoder.decode_tuples(problem, &self.messages.list_best_tuples(graph));
-                let violation_count = count_violations(problem, &values);
+                let violation_count = fit_single_columns(problem, &mut values);
                 let objective = problem.compute_objective(&values);
                 let score = objective + VIOLATION_COST * graph.cost_scale * violation_count as f64;
                 tracing::trace!(self.sweep_index, objective, violation_count, "decoded");
@@ -116,19 +117,4 @@ impl Dive {
             }
         }
     }
-}
-
-fn count_violations(problem: &Problem, values: &[f64]) -> usize {
-    let mut activities = vec![0.0; problem.row_count()];
-    for (column, &value) in values.iter().enumerate().filter(|entry| *entry.1 != 0.0) {
-        problem
-            .get_column(column)
-            .iter()
-            .for_each(|(row, coefficient)| activities[row] += coefficient * value);
-    }
-    let is_violated = |&(row, &activity): &(usize, &f64)| {
-        activity < problem.row_lower[row] - TOLERANCE
-            || activity > problem.row_upper[row] + TOLERANCE
-    };
-    activities.iter().enumerate().filter(is_violated).count()
 }

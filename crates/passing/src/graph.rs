@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Values with a higher reduced cost, in typical costs, are left out.
-const MAX_REDUCED_COST: f64 = 30.0;
+const MAX_REDUCED_COST: f64 = 10.0;
 /// A row whose terms have at most this many combinations is a table.
 const MAX_COMBINATION_COUNT: usize = 256;
 /// A column with a greater relaxed value, such as the staff of a depot, is treated as continuous.
@@ -50,7 +50,7 @@ struct GraphBuilder<'a> {
 }
 
 impl FactorGraph {
-    /// Returns `None` if a table is too large.
+    /// Returns `None` if a table is too large, or the relaxation is not finite.
     pub async fn new(
         problem: &Problem,
         mut stocks: Stocks,
@@ -58,6 +58,10 @@ impl FactorGraph {
         threads: &mut Threads,
     ) -> Option<Self> {
         let cost_scale = shunter_first_order::estimate_cost_scale(problem, &relaxation.values);
+        let mut numbers = relaxation.values.iter().chain(&relaxation.reduced_costs);
+        if !cost_scale.is_normal() || numbers.any(|number| !number.is_finite()) {
+            return None;
+        }
         stocks.declare_slacks(problem, |column, _| relaxation.values[column] > MAX_COUNTED_VALUE);
         let groups =
             Groups::new(problem, &stocks, relaxation, MAX_REDUCED_COST * cost_scale, threads).await;

@@ -17,8 +17,11 @@ use crate::{
 
 /// In units of [`Factor::estimate_work`], each of which takes about a nanosecond.
 const TASK_WORK: usize = 30_000;
-/// Stands for an infeasible state, in bits. With 50, frozen conflicts lose the costs of their repairs.
-const MAX_BELIEF: f32 = 800.0;
+/// Stands for an infeasible state, in bits. With 50, the last conflicts lose their direction, and with
+/// 800 they can spread (`journal/message-passing.md`).
+const MAX_BELIEF: f32 = 150.0;
+/// Messages around a frozen cycle confirm each other, and would outgrow single precision.
+const MAX_CAVITY: f32 = 1500.0;
 /// Random fields up to this many bits break ties, and make dives differ.
 const NOISE: f32 = 0.2;
 
@@ -156,8 +159,9 @@ fn update_factor<S: Simd>(
         Factor::Chain(chain) => chain.compute_marginals(simd, sweep, state, workspace),
         Factor::Price(price) => price.update_price(sweep, state, workspace),
     }
+    let (floor, max_cavity) = (simd.splat(-MAX_BELIEF), MAX_CAVITY);
     for (block, multipliers) in state.multipliers.iter().enumerate() {
-        let (marginals, floor) = (simd.load(&workspace.marginals[block]), simd.splat(-MAX_BELIEF));
+        let marginals = simd.load(&workspace.marginals[block]);
         let default_logarithms =
             convert_to_logarithms(simd, simd.load(&workspace.default_marginals[block]));
         let beliefs = simd.sub(
@@ -165,6 +169,8 @@ fn update_factor<S: Simd>(
             simd.max(convert_to_logarithms(simd, marginals), floor),
         );
         let cavities = simd.sub(beliefs, simd.load(multipliers));
+        let cavities =
+            simd.min(simd.max(cavities, simd.splat(-max_cavity)), simd.splat(max_cavity));
         let output = simd.store(simd.select(priced_masks[block], marginals, cavities));
         for (message, value) in own_messages[block].iter().zip(output.0) {
             message.store(value.to_bits(), Relaxed);

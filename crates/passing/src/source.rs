@@ -20,13 +20,16 @@ const MIN_MEAN_NODE_COUNT: usize = 8;
 const BYTES_PER_COLUMN: u64 = 1500;
 const COLUMNS_PER_THREAD: usize = 4000;
 const FIRST_SWEEP_COUNT: usize = 300;
-const TEMPERATURES: [f64; 4] = [0.1, 0.05, 0.15, 0.07];
-/// The share of the threads for the first dive, and for one after a competitive dive.
+/// In typical costs. The best one depends on the formulation, so dives and processes take turns.
+const TEMPERATURES: [f64; 4] = [0.06, 0.03, 0.12, 0.04];
+const MAX_DOUBLING_COUNT: usize = 4;
+/// The share of the threads for the first dive, and for the later ones.
 const SHARES: [f32; 2] = [0.75, 0.5];
-/// A dive is competitive if it is at most this share of the gap above the incumbent.
-const MAX_GAP_SHARE: f64 = 0.4;
-/// After another dive, the source pauses for this multiple of its duration.
-const PAUSE_FACTOR: u32 = 8;
+/// A point is offered if it is at most this share of the gap above the incumbent.
+const MAX_GAP_SHARE: f64 = 0.3;
+/// The pause after a dive, as a multiple of its duration: if it beats the incumbent, if it is only
+/// offered, and otherwise. The repair, the improvement and the bound need that time.
+const PAUSE_FACTORS: [u32; 3] = [1, 2, 8];
 
 /// `None` if the problem has no usable graph.
 type DiveResult = Option<(Arc<FactorGraph>, DivePoint)>;
@@ -37,6 +40,8 @@ struct Progress {
     graph: Option<Arc<FactorGraph>>,
     dive: Option<Coroutine<DiveResult>>,
     dive_count: usize,
+    /// Of the tasks of the current dive.
+    duration: Duration,
 }
 
 /// The source of [`TaskKind::PassMessages`].
@@ -76,7 +81,7 @@ impl PassingSource {
         let (index, process_index) = (progress.dive_count, self.job.get_assignment().process_index);
         let settings = DiveSettings {
             temperature: TEMPERATURES[(index + process_index) % TEMPERATURES.len()],
-            sweep_count: FIRST_SWEEP_COUNT << (index + process_index % 3).min(3),
+            sweep_count: FIRST_SWEEP_COUNT << (index + process_index % 3).min(MAX_DOUBLING_COUNT),
         };
         let dive = progress.dive.get_or_insert_with(|| {
             let (problem, stocks, graph) =
@@ -107,7 +112,7 @@ impl PassingSource {
         let request_threads =
             || (!context.should_stop()).then(|| context.reserve_threads(useful_count));
         let (graph, point) = dive.resume_work(request_threads)?.unzip();
-        *progress = Progress { graph, dive: None, dive_count: index + 1 };
+        (progress.graph, progress.dive, progress.dive_count) = (graph, None, index + 1);
         point
     }
 
@@ -139,23 +144,23 @@ impl TaskSource for PassingSource {
     fn run_task(&self, context: &mut dyn TaskContext) {
         let Some(mut progress) = self.progress.try_lock() else { return };
         let started_at = Instant::now();
-        let Some(point) = self.continue_dive(context, &mut progress) else {
+        let point = self.continue_dive(context, &mut progress);
+        progress.duration += started_at.elapsed();
+        let Some(point) = point else {
             if !context.should_stop() {
                 *self.next_task.lock() = None;
             }
             return;
         };
         let bound = self.job.get_bound().max(self.job.get_assignment().job_bound);
-        let is_competitive = (self.job.get_incumbent()).is_none_or(|best| {
-            point.score - best.objective <= MAX_GAP_SHARE * (best.objective - bound)
-        });
-        // Until a repair or another method gives the first solution, those need the threads.
-        let is_useful =
-            is_competitive && (point.violation_count == 0 || self.job.get_incumbent().is_some());
-        let pause = if is_useful { Duration::ZERO } else { PAUSE_FACTOR * started_at.elapsed() };
-        *self.next_task.lock() =
-            Some((Instant::now() + pause, if is_useful { SHARES[1] } else { 0.0 }));
-        if is_competitive {
+        let objective = self.job.get_incumbent().map_or(f64::INFINITY, |best| best.objective);
+        let is_better = point.score < objective;
+        let is_offered =
+            is_better || point.score - objective <= MAX_GAP_SHARE * (objective - bound);
+        let pause = PAUSE_FACTORS[usize::from(!is_better) + usize::from(!is_offered)]
+            * std::mem::take(&mut progress.duration);
+        *self.next_task.lock() = Some((Instant::now() + pause, SHARES[1]));
+        if is_offered {
             self.submit_point(context, point);
         }
     }

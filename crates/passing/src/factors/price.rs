@@ -71,7 +71,8 @@ impl Price {
             (self.cost.update_price(integral, step, mean) - integral)
                 .max(step * (mean + margin - self.cost.upper))
                 .min(step * (mean - margin - self.cost.lower))
-                .clamp(-gain * limit, gain * limit)
+                .max(-gain * limit)
+                .min(gain * limit)
         };
         let error = compute_change(sweep.gains[1]);
         // The dual of a weak relaxation can be far off, so the gain grows while the error keeps its sign.
