@@ -204,17 +204,13 @@ impl Searcher {
         portfolio.take_due_offer().into_iter().for_each(|offer| context.offer_bound(offer));
     }
 
-    pub fn describe(&self) -> String {
-        let search = &self.solver.search;
-        format!(
-            "conflicts {} decisions {} length {} lbd {:.0} work {:.2} stalled {}",
-            search.restarts.conflict_count,
-            search.decision_count,
-            search.literal_count / search.restarts.conflict_count.max(1),
-            search.restarts.mean_lbds[1],
-            self.solver.work as f64 * 1e-9,
-            search.is_stalled
-        )
+    pub fn count_conflicts(&self) -> u64 {
+        self.solver.search.restarts.conflict_count
+    }
+
+    /// Returns whether further slices would have no effect.
+    pub fn is_stalled(&self) -> bool {
+        self.solver.search.is_stalled
     }
 }
 

@@ -11,7 +11,7 @@ use crate::{
     formula::Formula,
     portfolio::{Portfolio, Searcher},
     strategy::StrategyKind,
-    suitability::{Progress, is_worth_compiling},
+    suitability::{Progress, Suitability, classify_problem},
 };
 
 /// The work of one task.
@@ -32,6 +32,7 @@ enum Slot {
 struct Searchers {
     slots: Vec<Slot>,
     work: u64,
+    mean_lbd: f64,
     /// The objective of the latest incumbent that the portfolio has adopted.
     adopted_objective: f64,
     useful_thread_count: usize,
@@ -40,6 +41,7 @@ struct Searchers {
 /// The source of [`TaskKind::Satisfy`].
 pub struct SatisfySource {
     job: Arc<Job>,
+    suitability: Suitability,
     portfolio: Portfolio,
     searchers: Mutex<Searchers>,
 }
@@ -47,14 +49,21 @@ pub struct SatisfySource {
 impl SatisfySource {
     /// Returns `None` for a problem that does not suit a conflict-driven search.
     pub fn new(presolved: &Presolved, job: Arc<Job>) -> Option<Self> {
-        let problem = Some(&presolved.problem).filter(|problem| is_worth_compiling(problem))?;
-        let formula = Arc::new(Formula::compile(problem, &presolved.is_implied_integer)?);
+        let suitability = classify_problem(presolved)?;
+        let formula =
+            Arc::new(Formula::compile(&presolved.problem, &presolved.is_implied_integer)?);
         let proof_bytes = MAX_PROOF_BYTES.min(job.get_spare_memory_bytes() / PROOF_MEMORY_DIVISOR);
         let slots = (0..job.thread_count.max(MIN_SEARCHER_COUNT)).map(|_| Slot::Unused).collect();
-        let searchers =
-            Searchers { slots, work: 0, adopted_objective: f64::INFINITY, useful_thread_count: 0 };
+        let searchers = Searchers {
+            slots,
+            work: 0,
+            mean_lbd: 0.0,
+            adopted_objective: f64::INFINITY,
+            useful_thread_count: 0,
+        };
         let source = Self {
             job,
+            suitability,
             portfolio: Portfolio::new(formula, proof_bytes as usize),
             searchers: searchers.into(),
         };
@@ -67,9 +76,12 @@ impl SatisfySource {
             searchers.slots.fill_with(|| Slot::Retired);
         }
         let progress = Progress {
+            suitability: self.suitability,
             work: searchers.work,
+            mean_lbd: searchers.mean_lbd,
             own_bound: self.portfolio.get_bound(),
             job_bound: self.job.get_bound().max(self.job.get_assignment().job_bound),
+            relaxation_bound: self.job.get_relaxation().map(|relaxation| relaxation.bound),
             threshold: self.portfolio.get_threshold(),
         };
         let live_count =
@@ -139,10 +151,18 @@ impl TaskSource for SatisfySource {
         };
         let start_work = searcher.solver.work;
         searcher.run_slice(&self.portfolio, context, SLICE_WORK);
+        tracing::trace!(
+            index,
+            conflict_count = searcher.count_conflicts(),
+            "conflict-driven search"
+        );
         let mut searchers = self.searchers.lock();
         searchers.work += searcher.solver.work - start_work;
+        if index == 0 {
+            searchers.mean_lbd = searcher.solver.search.restarts.mean_lbds[1];
+        }
         searchers.slots[index] =
-            if searcher.solver.search.is_stalled { Slot::Retired } else { Slot::Paused(searcher) };
+            if searcher.is_stalled() { Slot::Retired } else { Slot::Paused(searcher) };
         self.claim_threads(&mut searchers);
     }
 }

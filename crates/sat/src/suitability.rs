@@ -2,22 +2,41 @@
 //! (`journal/conflict-driven-search.md`).
 
 use shunter_model::Problem;
+use shunter_presolve::Presolved;
 
 /// A larger problem needs mostly logical rows, since even a trial would delay its first schedule.
 const MAX_TRIAL_NONZERO_COUNT: usize = 600_000;
 const MIN_LOGICAL_ROW_FRACTION: f64 = 0.9;
 const SAMPLED_ROW_COUNT: usize = 5000;
-const MAX_SHARE: f64 = 0.5;
+/// The share while the cores give the bound of the job, and while no relaxation competes with them either.
+const LEADING_SHARES: [f64; 2] = [0.5, 0.75];
 /// The initial share, and the work after which it has fallen to a quarter.
 const TRIAL_SHARE: f64 = 0.25;
 const TRIAL_WORK: f64 = 1.5e9;
+/// No search with a much higher mean literal block distance has finished.
+const MAX_PROMISING_LBD: f64 = 60.0;
 
-pub(crate) fn is_worth_compiling(problem: &Problem) -> bool {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Suitability {
+    /// The search has to earn its threads.
+    Trial,
+    /// The rows are logical, and too many for a fast relaxation.
+    Preferred,
+}
+
+pub(crate) fn classify_problem(
+    Presolved { problem, is_implied_integer, .. }: &Presolved,
+) -> Option<Suitability> {
     let rows = (0..problem.row_count()).step_by(1 + problem.row_count() / SAMPLED_ROW_COUNT);
     let min_logical_count = (MIN_LOGICAL_ROW_FRACTION * rows.len() as f64) as usize;
-    problem.nonzero_count() <= MAX_TRIAL_NONZERO_COUNT
-        || (problem.row_count() >= problem.column_count()
-            && rows.filter(|&row| is_logical_row(problem, row)).count() >= min_logical_count)
+    let is_logical = problem.row_count() >= problem.column_count()
+        && rows.filter(|&row| is_logical_row(problem, row)).count() >= min_logical_count;
+    let is_integral = (0..problem.column_count())
+        .all(|column| problem.is_integer[column] || is_implied_integer.get(column) == Some(&true));
+    match problem.nonzero_count() <= MAX_TRIAL_NONZERO_COUNT {
+        true => (is_logical || is_integral).then_some(Suitability::Trial),
+        false => is_logical.then_some(Suitability::Preferred),
+    }
 }
 
 /// Returns whether `row` is a clause or an at-most-one constraint.
@@ -36,12 +55,17 @@ fn is_logical_row(problem: &Problem, row: usize) -> bool {
         && slacks.iter().all(|&slack| slack <= 1.0 || slack >= length - 1.0)
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct Progress {
+    pub suitability: Suitability,
     /// The total of the searchers of this process.
     pub work: u64,
+    /// That of the first searcher.
+    pub mean_lbd: f64,
     pub own_bound: f64,
     pub job_bound: f64,
-    /// The highest objective of interest, or infinity.
+    pub relaxation_bound: Option<f64>,
+    /// The bound that would end the job, or infinity.
     pub threshold: f64,
 }
 
@@ -49,20 +73,41 @@ impl Progress {
     /// A proof gains nothing before its end. It is likely while the relaxation proves no more than the cores.
     pub fn compute_share(&self) -> f64 {
         let trial_share = TRIAL_SHARE / (1.0 + self.work as f64 / TRIAL_WORK).powi(2);
-        let job_bound = self.job_bound.max(self.own_bound);
-        let gap = if self.threshold.is_finite() {
-            self.threshold - job_bound
-        } else {
-            job_bound.abs() + 10.0
-        };
-        let gap_ratio = if job_bound == self.own_bound {
-            1.0
-        } else {
-            gap / (gap + job_bound - self.own_bound)
-        };
-        match self.own_bound.is_finite() {
-            true => trial_share.max(MAX_SHARE * gap_ratio.clamp(0.0, 1.0).powi(4)),
-            false => trial_share,
+        let is_preferred = self.suitability == Suitability::Preferred;
+        if !self.own_bound.is_finite() {
+            return if is_preferred { 3.0 * trial_share } else { trial_share };
         }
+        let job_bound = self.job_bound.max(self.own_bound);
+        let gap = (self.threshold - job_bound).clamp(1e-9, job_bound.abs() + 10.0);
+        let gap_ratio = gap / (gap + job_bound - self.own_bound);
+        let is_far_ahead =
+            self.relaxation_bound.is_some_and(|bound| self.own_bound > bound + 0.2 * gap + 1.0);
+        let leading_share = LEADING_SHARES[usize::from(is_preferred || is_far_ahead)];
+        trial_share.max(leading_share * gap_ratio.powi(4))
+            * (MAX_PROMISING_LBD / self.mean_lbd).min(1.0).powi(2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn share_after_the_trial_needs_a_leading_bound_and_local_conflicts() {
+        let leading = Progress {
+            suitability: Suitability::Trial,
+            work: 20_000_000_000,
+            mean_lbd: 30.0,
+            own_bound: 90.0,
+            job_bound: 90.0,
+            relaxation_bound: Some(89.5),
+            threshold: 100.0,
+        };
+        assert_eq!(leading.compute_share(), 0.5);
+        assert_eq!(Progress { relaxation_bound: Some(0.0), ..leading }.compute_share(), 0.75);
+        for own_bound in [50.0, f64::NEG_INFINITY] {
+            assert!(Progress { own_bound, ..leading }.compute_share() < 0.01);
+        }
+        assert!(Progress { mean_lbd: 600.0, ..leading }.compute_share() < 0.01);
     }
 }

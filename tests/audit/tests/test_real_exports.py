@@ -146,3 +146,36 @@ def has_branch_on_sum(export):
     columns = {node.get("column") for entry in export.refinements for node in entry["nodes"]}
     is_sum = model.columns[-1] == [(len(model.row_names) - 1, -1)] and model.costs[-1] == 0
     return is_sum and len(model.columns) - 1 in columns
+
+
+def format_sequencing_model(job_count):
+    """Orders jobs on one machine. The relaxation ignores that they must not overlap."""
+    pairs = [(first, second) for second in range(job_count) for first in range(second)]
+    lines = ["Minimize", " + ".join(f"s{job}" for job in range(job_count)) + " + 7", "Subject To"]
+    for first, second in pairs:
+        difference = f"s{second} - s{first} + 2000 y{first}_{second}"
+        lines += [f"{difference} >= {first + 1}", f"{difference} <= {1999 - second}"]
+    lines += ["Bounds", *(f"s{job} <= 1000" for job in range(job_count))]
+    lines += ["General", *(f"s{job}" for job in range(job_count))]
+    lines += ["Binary", *(f"y{first}_{second}" for first, second in pairs), "End", ""]
+    return "\n".join(lines)
+
+
+def test_clause_proof_is_exported_as_one_block(run_command, tmp_path):
+    model_path, export_path = tmp_path / "model.lp", tmp_path / "audit.jsonl"
+    model_path.write_text(format_sequencing_model(30))
+    job_id = run_command("submit", model_path, "--audit")["job_id"]
+    deadline = time.monotonic() + 120
+    while True:
+        run_command("audit", job_id, "--output", export_path)
+        export = read_export(export_path)
+        if any(len(record["blocks"]) == 1 for record in export.decompositions):
+            break
+        assert time.monotonic() < deadline, "no export has a clause proof"
+        time.sleep(0.5)
+    run_command("cancel", job_id)
+    limits = Options(sample_size=0, is_original_skipped=True)
+    assert check_export(export, limits)["certificate sums confirmed"] == 1
+    export.decompositions[0]["bound"] += 0.01
+    with pytest.raises(AuditError, match="sums to"):
+        check_export(export, limits)

@@ -55,8 +55,6 @@ pub(crate) struct SearchState {
     reduction_count: u64,
     reduced_at: u64,
     vivified_at: (u64, u64),
-    pub decision_count: u64,
-    pub literal_count: u64,
 }
 
 impl Solver {
@@ -171,7 +169,6 @@ impl Solver {
             return false;
         };
         let (search, view) = (&mut self.search, View::from_variable(variable));
-        search.decision_count += 1;
         let target = search.target.get(variable).filter(|_| search.restarts.is_stable());
         let value = search
             .guide
@@ -210,7 +207,6 @@ impl Solver {
                 return Some(literals);
             }
         };
-        self.search.literal_count += literals.len() as u64;
         self.search.restarts.record_conflict(lbd);
         let is_stable = self.search.restarts.is_stable();
         self.order.decay_activities(if is_stable { STABLE_DECAY } else { FOCUSED_DECAY });
