@@ -46,6 +46,14 @@ impl Router {
         Some(self.find_head(self.topology.process_index)?.0)
     }
 
+    /// Returns whether this worker has yet to open the link to its head.
+    pub fn is_waiting_for_head(&self) -> bool {
+        let mut groups =
+            self.topology.neighbours.iter().flat_map(|neighbour| &neighbour.headed_group);
+        self.find_own_head().is_none()
+            && groups.any(|group| group.contains(&self.topology.process_index))
+    }
+
     /// Divides the recipients of `message`, without its sender, among the next hops.
     pub fn route_message(&self, message: &TaskMessage) -> Vec<(Hop, Range<usize>)> {
         let mut routes = Vec::<(Hop, Range<usize>)>::new();

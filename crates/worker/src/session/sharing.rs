@@ -267,8 +267,10 @@ impl<S: Search> Session<S> {
         self.job.objective.is_some_and(|committed| committed < held_objective)
     }
 
-    /// A member asks in advance, which saves it a round trip for each incumbent.
+    /// A member asks in advance, which saves it a round trip for each incumbent. A request cannot be
+    /// withdrawn, so one that preceded the link would make the leader send the first vector to every worker.
     fn needs_vector(&self) -> bool {
-        self.sharing.is_member || self.is_vector_behind()
+        self.sharing.router.iter().any(|router| !router.is_waiting_for_head())
+            || self.is_vector_behind()
     }
 }
