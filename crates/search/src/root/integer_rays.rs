@@ -21,8 +21,10 @@ use crate::{
 
 /// The root of a larger system would exceed the work limit.
 const MAX_NONZERO_COUNT: usize = 5_000;
-/// In estimated microseconds.
+/// In estimated microseconds: for one system, for all, and what the setup of one costs.
 const WORK_LIMIT: f64 = 1e5;
+const TOTAL_WORK_LIMIT: f64 = 3e5;
+const SYSTEM_WORK: f64 = 500.0;
 /// The search polls at least once in each node. Its work omits most of the propagation on unbounded columns.
 const MAX_POLL_COUNT: usize = 2_000;
 
@@ -37,8 +39,26 @@ pub(super) fn prove_infeasibility(context: &mut ThreadContext, problem: &Problem
     {
         return false;
     }
-    let Some(system) = extract_unbounded_system(problem) else { return false };
-    let reduced = presolve(&system, &Options::new(Mode::Full), &shared.signals.is_finished);
+    let end_work = context.get_work() + TOTAL_WORK_LIMIT;
+    for rows in list_unbounded_systems(problem) {
+        if context.get_work() > end_work || has_incumbent() || context.should_stop() {
+            return false;
+        }
+        context.add_work(SYSTEM_WORK + 0.01 * problem.column_count() as f64);
+        if is_system_infeasible(
+            context,
+            &problem.extract_subsystem(&rows, &problem.column_lower, &problem.column_upper),
+        ) {
+            return true;
+        }
+    }
+    false
+}
+
+fn is_system_infeasible(context: &mut ThreadContext, system: &Problem) -> bool {
+    let shared = context.shared;
+    let has_incumbent = || shared.lock_state().incumbent_objective.is_some();
+    let reduced = presolve(system, &Options::new(Mode::Full), &shared.signals.is_finished);
     if reduced.is_ok_and(|presolved| has_integer_ray(&presolved.problem)) {
         return false;
     }
@@ -49,8 +69,7 @@ pub(super) fn prove_infeasibility(context: &mut ThreadContext, problem: &Problem
     let should_cancel = |_: &dyn TaskContext| {
         poll_count.replace(poll_count.get() + 1) > MAX_POLL_COUNT || has_solution()
     };
-    let sub_mip =
-        SubMip { should_cancel: Some(&should_cancel), ..SubMip::new(&system, WORK_LIMIT) };
+    let sub_mip = SubMip { should_cancel: Some(&should_cancel), ..SubMip::new(system, WORK_LIMIT) };
     let search = SubMipSearch { is_general_proof: true, ..sub_mip.into() };
     // The tree keeps the random numbers that it would have without this search.
     let random = context.random.clone();
@@ -64,20 +83,42 @@ fn has_integer_ray(problem: &Problem) -> bool {
     RayColumns::from_problem(problem).iterate_columns().any(|column| problem.is_integer[column])
 }
 
-/// Returns the rows of a small problem, or those of the unbounded columns, without the objective. Returns `None`
-/// if they are too many, or if fewer than two integer columns are unbounded.
-fn extract_unbounded_system(problem: &Problem) -> Option<Problem> {
+/// Returns the rows of a small problem, or each small group of rows that unbounded columns connect. A system
+/// has at least two unbounded integer columns.
+fn list_unbounded_systems(problem: &Problem) -> Vec<Vec<usize>> {
     let implied = ImpliedBounds::compute(problem, f64::INFINITY);
     let is_unbounded =
         |column: usize| implied.lower[column].is_infinite() || implied.upper[column].is_infinite();
-    (0..problem.column_count())
-        .filter(|&column| problem.is_integer[column] && is_unbounded(column))
-        .nth(1)?;
-    let is_included = |&row: &usize| {
-        problem.nonzero_count() <= MAX_NONZERO_COUNT
-            || problem.get_row(row).iter().any(|(column, _)| is_unbounded(column))
+    let seeds = (0..problem.column_count())
+        .filter(|&column| problem.is_integer[column] && is_unbounded(column));
+    if problem.nonzero_count() <= MAX_NONZERO_COUNT {
+        return Vec::from_iter(seeds.clone().nth(1).map(|_| (0..problem.row_count()).collect()));
+    }
+    let (mut has_column, mut has_row) =
+        (vec![false; problem.column_count()], vec![false; problem.row_count()]);
+    let collect_rows = |seed: usize| {
+        let (mut pending, mut rows, mut integer_count) = (vec![seed], Vec::new(), 0);
+        while let Some(column) = pending.pop() {
+            if std::mem::replace(&mut has_column[column], true) {
+                continue;
+            }
+            integer_count += usize::from(problem.is_integer[column]);
+            for (row, _) in problem.get_column(column).iter() {
+                if !std::mem::replace(&mut has_row[row], true) {
+                    rows.push(row);
+                    pending.extend(
+                        problem
+                            .get_row(row)
+                            .iter()
+                            .map(|entry| entry.0)
+                            .filter(|&other| is_unbounded(other)),
+                    );
+                }
+            }
+        }
+        rows.sort_unstable();
+        let nonzero_count: usize = rows.iter().map(|&row| problem.get_row(row).len()).sum();
+        (integer_count >= 2 && nonzero_count <= MAX_NONZERO_COUNT).then_some(rows)
     };
-    let rows = Vec::from_iter((0..problem.row_count()).filter(is_included));
-    (rows.iter().map(|&row| problem.get_row(row).len()).sum::<usize>() <= MAX_NONZERO_COUNT)
-        .then(|| problem.extract_subsystem(&rows, &problem.column_lower, &problem.column_upper))
+    seeds.filter_map(collect_rows).collect()
 }

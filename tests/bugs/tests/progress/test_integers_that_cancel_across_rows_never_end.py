@@ -73,11 +73,6 @@ def test_contradicting_sums_of_unbounded_integers_never_end(directory, is_contro
     assert solve_chains(directory, is_control, binary_count=binary_count) == "infeasible"
 
 
-@pytest.mark.xfail(
-    reason="The unbounded columns have too many rows for a search without the objective",
-    strict=True,
-    raises=AssertionError,
-)
 def test_many_contradicting_sums_never_end(directory, is_control):
     copy_count = 1 if is_control else 300
     assert solve_chains(directory, is_control, copy_count, cpu_seconds=20) == "infeasible"
