@@ -39,6 +39,8 @@ const FULL_PROBING_ITERATION_COUNT: f64 = 20.0;
 const FULL_PROBING_DENSITY: f64 = 0.2;
 /// With nodes this expensive, each one estimates mobilities, also without strong branching.
 const MOBILITY_ITERATION_COUNT: f64 = 30.0;
+/// Without strong branching, a candidate without samples has to promise much more than the others.
+const UNPROBED_GAIN_FACTOR: f64 = 0.3;
 /// Cheaper strong branching, in estimated microseconds per node, is not worth a copy of the LP.
 const MIN_SHARED_WORK: f64 = 1000.0;
 /// Beyond this fraction of zero reduced costs, branches rarely change the objective. Strong branching
@@ -163,7 +165,15 @@ impl Brancher {
         });
         for (index, &fractional) in fractionals.iter().enumerate() {
             let mut forecast = self.history.get_forecast(fractional, overall);
-            factors.iter().for_each(|factors| forecast.blend_gains(fractional, factors[index]));
+            if forecast.get_sample_count() < reliability.max(1)
+                && (uses_mobility || self.history.is_sum(fractional.column))
+            {
+                let discount = if reliability == 0 { UNPROBED_GAIN_FACTOR } else { 1.0 };
+                forecast.blend_gains(
+                    fractional,
+                    discount * factors.as_ref().map_or(1.0, |factors| factors[index]),
+                );
+            }
             let score = self.compute_score(fractional, &forecast, activity);
             if forecast.get_sample_count() < reliability {
                 self.ranking.push((score, fractional));

@@ -54,6 +54,11 @@ impl History {
         }
     }
 
+    #[inline]
+    pub fn is_sum(&self, column: usize) -> bool {
+        column >= self.sums.root_column_count
+    }
+
     /// Returns the change of the objective for which mobilities are estimated: that of a few branches.
     pub fn choose_objective_step(&self, relaxation: &Relaxation, threshold: f64) -> f64 {
         let objective = relaxation.lp.get_objective_value();
@@ -104,7 +109,6 @@ impl Forecast {
     }
 
     /// Averages the gains with those of a column whose unit gain is `factor` times the mean one.
-    /// That counts less with more samples.
     pub fn blend_gains(&mut self, fractional: Fractional, factor: f64) {
         if self.mean_gain == 0.0 {
             (self.mean_gain, self.overall.unit_gain.value) = (1.0, 1.0);
@@ -114,11 +118,7 @@ impl Forecast {
             let estimate = factor * f64::from(self.overall.unit_gain.value) * distance;
             let (gain, own) =
                 (&mut self.gains[side as usize], self.estimates[side as usize].unit_gain);
-            *gain = match own.sample_count {
-                0 => estimate,
-                1..4 => (*gain * estimate).sqrt(),
-                _ => (*gain * (*gain * estimate).sqrt()).sqrt(),
-            };
+            *gain = if own.sample_count > 0 { (*gain * estimate).sqrt() } else { estimate };
         }
     }
 

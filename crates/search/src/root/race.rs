@@ -17,9 +17,8 @@ pub(super) const MIN_THREAD_COUNT: usize = 3;
 /// The assumed logarithm of the tree size. Cuts that close a fraction `g` of the gap then shrink
 /// the tree by `exp(g * LOG_TREE_SIZE)`.
 pub(super) const LOG_TREE_SIZE: f64 = 5.0;
-/// An early incumbent overstates the gap, so beyond this fraction of the objective only a part counts.
+/// An early incumbent overstates the gap, so the estimate is its geometric mean with this fraction of the objective.
 const PLAUSIBLE_RELATIVE_GAP: f64 = 0.02;
-const MIN_GAP_FRACTION: f64 = 0.7;
 /// An incumbent with a larger gap relative to the bound, such as one that pays penalties, does not estimate the optimum.
 const MAX_INFORMATIVE_RELATIVE_GAP: f64 = 10.0;
 /// A tree that has closed this fraction of the gap that the cuts leave is not given up.
@@ -162,7 +161,7 @@ impl<'a> CutRace<'a> {
         if gap > MAX_INFORMATIVE_RELATIVE_GAP * start.abs().max(lp.get_objective_value().abs()) {
             (gain, plausible_gap)
         } else {
-            (gain, plausible_gap.max(MIN_GAP_FRACTION * gap).min(gap))
+            (gain, (plausible_gap * gap).sqrt().min(gap))
         }
     }
 
