@@ -28,6 +28,11 @@ const SYSTEM_WORK: f64 = 500.0;
 /// The search polls at least once in each node. Its work omits most of the propagation on unbounded columns.
 const MAX_POLL_COUNT: usize = 2_000;
 
+/// Returns whether the search precedes the root. That of a small problem is quick, and often finds a solution.
+pub(super) fn precedes_root(problem: &Problem) -> bool {
+    problem.nonzero_count() > MAX_NONZERO_COUNT
+}
+
 /// Returns whether a short search without the objective proves that `problem` has no feasible point.
 pub(super) fn prove_infeasibility(context: &mut ThreadContext, problem: &Problem) -> bool {
     let shared = context.shared;
@@ -86,6 +91,13 @@ fn has_integer_ray(problem: &Problem) -> bool {
 /// Returns the rows of a small problem, or each small group of rows that unbounded columns connect. A system
 /// has at least two unbounded integer columns.
 fn list_unbounded_systems(problem: &Problem) -> Vec<Vec<usize>> {
+    let has_infinite_range =
+        |column: usize| (problem.column_upper[column] - problem.column_lower[column]).is_infinite();
+    if !(0..problem.column_count())
+        .any(|column| problem.is_integer[column] && has_infinite_range(column))
+    {
+        return Vec::new();
+    }
     let implied = ImpliedBounds::compute(problem, f64::INFINITY);
     let is_unbounded =
         |column: usize| implied.lower[column].is_infinite() || implied.upper[column].is_infinite();

@@ -104,9 +104,13 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
         })
     } else {
         unbounded::report_early_ray(context, problem);
+        let is_proof_first = integer_rays::precedes_root(problem);
+        if is_proof_first && integer_rays::prove_infeasibility(context, problem) {
+            return publish_result(shared, Err(RootEnd::Closed));
+        }
         match build_formulation(context, input) {
             Ok(_) | Err(RootEnd::Abandoned)
-                if integer_rays::prove_infeasibility(context, problem) =>
+                if !is_proof_first && integer_rays::prove_infeasibility(context, problem) =>
             {
                 Err(RootEnd::Closed)
             }
