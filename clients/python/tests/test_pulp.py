@@ -4,7 +4,7 @@ import pulp
 import pytest
 
 from shunter.pulp import Shunter
-from shunter.pulp_model import IS_PULP_4
+from shunter.pulp_model import IS_PULP_4, get_constraints
 from shunter.solver import solve
 
 pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
@@ -198,3 +198,12 @@ def test_options_are_in_the_options_dictionary():
     solver.optionsDict["gapRel"] = 0.25
     create_problem()[0].solve(solver)
     assert solver.result.job.fields["options"]["gap"] == 0.25
+
+
+def test_linear_program_gets_duals_and_reduced_costs():
+    problem = pulp.LpProblem("hours", pulp.LpMaximize)
+    trains, hours = (add_variable(problem, name, 0) for name in ("trains", "hours"))
+    problem += 5 * trains + 2 * hours
+    problem += 2 * trains + hours <= 7, "crew"
+    problem.solve(Shunter(msg=False, threads=1))
+    assert (get_constraints(problem)["crew"].pi, trains.dj, hours.dj) == (2.5, 0, -0.5)

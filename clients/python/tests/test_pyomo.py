@@ -157,8 +157,8 @@ def test_log_timing_and_kept_files(location, tmp_path, monkeypatch, capfd):
         variable.value = 1
     options = {"tee": True, "warmstart": True, "keepfiles": True, "report_timing": True}
     solver = pyo.SolverFactory("shunter", **location)
-    with pytest.warns(UserWarning, match="dual"):
-        solver.solve(model, logfile=log_file, suffixes=["dual"], **options)
+    with pytest.warns(UserWarning, match="slack"):
+        solver.solve(model, logfile=log_file, suffixes=["slack"], **options)
     output, log = capfd.readouterr()
     assert log == log_file.read_text()
     for expected in ["Time", "Gap", "0%", "131.5", "Start: accepted", "Status: optimal"]:
@@ -447,3 +447,13 @@ def test_solver_interface_of_pyomo():
     assert solver.has_capability("sos2") and not solver.has_capability("quadratic_objective")
     solver.solve(create_model(), solver_io="lp", options_string="threads=1 cutoff=1e6")
     assert solver.result.job.status == "cutoff"
+
+
+def test_import_suffixes_get_duals_and_reduced_costs():
+    model = pyo.ConcreteModel()
+    model.trains, model.hours = pyo.Var(within=pyo.NonNegativeIntegers), pyo.Var(bounds=(0, None))
+    model.profit = pyo.Objective(expr=5 * model.trains + 2 * model.hours, sense=pyo.maximize)
+    model.crew = pyo.Constraint(expr=(1, 2 * model.trains + model.hours, 7))
+    model.dual, model.rc = (pyo.Suffix(direction=pyo.Suffix.IMPORT) for _ in range(2))
+    pyo.SolverFactory("shunter").solve(model, options={"threads": 1})
+    assert (model.dual[model.crew], model.rc[model.trains], model.rc[model.hours]) == (2, 1, 0)

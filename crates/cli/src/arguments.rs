@@ -4,7 +4,7 @@ use std::{num::NonZeroUsize, path::PathBuf};
 
 use clap::{Args, Parser, Subcommand, ValueEnum};
 use jiff::Timestamp;
-use shunter_client::Role;
+use shunter_client::{DEFAULT_DUALS_SECONDS, Role};
 use shunter_model::{Format, MAX_FEASIBILITY_TOLERANCE};
 
 /// A fault-tolerant distributed solver for mixed-integer linear programs
@@ -171,6 +171,27 @@ fn parse_role(text: &str) -> Result<Role, &'static str> {
 pub enum ExportCommand {
     /// Print the solver's log of a job: presolve, the root, cuts, and the source of each solution
     Log(ExportTarget),
+    /// Show the duals and reduced costs, with the integer variables fixed at the best solution
+    Duals {
+        #[command(flatten)]
+        target: ExportTarget,
+        /// Relax the integer variables instead
+        #[arg(long)]
+        relaxation: bool,
+        /// After this time, at most 240, the values are estimates
+        #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_DUALS_SECONDS)]
+        time_limit: f64,
+    },
+    /// Show the conflict of an infeasible job by row prefix, with the bounds of its variables
+    Conflict(ExportTarget),
+    /// List the different solutions of a job that was submitted with --pool-size
+    Pool {
+        #[command(flatten)]
+        target: ExportTarget,
+        /// Write them to 1.sol, 2.sol, ... in this directory, which must not have such files
+        #[arg(long, value_name = "DIR")]
+        output: Option<PathBuf>,
+    },
     /// Write a self-contained HTML record of a job
     Report {
         #[command(flatten)]
@@ -374,6 +395,12 @@ pub struct JobArguments {
     /// Count the feasible points of a pure integer model, exactly
     #[arg(long)]
     pub count: bool,
+    /// Keep up to N different solutions, at most 100, for `shunter pool`
+    #[arg(long, value_name = "N")]
+    pub pool_size: Option<u32>,
+    /// The integer variables in which any two of them differ [default: 1]
+    #[arg(long, value_name = "D", requires = "pool_size")]
+    pub min_distance: Option<u32>,
     /// Retain the refinements for `shunter audit`
     #[arg(long)]
     pub audit: bool,

@@ -157,6 +157,8 @@ pub fn build_options(job: &JobArguments) -> JobOptions {
         deadline: job.limits.deadline,
         start_job: job.start_job.clone(),
         replace: job.replace,
+        pool_size: job.pool_size,
+        min_distance: job.min_distance,
         after: job.after.clone(),
         stall_time: job.limits.stall_time,
         priority: job.limits.priority.unwrap_or(0),

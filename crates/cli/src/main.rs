@@ -9,6 +9,7 @@ mod arguments;
 mod check;
 mod client_commands;
 mod embedded;
+mod explanations;
 mod export;
 mod file_commands;
 mod logging;

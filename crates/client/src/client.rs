@@ -13,10 +13,10 @@ use shunter_transport::{ClusterConfig, Member};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    ApiError, ClusterStatus, ErrorCode, HttpTransport, JobComparison, JobConflict, JobEvents,
-    JobHistory, JobList, JobLog, JobOptions, JobSolution, JobStatus, JobUpdate, JobViolations,
-    MAX_JSON_BYTES, MAX_UPLOAD_BYTES, NewReplica, NewToken, REQUEST_ID_HEADER, Role, TokenList,
-    TokenStatus,
+    ApiError, ClusterStatus, ErrorCode, HttpTransport, JobComparison, JobConflict, JobDuals,
+    JobEvents, JobHistory, JobList, JobLog, JobOptions, JobPool, JobSolution, JobStatus, JobUpdate,
+    JobViolations, MAX_JSON_BYTES, MAX_UPLOAD_BYTES, NewReplica, NewToken, REQUEST_ID_HEADER, Role,
+    TokenList, TokenStatus,
     failover::{LeaderRouter, build_base_url, send_request},
     generate_request_id, generate_token,
     identity::{KnownJobs, attach_identity},
@@ -193,6 +193,25 @@ impl Client {
 
     pub async fn get_conflict(&self, job_id: &str) -> Result<JobConflict, ApiError> {
         self.read_job_json(job_id, "/conflict").await
+    }
+
+    /// Without `is_relaxation`, the integer variables are fixed at the best solution.
+    pub async fn get_duals(
+        &self,
+        job_id: &str,
+        is_relaxation: bool,
+        time_limit_seconds: f64,
+    ) -> Result<JobDuals, ApiError> {
+        let attach_query = |request: RequestBuilder| {
+            request
+                .query(&[("relaxation", is_relaxation)])
+                .query(&[("time_limit", time_limit_seconds)])
+        };
+        decode_reply(&self.read_job(job_id, "/duals", attach_query).await?, "/duals")
+    }
+
+    pub async fn get_pool(&self, job_id: &str) -> Result<JobPool, ApiError> {
+        self.read_job_json(job_id, "/pool").await
     }
 
     pub async fn get_violations(&self, job_id: &str) -> Result<JobViolations, ApiError> {

@@ -57,6 +57,12 @@ pub struct JobOptions {
     /// Stay queued until this job has ended, and only then read the solution of `start_job`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub after: Option<String>,
+    /// Keep up to this many different solutions, from 1 to 100.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pool_size: Option<u32>,
+    /// The integer variables in which any two of them differ. Default: 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_distance: Option<u32>,
 }
 
 /// A change to a job. An omitted field keeps its value.

@@ -10,6 +10,7 @@ mod client;
 mod cluster;
 mod commit_marks;
 mod comparison;
+mod duals;
 mod error;
 mod events;
 mod failover;
@@ -26,6 +27,7 @@ pub use cluster::{
     ClusterStatus, FailingWorker, MachineStatus, NewReplica, ReplicaStatus, WorkerLoss,
 };
 pub use comparison::{ChangedVariable, ComparedJob, JobComparison, Verdict};
+pub use duals::{DEFAULT_DUALS_SECONDS, JobDuals, MAX_DUALS_SECONDS, NamedValue};
 pub use error::{ApiError, ErrorCode, format_error_chain};
 pub use events::{EventAction, JobEvent, JobEvents, JobLog, LogLine};
 pub use failover::{HttpTransport, build_base_url};
@@ -37,7 +39,10 @@ pub use job::{
     UtilizationPoint,
 };
 pub use levels::LevelStatus;
-pub use plan::{JobConflict, JobViolations, PlanSummary, ViolatedRow};
+pub use plan::{
+    JobConflict, JobPool, JobViolations, PlanSummary, PooledSolution, RowGroup, VariableBounds,
+    ViolatedRow,
+};
 pub use timeouts::{BODY_STALL_TIMEOUT, MAX_POLL_TIMEOUT, MAX_SHORT_BODY_BYTES, send_with_timeout};
 pub use tokens::{NewToken, Role, TokenList, TokenStatus, USER_TOKEN_PREFIX, generate_token};
 

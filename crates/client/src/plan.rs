@@ -47,4 +47,41 @@ pub struct JobConflict {
     pub rows: Vec<String>,
     /// False if the proof, such as a tree search, gave no subset. Then `rows` has all rows.
     pub is_reduced: bool,
+    /// The largest first.
+    #[serde(default)]
+    pub groups: Vec<RowGroup>,
+    /// The variables of a reduced conflict whose bounds are other than those of a binary or nonnegative one.
+    /// The fixed ones are first.
+    #[serde(default)]
+    pub bounds: Vec<VariableBounds>,
+}
+
+/// The rows whose names are equal up to their first index.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RowGroup {
+    pub prefix: String,
+    pub row_count: usize,
+    pub first_row: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct VariableBounds {
+    pub name: String,
+    pub lower: Option<f64>,
+    pub upper: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PooledSolution {
+    pub objective: f64,
+    /// The integer variables in which it differs from the best solution.
+    pub distance: usize,
+    /// The solution file, in the MIPLIB format.
+    pub text: String,
+}
+
+/// The best solution first. Any two differ in at least `min_distance` integer variables.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct JobPool {
+    pub solutions: Vec<PooledSolution>,
 }

@@ -60,7 +60,7 @@ fn get_operation_time(method: &Method, url: &Url, has_large_body: bool) -> Durat
     let is_submit = method == Method::POST && url.path() == "/v1/jobs";
     if has_large_body
         || is_submit
-        || url.path().ends_with("/audit")
+        || ["/audit", "/comparison", "/duals", "/pool"].iter().any(|end| url.path().ends_with(end))
         || url.path().starts_with("/v1/replicas")
         || url.path() == "/v1/bootstrap"
     {

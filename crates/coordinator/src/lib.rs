@@ -17,6 +17,7 @@ mod lost_blobs;
 mod machine;
 mod problem_cache;
 mod served_blobs;
+mod solution_pool;
 mod solutions;
 mod term;
 mod vectors;
@@ -28,4 +29,5 @@ pub use shunter_protocol::Heaviness;
 pub use shunter_scheduler::{
     ClusterSummary, LiveJob, Phase, RampUp, SchedulerConfig, SchedulerMetrics, WorkerSummary,
 };
+pub use solution_pool::count_integer_differences;
 pub use solutions::SolutionOutcome;

@@ -56,6 +56,7 @@ impl Coordinator {
         if offered_objective.is_some_and(|offered| is_bound_undercut(objective, offered)) {
             return Ok(SolutionOutcome::Infeasible(Vec::new()));
         }
+        self.pool_incumbent(job_id).await?;
         let _shared = tokio::select! {
             biased;
             guard = self.get_solution_lock(job_id).read_owned() => guard,

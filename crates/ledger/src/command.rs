@@ -87,6 +87,7 @@ pub enum Action {
     /// Ends the wait of a job for its predecessor, and gives it the present solution of its start source.
     ReleaseJob(JobId, Option<Box<CheckedStart>>),
     AppendLog(JobId, Vec<LogLine>),
+    AddPooledSolution(JobId, Incumbent),
 }
 
 /// New limits for a job.
@@ -245,7 +246,9 @@ impl Command {
             Action::RaiseBound(_, bound) => Vec::from_iter(bound.certificate),
             Action::CommitRoot(_, _, part) => vec![part.blob],
             Action::ArchiveAudit { archive, .. } => vec![archive.blob],
-            Action::CommitGuidedSolution(_, solution) => solution.list_blobs(),
+            Action::CommitGuidedSolution(_, solution) | Action::AddPooledSolution(_, solution) => {
+                solution.list_blobs()
+            }
             Action::SwitchLevel(_, switch) => switch.list_blobs(),
             Action::ReleaseJob(_, Some(start)) => start.list_blobs(),
             Action::ReplicateBlob(hash) => vec![*hash],

@@ -24,6 +24,9 @@ pub struct Job {
     pub history: History,
     #[serde(default)]
     pub log: SolverLog,
+    /// The best first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pool: Vec<Incumbent>,
     /// `None` before presolve, and once nothing is left to resume.
     pub tree: Option<OpenTree>,
     /// A subset of the open leaves.
@@ -51,6 +54,7 @@ impl Job {
             record,
             history: History::default(),
             log: SolverLog::default(),
+            pool: Vec::new(),
             tree: None,
             quarantined_leaves: BTreeSet::new(),
             audit_log: AuditLog::default(),
@@ -92,6 +96,7 @@ impl Job {
             .chain(root_blobs)
             .chain(self.root.confirmed_bound.and_then(|bound| bound.certificate))
             .chain(level_blobs)
+            .chain(self.pool.iter().flat_map(Incumbent::list_blobs))
             .collect()
     }
 

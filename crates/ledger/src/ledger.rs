@@ -134,6 +134,9 @@ impl Ledger {
             }
             Action::RaiseBound(id, bound) => self.get_running_job_mut(id)?.root.commit_bound(bound),
             Action::Tick => {}
+            Action::AddPooledSolution(id, solution) => {
+                self.get_job_mut(id, |_| true)?.add_pooled_solution(solution)
+            }
             Action::ReleaseJob(id, start) => {
                 self.get_job_mut(id, JobStatus::is_active)?.release_job(start, unix_ms)
             }

@@ -30,6 +30,7 @@ mod record;
 mod request;
 mod request_log;
 mod root_state;
+mod solution_pool;
 mod solver_log;
 mod stall;
 mod starts;
@@ -55,5 +56,6 @@ pub use record::{
 };
 pub use request::{ChangeKind, NewJob, Operation, Request, RequestKey};
 pub use root_state::{ConfirmedBound, RootPart, RootState};
+pub use solution_pool::PoolOptions;
 pub use solver_log::{FIRST_LINE_COUNT, LogLine, SolverLog};
 pub use starts::CheckedStart;

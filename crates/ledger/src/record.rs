@@ -24,6 +24,8 @@ pub struct JobOptions {
     pub max_thread_count: Option<u32>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stall_limit_seconds: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pool: Option<crate::PoolOptions>,
 }
 
 /// What a client submits.

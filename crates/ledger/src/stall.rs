@@ -16,7 +16,7 @@ pub struct Gain {
 }
 
 impl JobRecord {
-    /// Returns `None` for a counting job, and before the first solution of the last objective level.
+    /// Returns `None` for a counting job, during presolve, and before the first solution of the last objective level.
     pub fn get_stalled_seconds(&self) -> Option<f64> {
         self.last_gain.map(|gain| self.running_seconds - gain.running_seconds)
     }
@@ -29,7 +29,8 @@ impl JobRecord {
 
     pub(crate) fn record_gain(&mut self) {
         let (objective, bound) = self.get_last_level_result();
-        let objective = objective.filter(|_| !self.spec.options.is_counting);
+        let objective =
+            objective.filter(|_| self.presolved_blob.is_some() && !self.spec.options.is_counting);
         self.last_gain = objective.map(|objective| {
             let is_stalled = |last: &Gain| match bound.is_finite() {
                 true => {

@@ -13,6 +13,7 @@ mod certificate;
 mod completion;
 mod conflict_message;
 mod count;
+mod duals;
 mod exact_leaf;
 mod formulation;
 mod general;
@@ -40,6 +41,7 @@ mod witness;
 
 pub use completion::{CompletedStart, complete_start};
 pub use conflict_message::explain_conflict;
+pub use duals::{DualSolution, compute_duals, fix_integer_columns};
 pub use pool::{PoolConfig, SearchEvent, StartOutcome};
 pub use prepare::{PrepareOptions, Prepared, prepare, prepare_with_blocks};
 pub use search_pool::SearchPool;

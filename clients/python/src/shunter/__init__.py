@@ -11,6 +11,7 @@ from .client import Client
 from .errors import NoQuorumError, NoSolutionError, OutcomeUnknownError, ShunterError
 from .solver import solve
 from .types import (
+    Duals,
     JobEvent,
     JobOptions,
     JobState,
@@ -25,6 +26,7 @@ from .types import (
 
 __all__ = [
     "Client",
+    "Duals",
     "JobEvent",
     "JobOptions",
     "JobState",

@@ -18,6 +18,7 @@ from .errors import NoQuorumError, OutcomeUnknownError, ShunterError
 from .failover import LeaderRouter, Request
 from .output_files import write_file
 from .types import (
+    Duals,
     JobEvent,
     JobOptions,
     JobStatus,
@@ -127,6 +128,20 @@ class Client:
     def get_conflict(self, job_id: str) -> list[str]:
         """Return the names of rows of an infeasible job that have no common solution."""
         return list(self._read_job(job_id, "/conflict")["rows"])
+
+    def explain_conflict(self, job_id: str) -> dict[str, Any]:
+        """Return those `rows`, their `groups` by prefix, and the `bounds` of their variables."""
+        return self._read_job(job_id, "/conflict")
+
+    def get_duals(self, job_id: str, *, relaxation: bool = False, time_limit: float = 20) -> Duals:
+        """Solve the model with the integers of the best solution, or else its relaxation."""
+        query = urlencode({"relaxation": json.dumps(bool(relaxation)), "time_limit": time_limit})
+        return Duals.parse_json(self._read_job(job_id, f"/duals?{query}"))
+
+    def get_pool(self, job_id: str) -> list[tuple[float, dict[str, float]]]:
+        """Return the objective and the values of each solution of `pool_size`, the best first."""
+        solutions = self._read_job(job_id, "/pool")["solutions"]
+        return [(solution["objective"], parse_solution(solution["text"])) for solution in solutions]
 
     def get_violations(self, job_id: str) -> list[ViolatedRow]:
         """Return all relaxed rows that the best solution violates, or raise `NoSolutionError`."""

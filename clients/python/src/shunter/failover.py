@@ -111,6 +111,7 @@ class LeaderRouter:
         limit_bytes = MAX_JSON_BYTES if is_json else MAX_UPLOAD_BYTES
         body_bytes = sum(map(len, request.body_chunks))
         is_short = is_json and body_bytes <= MAX_SHORT_BODY_BYTES
+        is_short &= not request.path.partition("?")[0].endswith(("/comparison", "/duals", "/pool"))
         timeout = REQUEST_TIMEOUT_SECONDS if is_short else UPLOAD_TIMEOUT_SECONDS
         if body_bytes > limit_bytes:
             message = f"the request exceeds {limit_bytes >> 20} MiB; compress its files with gzip"

@@ -13,7 +13,7 @@ from .errors import ShunterError
 from .plugins import has_explicit_start, list_relaxations, solve_with_row_names
 from .pulp_model import IS_PULP_4, encode_name, get_constraints, map_labels, write_model
 from .solver import find_binary, get_stop_reason
-from .types import Result, StrPath, encode_assignment, rename_variables
+from .types import Duals, Result, StrPath, encode_assignment, rename_variables
 
 # PuLP's names for the options of `shunter.solve`.
 OPTION_NAMES = {
@@ -124,6 +124,8 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
                 model_file = Path(f"{problem.name}-pulp.mps")
             try:
                 variables = write_model(problem, model_file, self.mip)
+                if not (self.mip and problem.isMIP()) and not list_relaxations(options):
+                    options.setdefault("duals", "fixed")
                 start = {
                     item.name: item.varValue for item in variables if item.varValue is not None
                 }
@@ -141,10 +143,20 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
                 variable.varValue = None if values is None else values.get(variable.name, 0.0)
         for constraint in get_constraints(problem).values():
             constraint.slack = None if values is None else 0.0 - constraint.value()
+        assign_duals(problem, variables, self.result.duals)
         if self.keepFiles and values is not None:
             assignment = {encode_name(item.name): item.varValue for item in variables}
             model_file.with_suffix(".sol").write_bytes(encode_assignment(assignment))
         return self.result
+
+
+def assign_duals(
+    problem: pulp.LpProblem, variables: list[pulp.LpVariable], duals: Duals | None
+) -> None:
+    for name, constraint in get_constraints(problem).items():
+        constraint.pi = duals and duals.rows.get(encode_name(name), 0.0)
+    for variable in variables:
+        variable.dj = duals and duals.reduced_costs.get(encode_name(variable.name), 0.0)
 
 
 def solve_file(

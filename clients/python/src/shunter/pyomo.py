@@ -14,7 +14,9 @@ from typing import Any, Self
 from pyomo.common.collections import Bunch
 from pyomo.common.tempfiles import TempfileManager
 from pyomo.core.base.PyomoModel import ModelSolutions
+from pyomo.core.base.suffix import active_import_suffix_generator
 from pyomo.core.kernel.block import IBlock
+from pyomo.core.kernel.suffix import import_suffix_generator
 from pyomo.opt import (
     OptSolver,
     Solution,
@@ -29,8 +31,9 @@ from .plugins import has_explicit_start, solve_with_row_names
 from .pyomo_labels import LabelledValues
 from .pyomo_model import ModelFile
 from .solver import find_binary, get_stop_reason
-from .types import JobState, Result, StrPath
+from .types import Duals, JobState, Result, StrPath
 
+SUFFIX_NAMES = {"dual", "rc"}
 TERMINATION_BY_STATE = {
     "optimal": (SolverStatus.ok, TerminationCondition.optimal),
     # As with Pyomo's other MIP solvers, "optimal" means within the requested gap.
@@ -125,8 +128,9 @@ class Shunter:
         }
         if executable is not None:
             solve_options["executable"] = executable
-        if suffixes:
-            warnings.warn(f"Shunter returns no suffixes; ignoring {suffixes}", stacklevel=2)
+        suffix_names = select_suffixes(model, suffixes)
+        if suffix_names:
+            solve_options.setdefault("duals", "fixed")
         with create_model_directory(keepfiles) as directory:
             with time_step("to write file", report_timing):
                 path = Path(directory, "model.lp")
@@ -156,10 +160,12 @@ class Shunter:
             values.names = {
                 label: str(variables[label].name) for label in values if label in variables
             }
-            self.result = Result(self.result.job, values)
+            self.result = Result(self.result.job, values, self.result.duals)
         reason = get_stop_reason(self.result.job, solve_options.get("absolute_gap"))
         free_labels = [label for label, item in variables.items() if not item.fixed]
         results = create_results(self.result, reason, free_labels)
+        if duals := self.result.duals:
+            add_suffix_values(results.solution(0), duals, model_file)
         if isinstance(model, IBlock):
             for solution in results.solution:
                 solution.symbol_map, solution.default_variable_value = model_file.symbol_map, None
@@ -176,6 +182,31 @@ class Shunter:
                     model.solutions.load_from(results)
             results.solution.clear()
         return results
+
+
+def select_suffixes(model: Any, requested: Sequence[str]) -> set[str]:
+    """Return the supported ones of `requested` and the model's import suffixes."""
+    if isinstance(model, IBlock):
+        declared = [suffix.storage_key for suffix in import_suffix_generator(model, active=True)]
+    else:
+        declared = [name for name, _ in active_import_suffix_generator(model)]
+    names = {*requested, *declared}
+    if ignored := sorted(names - SUFFIX_NAMES):
+        warnings.warn(
+            f"Shunter returns only the suffixes dual and rc; ignoring {ignored}", stacklevel=3
+        )
+    return names & SUFFIX_NAMES
+
+
+def add_suffix_values(solution: Solution, duals: Duals, model_file: ModelFile) -> None:
+    symbol_map = model_file.symbol_map
+    # A range has two rows, whose duals add up.
+    for label in model_file.row_names:
+        symbol = symbol_map.byObject[id(symbol_map.getObject(label))]
+        entry = solution.constraint.setdefault(symbol, {"Dual": 0.0})
+        entry["Dual"] += duals.rows.get(label, 0.0)
+    for label, entry in solution.variable.items():
+        entry["Rc"] = duals.reduced_costs.get(label, 0.0)
 
 
 def omit_fixed_variables(

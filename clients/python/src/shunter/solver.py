@@ -1,5 +1,6 @@
 """One call that solves a model, on this machine or on a cluster."""
 
+import dataclasses
 import json
 import os
 import shutil
@@ -7,7 +8,8 @@ import signal
 import subprocess
 import sys
 import tempfile
-from collections.abc import Mapping
+import warnings
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from datetime import datetime
 from importlib.metadata import distributions
@@ -19,6 +21,8 @@ from .errors import NoQuorumError, OutcomeUnknownError, ShunterError, create_err
 from .output_files import check_output_paths
 from .progress import SolverLog, open_log
 from .types import (
+    DualModel,
+    Duals,
     JobOptions,
     JobState,
     JobStatus,
@@ -44,6 +48,7 @@ def solve(
     absolute_gap: float | None = None,
     conflict: StrPath | None = None,
     violations: StrPath | None = None,
+    duals: DualModel | None = None,
     **options: Unpack[JobOptions],
 ) -> Result:
     """Solve the model file `model`, and return the final status and the best solution.
@@ -52,11 +57,13 @@ def solve(
     it running. Otherwise it runs on this machine in the binary that `find_binary(executable)`
     returns, with `threads` threads, and is resumable if `data_dir` is given. `verbose` prints the
     progress to stderr, and `log_file` saves it. `absolute_gap` and the output files `conflict` and
-    `violations` are as on the command line.
+    `violations` are as on the command line. `duals` selects the model of `Result.duals`.
     """
     validate_option_names(options, JobOptions)
     if absolute_gap is not None and not absolute_gap >= 0:
         raise ShunterError("bad_input", f"absolute_gap is {absolute_gap}; expected at least 0")
+    if duals not in (None, "fixed", "relaxation"):
+        raise ShunterError("bad_input", f"duals is {duals!r}; expected 'fixed' or 'relaxation'")
     if cluster is not None and (threads is not None or data_dir is not None):
         raise ShunterError("bad_input", "threads and data_dir cannot be combined with cluster")
     outputs = {"conflict": conflict, "violations": violations, "log_file": log_file}
@@ -65,14 +72,33 @@ def solve(
         if cluster is None:
             paths = {"data_dir": data_dir, "conflict": conflict, "violations": violations}
             local_options = {**options, **paths, "threads": threads, "absolute_gap": absolute_gap}
-            result = solve_locally(model, executable, log, local_options)
+            result = solve_locally(model, executable, log, local_options, duals)
         else:
             client = Client(cluster)
             job_id = client.submit_job(model, **options).job_id
             result = follow_job(client, job_id, absolute_gap, log)
             client.write_row_files(result.job, conflict, violations)
+            result = add_duals(
+                result, duals, lambda relaxation: client.get_duals(job_id, relaxation=relaxation)
+            )
         log.record_outcome(result.job)
     return result
+
+
+def add_duals(
+    result: Result, model: DualModel | None, get_duals: Callable[[bool], Duals]
+) -> Result:
+    """The argument of `get_duals` selects the relaxation. Its failure does not lose the result."""
+    if model is None or result.values is None:
+        return result
+    try:
+        duals = get_duals(model == "relaxation")
+    except ShunterError as error:
+        warnings.warn(f"no duals: {error}", stacklevel=3)
+        return result
+    if not duals.is_optimal:
+        warnings.warn("the duals are estimates at their time limit", stacklevel=3)
+    return dataclasses.replace(result, duals=duals)
 
 
 def check_solve_paths(model: StrPath, options: Mapping[str, Any]) -> None:
@@ -122,7 +148,11 @@ def find_wheel_binary() -> str | None:
 
 
 def solve_locally(
-    model: StrPath, executable: StrPath | None, log: SolverLog, options: dict[str, Any]
+    model: StrPath,
+    executable: StrPath | None,
+    log: SolverLog,
+    options: dict[str, Any],
+    duals: DualModel | None,
 ) -> Result:
     binary = find_binary(executable)
     if binary is None:
@@ -139,7 +169,17 @@ def solve_locally(
         job = JobStatus.parse_json(run_command([*arguments, "--", os.fspath(model)], log))
         if not job.has_solution:
             return Result(job, None)
-        return Result(job, parse_solution(solution_file.read_text(encoding="utf-8")))
+
+        def get_duals(is_relaxation: bool) -> Duals:
+            flags = format_options(
+                {"data_dir": options["data_dir"], "relaxation": is_relaxation}, Path(directory)
+            )
+            return Duals.parse_json(
+                run_command([binary, "duals", "--json", *flags, job.job_id], log)
+            )
+
+        values = parse_solution(solution_file.read_text(encoding="utf-8"))
+        return add_duals(Result(job, values), duals, get_duals)
 
 
 def format_options(options: Mapping[str, Any], scratch_directory: Path) -> list[str]:

@@ -30,6 +30,7 @@ JobState = Literal[
 ]
 
 
+DualModel = Literal["fixed", "relaxation"]
 Role = Literal["viewer", "submitter", "admin"]
 
 
@@ -55,6 +56,8 @@ class JobOptions(JobUpdate, total=False):
     start_job: str
     replace: bool
     after: str
+    pool_size: int
+    min_distance: int
     cutoff: float
     count: bool
     audit: bool
@@ -168,12 +171,32 @@ class JobStatus:
 
 
 @dataclasses.dataclass(frozen=True)
+class Duals:
+    """The nonzero duals and reduced costs by name. Unless `is_optimal`, they are estimates."""
+
+    is_optimal: bool
+    objective: float
+    rows: dict[str, float] = dataclasses.field(repr=False)
+    reduced_costs: dict[str, float] = dataclasses.field(repr=False)
+
+    @classmethod
+    def parse_json(cls, body: Mapping[str, Any]) -> Self:
+        rows, costs = (
+            {entry["name"]: entry["value"] for entry in body[key]}
+            for key in ("duals", "reduced_costs")
+        )
+        return cls(body["is_optimal"], body["objective"], rows, costs)
+
+
+@dataclasses.dataclass(frozen=True)
 class Result:
     """A job's status and its best solution at the same instant."""
 
     job: JobStatus
     # The nonzero variables by name, or None if the job has no solution.
     values: dict[str, float] | None = dataclasses.field(repr=False)
+    # With the option `duals` of `solve`, and a solution.
+    duals: Duals | None = None
 
 
 class SolutionValues(dict[str, float]):

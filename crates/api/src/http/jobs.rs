@@ -11,8 +11,8 @@ use axum::{
 };
 use serde::Deserialize;
 use shunter_client::{
-    ApiError, JobComparison, JobConflict, JobEvents, JobHistory, JobList, JobLog, JobSolution,
-    JobStatus, JobUpdate, JobViolations, MAX_POLL_TIMEOUT,
+    ApiError, DEFAULT_DUALS_SECONDS, JobComparison, JobConflict, JobDuals, JobEvents, JobHistory,
+    JobList, JobLog, JobPool, JobSolution, JobStatus, JobUpdate, JobViolations, MAX_POLL_TIMEOUT,
 };
 use utoipa::IntoParams;
 
@@ -27,6 +27,16 @@ const MAX_POLL_TIMEOUT_SECONDS: f64 = MAX_POLL_TIMEOUT.as_secs_f64();
 
 const DEFAULT_PAGE_SIZE: usize = 50;
 const DEFAULT_CHANGE_LIMIT: usize = 100;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DualsQuery {
+    /// Relax the integer variables, instead of fixing them at the best solution.
+    #[serde(default)]
+    relaxation: bool,
+    /// In seconds: at most 240. Default: 20.
+    time_limit: Option<f64>,
+}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -225,6 +235,26 @@ pub async fn get_conflict(
     Path(job_id): Path<String>,
 ) -> JsonResult<JobConflict> {
     Ok(Json(service.get_conflict(&job_id).await?))
+}
+
+/// Compute the duals and the reduced costs of the fixed model or of the relaxation.
+#[utoipa::path(get, path = "/v1/jobs/{job_id}/duals", params(DualsQuery), responses((status = OK, body = JobDuals)))]
+pub async fn get_duals(
+    Extension(service): Extension<Service>,
+    Path(job_id): Path<String>,
+    QueryString(query): QueryString<DualsQuery>,
+) -> JsonResult<JobDuals> {
+    let seconds = query.time_limit.unwrap_or(DEFAULT_DUALS_SECONDS);
+    Ok(Json(service.get_duals(&job_id, query.relaxation, seconds).await?))
+}
+
+/// Get the different solutions of a job that has the option `pool_size`.
+#[utoipa::path(get, path = "/v1/jobs/{job_id}/pool", responses((status = OK, body = JobPool)))]
+pub async fn get_pool(
+    Extension(service): Extension<Service>,
+    Path(job_id): Path<String>,
+) -> JsonResult<JobPool> {
+    Ok(Json(service.get_pool(&job_id).await?))
 }
 
 /// Get all relaxed rows that the best solution so far violates.

@@ -82,6 +82,8 @@ fn build_router(
         .routes(routes!(jobs::get_history))
         .routes(routes!(jobs::get_events))
         .routes(routes!(jobs::get_log))
+        .routes(routes!(jobs::get_duals))
+        .routes(routes!(jobs::get_pool))
         .routes(routes!(jobs::compare_jobs))
         .routes(routes!(jobs::get_report))
         .routes(routes!(jobs::get_audit))

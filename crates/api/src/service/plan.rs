@@ -1,18 +1,13 @@
-//! The penalties in a job's best solution, and the conflict of an infeasible job.
+//! The penalties in a job's best solution.
 
 use std::collections::HashMap;
 
-use shunter_client::{
-    ApiError, ErrorCode, JobConflict, JobState, JobStatus, JobViolations, PlanSummary, ViolatedRow,
-};
+use shunter_client::{ApiError, JobStatus, JobViolations, PlanSummary, ViolatedRow};
 use shunter_ledger::{JobId, JobRecord};
 use shunter_reformulate::{JobModel, RowViolation};
 use shunter_transport::run_blocking;
 
-use super::{
-    Service, parse_job_id,
-    status::{convert_state, get_solution_key},
-};
+use super::{Service, parse_job_id, status::get_solution_key};
 
 const MAX_LISTED_ROW_COUNT: usize = 100;
 const MAX_CACHED_PLAN_COUNT: usize = 256;
@@ -75,22 +70,5 @@ impl Service {
         let list_rows =
             move || name_violations(&model, &model.evaluate_solution(&values).violations);
         Ok(JobViolations { rows: run_blocking(list_rows).await })
-    }
-
-    pub async fn get_conflict(&self, job_id: &str) -> Result<JobConflict, ApiError> {
-        let record = self.read_record(parse_job_id(job_id)?).await?;
-        let state = convert_state(record.status);
-        if state != JobState::Infeasible {
-            let message =
-                format!("job {job_id} has the status {state}; a conflict needs infeasible");
-            return Err(ApiError::new(ErrorCode::Conflict, message));
-        }
-        let model = self.load_model(&record).await?;
-        let names = &model.linear.row_names;
-        let rows =
-            Vec::from_iter(record.conflict_rows.iter().filter_map(|&row| names.get(row).cloned()));
-        let is_reduced = !rows.is_empty();
-        let list_all = || model.list_constraints().iter().map(|&row| names[row].clone()).collect();
-        Ok(JobConflict { rows: if is_reduced { rows } else { list_all() }, is_reduced })
     }
 }

@@ -10,6 +10,7 @@ use super::{
     request::{combine_hashes, hash_parts, validate_label, validate_request_id},
 };
 
+const MAX_POOL_SIZE: u32 = 100;
 /// The longest row name, and a penalty.
 const MAX_PATTERN_BYTES: usize = 4200;
 
@@ -98,6 +99,18 @@ pub(super) fn validate_options(options: &JobOptions) -> Result<(), ApiError> {
         return Err(ApiError::bad_input(
             "change_penalty needs its plan at the submit, and after reads start_job later; wait for that job, or give start",
         ));
+    }
+    if let Some(size) = options.pool_size.filter(|size| !(1..=MAX_POOL_SIZE).contains(size)) {
+        return Err(ApiError::bad_input(format!(
+            "pool_size is {size}; expected 1 to {MAX_POOL_SIZE}"
+        )));
+    }
+    if let Some(distance) =
+        options.min_distance.filter(|&distance| distance == 0 || options.pool_size.is_none())
+    {
+        return Err(ApiError::bad_input(format!(
+            "min_distance is {distance}; expected at least 1, and a pool_size"
+        )));
     }
     if options.replace && options.start_job.is_none() {
         return Err(ApiError::bad_input("replace needs start_job, the job to stop"));

@@ -193,6 +193,9 @@ impl Service {
         let kept_job = kept_job.filter(|_| job_solution.is_some());
         let BuiltJob { model_blob, mut summary, mut starts, mut warnings, levels } =
             run_preparation(|_| build_job(submission, job_solution)).await?;
+        if options.pool_size.is_some() && !levels.is_empty() {
+            return Err(ApiError::bad_input("pool_size needs a model with one objective level"));
+        }
         if kept_job.is_some() {
             // That job has the same model files, so its names denote the same columns.
             starts[0].warnings.retain(|warning| !warning.ends_with(POSITIONAL_NAMES_WARNING));
@@ -297,6 +300,10 @@ pub(super) fn build_spec(model: BlobHash, metadata: &JobMetadata) -> Result<JobS
             is_counting: options.count,
             is_audited: options.audit,
             seed: options.seed,
+            pool: options.pool_size.map(|size| ledger::PoolOptions {
+                size,
+                min_distance: options.min_distance.unwrap_or(1),
+            }),
             stall_limit_seconds: options.stall_time,
             priority: options.priority,
             max_thread_count: options.max_threads,
