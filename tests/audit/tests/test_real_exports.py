@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import subprocess
 import sys
 import time
@@ -148,22 +149,20 @@ def has_branch_on_sum(export):
     return is_sum and len(model.columns) - 1 in columns
 
 
-def format_sequencing_model(job_count):
-    """Orders jobs on one machine. The relaxation ignores that they must not overlap."""
-    pairs = [(first, second) for second in range(job_count) for first in range(second)]
-    lines = ["Minimize", " + ".join(f"s{job}" for job in range(job_count)) + " + 7", "Subject To"]
-    for first, second in pairs:
-        difference = f"s{second} - s{first} + 2000 y{first}_{second}"
-        lines += [f"{difference} >= {first + 1}", f"{difference} <= {1999 - second}"]
-    lines += ["Bounds", *(f"s{job} <= 1000" for job in range(job_count))]
-    lines += ["General", *(f"s{job}" for job in range(job_count))]
-    lines += ["Binary", *(f"y{first}_{second}" for first, second in pairs), "End", ""]
+def format_clause_model(variable_count):
+    """Charges for violating random clauses, all of which the relaxation satisfies."""
+    generator, lines = random.Random(1), ["Minimize", "5 z + 7", "Subject To"]
+    for _ in range(5 * variable_count):
+        columns = generator.sample(range(variable_count), 3)
+        terms = " ".join(f"{generator.choice('+-')} x{column}" for column in columns)
+        lines.append(f"z {terms} >= {1 - terms.count('-')}")
+    lines += ["Binary", "z", *(f"x{column}" for column in range(variable_count)), "End", ""]
     return "\n".join(lines)
 
 
 def test_clause_proof_is_exported_as_one_block(run_command, tmp_path):
     model_path, export_path = tmp_path / "model.lp", tmp_path / "audit.jsonl"
-    model_path.write_text(format_sequencing_model(30))
+    model_path.write_text(format_clause_model(270))
     job_id = run_command("submit", model_path, "--audit")["job_id"]
     deadline = time.monotonic() + 120
     while True:

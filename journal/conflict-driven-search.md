@@ -1,0 +1,48 @@
+# A conflict-driven search for rosters
+
+**Problem.** On a real week of 1.85 million rows, dives covered 437 of 610 trains in 300 s, because the relaxation spreads each train
+over about 36 drivers. CP-SAT 9.15 proves 610 on 4 threads: in 165 s on a loaded machine, and in 100 s without parsing in a second run. Of those 100 s,
+84 were presolve, and its core-guided thread needed 20,280 conflicts. Over 99% of the rows are clauses or at-most-one rows.
+
+Unless stated, figures are single runs of the crate alone on the presolved model, on one thread of a loaded machine. Only factors above 2 mean anything.
+
+## Design
+
+| Choice | Reason | Alternative, not built |
+|---|---|---|
+| Each literal is a bound | No encoding of integers, and a clause means the same in every thread | Boolean variables created on demand |
+| Immutable literals, with the watches in a header | The 8 million clause literals of a week exist once | A copy for each thread |
+| Reference-counted proof steps, checked by propagation | A bound on the whole problem needs a second evaluation | Applying the bound to held leaves, on one worker's word; full hints, which would be far larger |
+| Clauses of other workers are hints | They come without their proofs | Trusting them like cuts. The gain of the gossip is not measured |
+
+Checking took 0.2 s of vpphard's 15 s, 1.5 s after bnatt500's 2 s, and 4 to 7.5 s after traininstance6's 4.5 to 14 s (4 threads, 5 to 12 MB).
+
+## What each change gave
+
+| Change | Without | With |
+|---|---|---|
+| Core-guided search, with one cost term for each clique | | Weeks 2 and 4: 3.5 and 4.5 s. Week 2 shuffled: 4.1 s |
+| Only stable mode, against only focused mode | Weeks: 15.6 and 18.6 s | 4.8 and 6.0 s. bnatt500 loses: 4.3 against 2.9 s |
+| One variable for a clique's members in a row | 30n20b8: 31,640 conflicts | 6 conflicts. csched007 gains nothing |
+| No activity for very wide variables | traininstance6 below its optimum: open at 40 s | 15 s. Bisection by itself: 33 s |
+| Watches in buckets by threshold | traininstance6: 370,000 work units per conflict | 170,000 |
+| A second greedy cover that prefers disjoint cliques | After presolve merged pair rows, the first bound of a variant was above the train count | Not measured by itself |
+| Ejection against descent, objective at 10 s | comp21-2idx 239, neos-1456979 296 | 112 and 208. It loses on neos-3656078-kumeu, and finds nothing on triptim3 |
+
+## What failed
+
+- **Backtracking one level instead of more than 100.** It gave about five times the conflict rate, and solved none of three weeks in 8 s.
+- **Assuming new sums early**, once a search is long: no clear difference on four models.
+- **No activity above a width of 20**: no gain on seven models. Vivification and target phases show no effect beyond the noise.
+- **Continuous columns as integers.** icir97_tension still had a gap of 0.6% at 20 s. Such models now get no search unless they are logical.
+- **Wrong guess:** that removing half of the drivers leaves trains uncovered. With 70% removed, all 610 are still covered (29 s, 2 threads).
+  With 73%, it ended at 598 against a bound of 606 after 30 s. Removing 47 drivers of three trains gives an optimum of 600, proven in 10 s
+  (CP-SAT: 94 s on 4 threads). With 64 such drivers removed, it stayed open at 605 against 609 after 45 s on 3 threads.
+
+## The share
+
+In 3 s on each of 76 tuning models, every search that finished had a mean literal block distance below 50. Covering and partitioning models mostly had 100 to 5,700,
+and bounds far below that of the LP. The share follows these two signals; its constants are not tuned.
+
+The trial share is claimed only once the source exists, and creating it competes at the base weight. 30n20b8 takes 1.9 s on 8 threads. On 2 threads the
+search had not started after 6 s, and one job took 103 s.
