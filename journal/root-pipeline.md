@@ -6,7 +6,7 @@ regions and bab6 has 2, each on one thread. On 4 threads, the first LP of rail03
 
 **Decision.** Keep the rounds. Several threads share a region, the LP converges during the separation, and the serial steps are
 parallel or off the critical path. Figures are single runs on a shared machine whose speed varied by a factor of 2 between them.
-**The whole has not been timed on a cluster or on quiet cores.**
+**It has not been compared on quiet cores, and it misses its targets on 1,000.**
 
 ## The stages
 
@@ -35,6 +35,18 @@ code had -886.4 after 55 s on 8 threads of the then idle machine, and -891.1 aft
 | 1,000 iterations a round, and none during the separation | 22 | 127 | 742,295 |
 
 So the steps of a region grow with the power 1.6 of the rounds. Full-size `consist` had 10.23 million after about 45 steps a region.
+
+## On 1,000 cores
+
+One run each of commit `14d0dfcf`, on 125 workers with 8 threads. rail03 had a gap of about 4% after 40 s and 2.37% after 71 s; the target is 2.1% in 40 s.
+`consist` with seed 41 had 6.86% after 40 s and 4.69% after 72 s; the target is 5.2% in 50 s. Rebuilding took 0.04 to 0.5 s.
+
+| Symptom | Likely cause |
+|---|---|
+| The LP had 3 or 4 of its 8 threads in 16 of 19 rounds | The minimum shares of other kinds apply on its worker too |
+| On `consist`, 4 threads separated in the first three rounds, and 24 to 106 later | The same shares, and the delay of preemption |
+| rail03 reached 350,000 cuts at -887.6, where one machine has 80,000 at -880.3 | Three overlapping divisions |
+| Its primal objective swung between -860 and -899 after 800 iterations | The primal weight, and too few iterations for that many cuts |
 
 ## Not built
 
