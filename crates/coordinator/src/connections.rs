@@ -164,6 +164,7 @@ async fn commit_presolve(
     blob: bytes::Bytes,
 ) -> Result<(), CoordinatorError> {
     let (bytes, blob) = (blob.len(), coordinator.put_blob(blob).await?);
+    coordinator.try_trivial_solution(run_id.job_id).await;
     match coordinator
         .propose_in_run(
             Some(run_id),

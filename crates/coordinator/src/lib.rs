@@ -20,6 +20,7 @@ mod served_blobs;
 mod solution_pool;
 mod solutions;
 mod term;
+mod trivial_solution;
 mod vectors;
 
 pub use commit_marks::{MarkKey, derive_mark_key};
@@ -31,3 +32,4 @@ pub use shunter_scheduler::{
 };
 pub use solution_pool::count_integer_differences;
 pub use solutions::SolutionOutcome;
+pub use trivial_solution::MIN_TRIVIAL_NONZERO_COUNT;

@@ -35,6 +35,11 @@ impl Decimal {
         if is_integer(value) {
             return Self { mantissa: value as i64, exponent: 0 };
         }
+        Self::from_shortest(value)
+    }
+
+    /// Returns the shortest decimal that rounds to the finite `value`.
+    pub(crate) fn from_shortest(value: f64) -> Self {
         let mut buffer = [0; 32];
         write!(&mut buffer[..], "{:e}", value.abs()).expect("an f64 has at most 24 characters");
         let text = str::from_utf8(&buffer).expect("a number is ASCII").trim_end_matches('\0');
@@ -49,13 +54,18 @@ impl Decimal {
     }
 }
 
+impl From<Decimal> for BigDecimal {
+    fn from(Decimal { mantissa, exponent }: Decimal) -> Self {
+        Self::new(mantissa.into(), (-exponent).into())
+    }
+}
+
 /// Returns the number that the finite `value` stands for.
 pub(crate) fn convert_to_big_decimal(value: f64) -> BigDecimal {
     if !is_integer(value) && value.fract() == 0.0 {
         return BigDecimal::try_from(value).expect("value is finite");
     }
-    let Decimal { mantissa, exponent } = Decimal::from_f64(value);
-    BigDecimal::new(mantissa.into(), (-exponent).into())
+    Decimal::from_f64(value).into()
 }
 
 /// Returns the `f64` that is nearest to `value`.

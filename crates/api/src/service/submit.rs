@@ -137,6 +137,10 @@ impl Service {
             }
         };
         let mut job = submit.await.map_err(|error| error.with_request_id(&request_id))?;
+        if job.model.nonzero_count >= shunter_coordinator::MIN_TRIVIAL_NONZERO_COUNT {
+            let (coordinator, id) = (self.coordinator.clone(), super::parse_job_id(&job.job_id)?);
+            tokio::spawn(async move { coordinator.try_trivial_solution(id).await });
+        }
         if get_limits(&job.options) != get_limits(&options) {
             job.warnings.push(format!(
                 "the request id belongs to job {}, which keeps its own gap, time limit and deadline; \

@@ -2,7 +2,7 @@
 
 use bigdecimal::BigDecimal;
 
-use crate::{EXACT_INTEGER_LIMIT, is_integer};
+use crate::{Decimal, EXACT_INTEGER_LIMIT, decimal::round_to_f64, is_integer};
 
 /// A sum in which each term counts as the shortest decimal that parses to it.
 #[derive(Clone, Debug, Default)]
@@ -21,7 +21,7 @@ struct ExactSum {
 
 impl ExactSum {
     fn add_term(&mut self, term: f64) {
-        self.value += format!("{term:e}").parse::<BigDecimal>().expect("the term is finite");
+        self.value += BigDecimal::from(Decimal::from_shortest(term));
         if !is_integer(term) && count_digits(term) > f64::DIGITS as usize {
             self.uncertainty += f64::EPSILON * term.abs();
         }
@@ -60,8 +60,7 @@ impl DecimalSum {
         else {
             return self.binary_sum;
         };
-        let text = exact_sum.value.to_scientific_notation();
-        let decimal_sum: f64 = text.parse().expect("the text is a number");
+        let decimal_sum = round_to_f64(&exact_sum.value);
         // A writer that subtracts in binary states the range from 2 to 4.4 as 2.4000000000000004.
         let is_binary_intended = (self.binary_sum - decimal_sum).abs() <= exact_sum.uncertainty
             && count_digits(self.binary_sum) < count_digits(decimal_sum);
@@ -69,7 +68,8 @@ impl DecimalSum {
     }
 }
 
-pub(crate) fn add_decimals(first: f64, second: f64) -> f64 {
+/// Unlike [`crate::add_decimals`], it allows for a writer that computed in binary.
+pub(crate) fn add_file_numbers(first: f64, second: f64) -> f64 {
     let mut sum = DecimalSum::from_term(first);
     sum.add_term(second);
     sum.to_f64()
@@ -77,7 +77,6 @@ pub(crate) fn add_decimals(first: f64, second: f64) -> f64 {
 
 /// Returns the number of significant digits of the shortest decimal that parses to `value`.
 pub(crate) fn count_digits(value: f64) -> usize {
-    let text = format!("{value:e}");
-    let digits = text.bytes().take_while(|&byte| byte != b'e').filter(u8::is_ascii_digit);
-    digits.skip_while(|&digit| digit == b'0').count()
+    let mantissa = if value.is_finite() { Decimal::from_shortest(value).mantissa } else { 0 };
+    mantissa.unsigned_abs().checked_ilog10().map_or(0, |exponent| exponent as usize + 1)
 }

@@ -77,10 +77,10 @@ fn insert_name(
     kind: &str,
     name: &[u8],
 ) -> ParseResult<usize> {
+    check_visible(name)?;
     let Some(index) = names.insert_name(name)? else {
         bail!("{kind} {} is defined twice", quote_text(name));
     };
-    check_visible(name)?;
     composed_names.check_name(name, names)?;
     Ok(index)
 }
@@ -97,10 +97,11 @@ impl ModelDraft {
     }
 
     pub fn add_row(&mut self, name: &[u8], lower: f64, upper: f64) -> ParseResult<usize> {
+        self.encoding.check_text(name)?;
+        let row = insert_name(&mut self.row_names, &mut self.composed_row_names, "row", name)?;
         try_push(&mut self.row_lower, lower)?;
         try_push(&mut self.row_upper, upper)?;
-        self.encoding.check_text(name)?;
-        insert_name(&mut self.row_names, &mut self.composed_row_names, "row", name)
+        Ok(row)
     }
 
     /// Starts the next column or row, according to `layout`.

@@ -158,6 +158,11 @@ impl<'a> LineReader<'a> {
         &self.buffer[self.line_start..self.line_end]
     }
 
+    /// Returns the line of `get_line`, and what is buffered after it.
+    pub fn get_buffered_text(&self) -> &[u8] {
+        &self.buffer[self.line_start..]
+    }
+
     /// Returns whether the line that `get_line` returns ends in LF or CR.
     pub fn has_terminator(&self) -> bool {
         self.position > self.line_end

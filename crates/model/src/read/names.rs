@@ -16,7 +16,7 @@ use super::{
 pub(super) const MAX_DIMENSION: usize = 100_000_000;
 pub(super) const PREFETCH_BATCH_SIZE: usize = 64;
 /// A smaller table stays in the cache.
-const MIN_PREFETCHED_NAME_COUNT: usize = 10_000;
+const MIN_PREFETCHED_NAME_COUNT: usize = 30_000;
 /// Marks a key that holds a hash and a length, instead of the bytes of its name.
 const HASHED_KEY_FLAG: u64 = 1 << 63;
 const KEY_LENGTH_BIT_COUNT: u32 = 13;
@@ -118,7 +118,7 @@ impl NameTable {
         for (key, name) in keys.iter_mut().zip(names) {
             (*key, count) = (self.compute_key(name), count + 1);
         }
-        if self.ends.len() >= MIN_PREFETCHED_NAME_COUNT {
+        if self.exceeds_cache() {
             let mut starts = [0; PREFETCH_BATCH_SIZE];
             for (start, &key) in starts.iter_mut().zip(&keys[..count]) {
                 *start = self.slots[self.get_home_position(key)].start
@@ -134,6 +134,10 @@ impl NameTable {
     pub fn get_name(&self, index: usize) -> &[u8] {
         let start = index.checked_sub(1).map_or(0, |previous| self.ends[previous]);
         &self.bytes[start as usize..self.ends[index] as usize]
+    }
+
+    pub fn exceeds_cache(&self) -> bool {
+        self.ends.len() >= MIN_PREFETCHED_NAME_COUNT
     }
 
     pub fn count_bytes(&self) -> usize {

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Indicator, Logic, Model, Semicontinuous, Sense,
-    read::decimal_sum::{add_decimals, count_digits},
+    read::decimal_sum::{add_file_numbers, count_digits},
 };
 
 const INFINITY: f64 = f64::INFINITY;
@@ -71,10 +71,10 @@ impl RowForm {
         if lower.abs() > upper.abs() {
             forms.reverse();
         }
-        let width = add_decimals(upper, -lower);
+        let width = add_file_numbers(upper, -lower);
         for range in [width, width.next_up(), width.next_down()] {
             for (kind, right_hand_side, direction, other_side) in forms {
-                if add_decimals(right_hand_side, direction * range) == other_side {
+                if add_file_numbers(right_hand_side, direction * range) == other_side {
                     return Self { kind, right_hand_side, range: Some(range) };
                 }
             }

@@ -3,10 +3,17 @@
 Two overlapping submits fit on all disks together. With --control, they do not overlap.
 """
 
+import random
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
-from support.base import limit_free_space, mount_tmpfs, rerun_in_mount_namespace, wait_until
+from support.base import (
+    limit_free_space,
+    mount_tmpfs,
+    rerun_in_mount_namespace,
+    require,
+    wait_until,
+)
 from support.cluster import Cluster
 from support.commands import require_success, run_shunter
 
@@ -18,10 +25,21 @@ def generate_model(directory, variable_count):
     return path
 
 
+def write_random_names(directory):
+    """Returns a model whose blob has about 90 MiB after its compression."""
+    path, generator = directory / "random_names.mps", random.Random(0)
+    with path.open("w") as file:
+        file.write("NAME\nROWS\n N cost\n G demand\nCOLUMNS\n")
+        for _ in range(45_000):
+            file.write(f" x{generator.randbytes(2000).hex()} cost 1 demand 1\n")
+        file.write("RHS\n RHS demand 1\nENDATA\n")
+    return path
+
+
 def test_partial_transfer_causes_false_space_refusal(request, directory, is_control):
     if rerun_in_mount_namespace(request, directory):
         return
-    large_path, small_path = generate_model(directory, 400_000), generate_model(directory, 2_000)
+    large_path, small_path = write_random_names(directory), generate_model(directory, 2_000)
     with Cluster(directory) as cluster, ThreadPoolExecutor(1) as executor:
         paths = {index: cluster.get_data_directory(index) for index in cluster.replica_ids}
         for path in paths.values():
@@ -42,5 +60,7 @@ def test_partial_transfer_causes_false_space_refusal(request, directory, is_cont
             wait_until(is_transfer_active, 60, "the transfers", 0.001)
         result = cluster.try_command("submit", small_path)
         require_success(large_submit.result())
+        blob_bytes = max(blob.stat().st_size for blob in directory.glob("coordinator-*/blob-*"))
+        require(85 << 20 < blob_bytes < 95 << 20, f"the large blob has {blob_bytes} bytes")
         assert not cluster.list_exited_replicas()
         assert "error" not in result, result

@@ -8,6 +8,10 @@ use super::{
     keywords::{Section, resembles_keyword, strip_comment},
     lexer::Token,
 };
+
+/// Fewer than one batch, of which row labels take a part.
+const LOOKUPS_PER_PREFETCH: u64 = 56;
+const MAX_PREFETCH_BYTES: usize = 2048;
 use crate::read::{
     draft::UNUSED_COLUMN_WARNING,
     error::{ParseError, ParseResult, try_push},
@@ -44,6 +48,12 @@ impl LpParser<'_, '_> {
 
     /// Returns the column that the current token names, which it adds if necessary.
     pub(super) fn consume_column(&mut self) -> ParseResult<usize> {
+        self.lookup_count += 1;
+        if self.lookup_count.is_multiple_of(LOOKUPS_PER_PREFETCH)
+            && self.draft.column_names.exceeds_cache()
+        {
+            self.draft.column_names.prefetch_names(self.lexer.peek_names(MAX_PREFETCH_BYTES));
+        }
         let column = match self.draft.column_names.find_index(self.lexer.get_text()) {
             Some(column) => column,
             None => self.add_column().map_err(|error| self.lexer.locate_error(error))?,

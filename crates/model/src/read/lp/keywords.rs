@@ -55,6 +55,14 @@ pub(super) struct Keyword {
 /// Returns the keyword that `line` starts with, unless what follows shows that it is a name.
 pub(super) fn find_keyword(line: &[u8]) -> Option<Keyword> {
     let text = line.trim_ascii_start();
+    // Most lines start with a sign or an indexed name, which no keyword does.
+    if text
+        .iter()
+        .find(|byte| !byte.is_ascii_alphabetic())
+        .is_some_and(|byte| b"_:+".contains(byte))
+    {
+        return None;
+    }
     let (section, rest) = KEYWORDS.iter().find_map(|&(keywords, section)| {
         Some((section, keywords.iter().find_map(|keyword| strip_words(text, keyword))?))
     })?;
@@ -101,6 +109,7 @@ pub(super) fn strip_comment(line: &[u8]) -> &[u8] {
     &line[..memchr::memchr(b'\\', line).unwrap_or(line.len())]
 }
 
+#[inline]
 pub(super) fn strip_words<'a>(text: &'a [u8], keyword: &str) -> Option<&'a [u8]> {
     if !text.first()?.eq_ignore_ascii_case(&keyword.as_bytes()[0]) {
         return None;

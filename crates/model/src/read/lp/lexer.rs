@@ -14,7 +14,7 @@ use crate::read::{
     escapes::parse_escape_comment,
     lines::LineReader,
     logic_draft::parse_set_order,
-    text::{check_line_spacing, quote_text},
+    text::{check_line_spacing, quote_text, split_words},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -48,6 +48,16 @@ const GUROBI_COMMENT: &str = "LP format - for model browsing.";
 const OTHER_WRITER_COMMENTS: [&str; 2] = ["Problem name:", "File written by HiGHS"];
 /// A generated name starts within this many tokens of a word. Each attempt scans the whole word.
 const MAX_WORD_SCAN_COUNT: usize = 8;
+
+/// Letters, digits and `_`. One lookup is more predictable than their comparisons.
+const IS_PLAIN_BYTE: [bool; 256] = {
+    let (mut flags, mut byte) = ([false; 256], 0u8);
+    while byte.is_ascii() {
+        flags[byte as usize] = byte.is_ascii_alphanumeric() || byte == b'_';
+        byte += 1;
+    }
+    flags
+};
 
 /// A cursor with one token of lookahead. `text_start..text_end` of the current line is the token.
 pub(super) struct Lexer<'a, 'b> {
@@ -125,6 +135,13 @@ impl<'a, 'b> Lexer<'a, 'b> {
             .get(self.text_start..)
             .filter(|_| self.token != Token::EndOfFile)
             .unwrap_or_default()
+    }
+
+    /// Returns the words from the current token on that are probably names. It reads at most `byte_count` bytes.
+    pub fn peek_names(&self, byte_count: usize) -> impl Iterator<Item = &[u8]> {
+        let text = self.lines.get_buffered_text().get(self.text_start..).unwrap_or_default();
+        split_words(&text[..text.len().min(byte_count)])
+            .filter(|word| word[0].is_ascii_alphabetic())
     }
 
     pub fn is_unindented(&self) -> bool {
@@ -350,6 +367,9 @@ fn scan_generated_name(text: &[u8]) -> Option<(Token, usize, usize)> {
 fn measure_name(text: &[u8]) -> usize {
     let mut depth = 0usize;
     let is_delimiter = |&byte: &u8| {
+        if IS_PLAIN_BYTE[usize::from(byte)] {
+            return false;
+        }
         match byte {
             b'[' | b'(' => depth += 1,
             b']' | b')' => depth = depth.saturating_sub(1),

@@ -35,6 +35,8 @@ struct LpParser<'a, 'b> {
     terms: Vec<(usize, DecimalSum)>,
     /// Whether a later line of the current expression starts with a minus sign, as a row can.
     has_negative_continuation: bool,
+    /// Of column names.
+    lookup_count: u64,
     /// The first line of each keyword that would have been a column, had that column been known.
     indented_keywords: HashMap<Box<[u8]>, u64>,
     /// The first line of each text, such as `e1` in `3e1`, that was read as the exponent of a
@@ -93,6 +95,7 @@ pub(super) fn parse_lp(lines: &mut LineReader) -> ParseResult<ModelDraft> {
         columns: Vec::new(),
         terms: Vec::new(),
         has_negative_continuation: false,
+        lookup_count: 0,
         indented_keywords: HashMap::default(),
         exponent_names: HashMap::default(),
     };

@@ -15,7 +15,7 @@ use self::{
     logic::SetIndentation,
 };
 use super::{
-    decimal_sum::add_decimals,
+    decimal_sum::add_file_numbers,
     draft::ModelDraft,
     error::{ParseError, ParseResult, bail, try_push},
     escapes::parse_escape_comment,
@@ -228,7 +228,10 @@ impl MpsParser {
         if let Some(field) = rest.first().filter(|field| !is_comment(field)) {
             bail!("unexpected field {} after row {}", quote_text(field), quote_text(name));
         }
-        if self.find_row(name).is_some() {
+        // `add_row` refuses a repeated constraint, and changes nothing then.
+        if self.draft.free_rows.find_index(name).is_some()
+            || kind == b'N' && self.find_row(name).is_some()
+        {
             bail!("row {} is defined twice", quote_text(name));
         }
         if kind == b'N' {
@@ -410,9 +413,9 @@ impl RowState {
         let extends_down = self.kind == b'L' || self.kind == b'E' && self.range < Some(0.0);
         match (extends_down, width == INFINITY) {
             (true, true) => (-INFINITY, value),
-            (true, false) => (add_decimals(value, -width), value),
+            (true, false) => (add_file_numbers(value, -width), value),
             (false, true) => (value, INFINITY),
-            (false, false) => (value, add_decimals(value, width)),
+            (false, false) => (value, add_file_numbers(value, width)),
         }
     }
 }

@@ -1,0 +1,46 @@
+//! The first solution of a large model in which doing nothing is feasible. It does not wait for presolve.
+
+use shunter_ledger::{JobId, Ledger};
+use shunter_model::Problem;
+use shunter_transport::run_blocking;
+
+use crate::Coordinator;
+
+/// A smaller model has its first tasks within a second (`journal/serial-path.md`).
+pub const MIN_TRIVIAL_NONZERO_COUNT: usize = 1_000_000;
+
+/// Returns the point within the bounds that is nearest to 0, unless it violates a row.
+fn find_trivial_point(problem: &Problem) -> Option<Vec<f64>> {
+    let bounds = problem.column_lower.iter().zip(problem.column_upper.iter());
+    let values = Vec::from_iter(bounds.map(|(&lower, &upper)| lower.max(upper.min(0.0))));
+    let is_met = |row: usize| {
+        (problem.row_lower[row]..=problem.row_upper[row])
+            .contains(&problem.compute_activity(row, &values))
+    };
+    (0..problem.row_count()).all(is_met).then_some(values)
+}
+
+impl Coordinator {
+    /// Runs after a submit, and again before a presolve commits, so that no search depends on its timing.
+    pub async fn try_trivial_solution(&self, job_id: JobId) {
+        let find_model = |ledger: &Ledger| {
+            let record = &ledger.get_job(job_id).ok()?.record;
+            let options = &record.spec.options;
+            (record.incumbent.is_none()
+                && record.presolved_blob.is_none()
+                && record.starts.is_empty()
+                && record.list_levels().is_empty()
+                && !options.is_counting
+                && options.objective_limit.is_none())
+            .then_some(record.spec.model)
+        };
+        if let Some(model) = self.read_local(find_model)
+            && let Ok((problem, _)) = self.load_problem(model).await
+            && problem.nonzero_count() >= MIN_TRIVIAL_NONZERO_COUNT
+            && let Some(values) = run_blocking(move || find_trivial_point(&problem)).await
+            && let Err(error) = self.commit_solution(job_id, values).await
+        {
+            tracing::debug!(job = job_id.0, %error, "cannot commit the trivial solution");
+        }
+    }
+}
