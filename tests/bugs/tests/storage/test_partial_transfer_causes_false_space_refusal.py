@@ -10,8 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from support.base import (
     limit_free_space,
     mount_tmpfs,
-    rerun_in_mount_namespace,
     require,
+    rerun_in_mount_namespace,
     wait_until,
 )
 from support.cluster import Cluster
