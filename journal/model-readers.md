@@ -41,7 +41,7 @@ hashed twice, but the line handlers are unchanged. Three alternating runs under 
 | Single lookups | 1.25 to 1.42 s | 19.3 to 20.5 s | 1.42 |
 | With the lookahead | 1.18 to 1.22 s | 14.2 to 14.9 s | 1.12 |
 
-Not tried: parsing chunks on several threads. Reading is one second of a solve that takes minutes.
+[Parsing on several threads](serial-path.md) came later.
 
 ## How the readers were checked
 
