@@ -17,7 +17,7 @@ Holding every job with a `--start-job` until that second read would leave its wo
 | **Bounded lines in the ledger** | They are proposed just before the job's next tick or checkpoint, so they share its sync. |
 
 A line has a text and a separate objective value, since only `api` knows the sense of the model. One worker is heard on each topic.
-The method of a solution is a thread-local name, which needed no new argument in the twelve functions that submit solutions. For merged moves it names the merging task, not each contributor.
+The method of a solution is a thread-local name, which needed no new argument in the functions that submit solutions. For merged moves it names the merging task, not each contributor.
 
 ## Stalls
 
@@ -27,10 +27,11 @@ whose objective moves by a few dollars every second. The threshold has not been 
 ## Duals
 
 The stored root duals belong to the presolved model with cuts, and presolve has no dual postsolve. `duals` therefore solves the user's model again, on the leader, within a time limit.
-That is exact for fixed models and small relaxations. A full-size relaxation needs a worker's threads, as a child job.
+That is exact for fixed models and small relaxations. On a rail model of 20,000 variables, the fixed model takes 0.05 s. Its relaxation is unfinished after 6 s,
+with an estimate of 413,935 where the root LP has 472,517. Large relaxations need a worker's threads, as a child job.
 
 ## The pool
 
 The pool keeps earlier incumbents, so it needs no message and does not change the cutoff. Replacing a pooled solution by a better one nearby would be the usual rule,
 but the incumbent moves in small steps, so that rule keeps one solution. A solution near a pooled one is skipped instead, and a read adds the best one and filters by distance again.
-It does not search for alternatives.
+It does not search for alternatives: after 8 s on that rail model, it had one solution.

@@ -28,7 +28,7 @@ Each job has its own outbox, and a message for a worker that has left the job is
 
 ## Measurements
 
-[Sharing a cluster](../docs/sharing.md#measurements) has the figures. With jobs of a tenth of a second, the four Python clients and the commits between two jobs are the limit.
+[Sharing a cluster](../docs/sharing.md#measurements) has the figures. With jobs of a tenth of a second, the four Python clients and the commits between two jobs are the likely limit; this was not profiled.
 
 ## Costs
 
