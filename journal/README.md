@@ -15,13 +15,16 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Refinements against other checkpoints](checkpoint-schemes.md)
 - [How clients find the leader, and what `no_quorum` may claim](client-failover.md)
 - [Collecting: what moves between workers, and from whom](collecting.md)
+- [Improvement on many threads: ownership and latency](column-ownership.md)
 - [Commit marks](commit-marks.md)
 - [Entries that were appended during a snapshot never counted towards the next one](compaction-trigger.md)
+- [A conflict-driven search for rosters](conflict-driven-search.md)
 - [Conflict learning and the conflict search](conflict-learning.md)
 - [A first schedule whatever the formulation](construction.md)
 - [Jobs of earlier versions: continue or retire](converted-jobs.md)
 - [What the numerical fixes cost on the MIPLIB models](cost-on-public-models.md)
 - [Improving the covering part of a large schedule](covering-search.md)
+- [Credentials rotate in three stages of files](credential-rotation.md)
 - [A basis from the first-order method](crossover.md)
 - [Cuts](cuts.md)
 - [The dashboard under failures and interaction](dashboard.md)
@@ -34,6 +37,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [When the dense engine is used](dense-selection.md)
 - [The systemd units gave up, and the Slurm script left its cache](deployment-files.md)
 - [Differential testing](differential-testing.md)
+- [The threads of a dive](dive-threads.md)
 - [From a first-order solution to a schedule](diving.md)
 - [Two live processes with one replica id](duplicate-replicas.md)
 - [Tiny violations decided answers](exact-completion.md)
@@ -56,6 +60,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Cuts below the root, restarts, and node LPs](local-roots.md)
 - [Strong branching in lockstep](lockstep-probing.md)
 - [A margin beside a number with 4 or 5 decimal places](margins.md)
+- [Message passing over patterns and stocks](message-passing.md)
 - [Model readers](model-readers.md)
 - [Uploading a model](model-upload.md)
 - [Dives as a neighbourhood method](neighbourhood-dives.md)
@@ -64,9 +69,14 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [One completion replaces eleven passes](one-completion.md)
 - [Strength on one machine](one-machine.md)
 - [One refinement operation at every level](one-refinement-operation.md)
+- [Tasks on one thread](one-thread-tasks.md)
 - [The ledger's open tree: speed, snapshots and stalls](open-tree.md)
 - [A job's own solution was refused as a cutoff, as fixings or as a start](own-solution-round-trip.md)
+- [Rows that exclude two binaries](pair-rows.md)
+- [Presolve on several threads](parallel-presolve.md)
 - [Parallel test stages](parallel-test-stages.md)
+- [Task data from worker to worker](peer-links.md)
+- [A repair that keeps a plan's quality](plan-repair.md)
 - [Models and starts that the Python package changed or misreported](plugin-conversions.md)
 - [Regressions of the plugins' new handling of names](plugin-regressions.md)
 - [Telling a poison leaf from bad luck](poison-leaves.md)
@@ -85,13 +95,19 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Strict models that ended as `failed`](refused-leaves.md)
 - [Cut loops in regions](region-loops.md)
 - [A suspected regression of `--relax-rows` was variation between runs](relaxed-rows-gap.md)
+- [The missing cuts of line planning](relaxing-substitution.md)
+- [Roles and events](roles-and-events.md)
 - [A stronger root from many cut loops](root-generations.md)
+- [A root that uses a whole cluster, and threads by marginal gain](root-pipeline.md)
 - [Cuts that use more cores](root-separation.md)
 - [Root strength on public models](root-strength.md)
 - [The rounding of a solution put its objective on the wrong side of the bound](rounding-crosses-bound.md)
+- [Scenarios, the log and explanations](scenarios-and-explanations.md)
 - [The thread pool, the root and the frontier](search-pool.md)
 - [Seeded defects](seeded-defects.md)
+- [From a model file to the first task](serial-path.md)
 - [Bounding and heuristics for set cover](set-cover.md)
+- [Several jobs at once](several-jobs.md)
 - [Each worker process held its own copy of the model](shared-model-memory.md)
 - [One root for all workers](shared-root.md)
 - [The simplex method can miss a ray](simplex-misses-ray.md)
@@ -105,10 +121,13 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The sparse dual simplex](sparse-simplex.md)
 - [Disagreements between the documents, and their exceptions](stated-exceptions.md)
 - [A job is identified by its inputs](submission-identity.md)
+- [Branching on sums](sum-branching.md)
 - [An encoding that lets stored types grow](tagged-encoding.md)
 - [One policy for the work outside the tree](task-policy.md)
 - [One cluster fixture for the regression tests](test-cluster-fixture.md)
+- [Weekly models on 1,000 cores](thousand-cores.md)
 - [The run on 1,000 machines](thousand-machines.md)
+- [Many small workers on one machine](thread-lending.md)
 - [`--time-limit` omitted the preparation and counted a stalled disk; a factorization ignored the stop](time-limit-accounting.md)
 - [Tolerances in presolve, propagation and cuts](tolerances.md)
 - [The tree-size estimate, restarts, and probing on many machines](tree-size.md)
@@ -186,6 +205,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [`--relax-rows '*'` ended a feasible network as `failed`](default_penalty_fails_feasible_network.md)
 - [A cutoff delays the first solution of a small relaxed model](default_penalty_slows_small_model.md)
 - [The default penalty stalls a model with 3 wide integer columns](default_penalty_stalls_wide_integers.md)
+- [A delayed answer admitted a dead process](delayed_answer_admits_dead_process.md)
 - [A delayed `replica remove` undid a later `replica add`](delayed_replica_remove_undoes_add.md)
 - [After a refusal, `delete` freed no space for up to 10 minutes](delete_after_refusal_frees_no_space.md)
 - [`delete` freed no disk space](delete_frees_no_disk_space.md)
@@ -259,6 +279,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Sections that the LP reader did not know](lp_scenarios_applied_to_base_model.md)
 - [Typed expressions and misspelled bounds became columns](lp_typed_expression_becomes_new_column.md)
 - [lp_with_free_columns_fails](lp_with_free_columns_fails.md)
+- [Hundreds of contradicting sums of unbounded integers never ended](many_contradicting_sums_never_end.md)
 - [Many workers hid that presolve fits into none of them](many_workers_hide_memory_shortage.md)
 - [The optimum of a Markov model exceeds a point that `check` accepts (open)](markov_optimum_exceeds_checked_solution.md)
 - [`--memory-limit` was exceeded without an error](memory_limit_below_minimum_gives_no_error.md)
@@ -278,7 +299,8 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [objective_charges_violations_that_plan_lacks, tiny_violation_charged_but_not_listed](objective_charges_violations_that_plan_lacks.md)
 - [A variable for the total cost left a large model without a usable bound](objective_variable_ruins_large_bound.md)
 - [An omitted sum column stalled a batch model](omitted_sum_column_stalls_batch_model.md)
-- [Two kinds of one-thread solve still depend on timing](one_thread_results_depend_on_timing.md)
+- [One thread found no schedule of a weekly model](one_thread_finds_no_schedule.md)
+- [Two kinds of one-thread solve depended on timing](one_thread_results_depend_on_timing.md)
 - [One-thread solves differed once the tree restarted](one_thread_solve_differs_after_tree_restart.md)
 - [One-thread solves differed with a gap or a start](one_thread_solve_differs_with_gap_or_start.md)
 - [The oracle of the tolerance rule ignored computed numbers](oracle_ignores_data_noise.md)
@@ -372,6 +394,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Restarting followers bypassed the space check](restarting_followers_bypass_space_check.md)
 - [A restore during an election erased a running cluster](restore_during_election_erases_cluster.md)
 - [A restore from a damaged backup erased the intact disks](restore_of_damaged_backup_erases_intact_disks.md)
+- [A restored decomposition stayed idle](restored_decomposition_stays_idle.md)
 - [`resume` or a worker restart discarded the whole tree](resume_discards_tree.md)
 - [A local solve offered its directory before it was synced](resume_hint_before_sync.md)
 - [`resume` turned a refuted proof into `optimal`](resume_turns_refuted_proof_into_optimal.md)
