@@ -1,11 +1,10 @@
 //! Clique cuts: heavy cliques of the conflict graph on the literals with fractional values.
 
+use fixedbitset::FixedBitSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 use shunter_presolve::{CliqueTable, Literal, convert_clique_to_row};
 
-use crate::{
-    CutKind, accumulator::Inequality, bit_set::BitSet, generator::Generator, point::TOLERANCE,
-};
+use crate::{CutKind, accumulator::Inequality, generator::Generator, point::TOLERANCE};
 
 const VERTEX_LIMIT: usize = 8000;
 const CUT_LIMIT: usize = 300;
@@ -16,7 +15,7 @@ const MINIMUM_WEIGHT: f64 = 1.01;
 /// Vertices are in descending order of weight.
 struct Graph {
     weights: Vec<f64>,
-    neighbors: Vec<BitSet>,
+    neighbors: Vec<FixedBitSet>,
 }
 
 /// A depth-first search for the heaviest clique that contains the vertices in `path`.
@@ -29,13 +28,13 @@ struct Search<'a> {
 }
 
 impl Search<'_> {
-    fn extend_path(&mut self, weight: f64, mut candidates: BitSet) {
+    fn extend_path(&mut self, weight: f64, mut candidates: FixedBitSet) {
         self.node_count += 1;
         if weight > self.best_weight {
             self.best_weight = weight;
             self.best.clone_from(&self.path);
         }
-        let vertices: Vec<usize> = candidates.iter().collect();
+        let vertices: Vec<usize> = candidates.ones().collect();
         let mut remaining: f64 = vertices.iter().map(|&vertex| self.graph.weights[vertex]).sum();
         for (index, vertex) in vertices.into_iter().enumerate() {
             if weight + remaining <= self.best_weight || index > 0 && self.node_count > NODE_LIMIT {
@@ -44,7 +43,7 @@ impl Search<'_> {
             candidates.toggle(vertex);
             remaining -= self.graph.weights[vertex];
             let mut common = candidates.clone();
-            common.combine(&self.graph.neighbors[vertex], |first, second| first & second);
+            common.intersect_with(&self.graph.neighbors[vertex]);
             self.path.push(vertex);
             self.extend_path(weight + self.graph.weights[vertex], common);
             self.path.pop();
@@ -91,7 +90,8 @@ impl Generator<'_> {
                 node_count: 0,
             };
             search.extend_path(graph.weights[start], graph.neighbors[start].clone());
-            self.work += (search.node_count * (8 + graph.neighbors[start].word_count() / 4)) as u64;
+            self.work +=
+                (search.node_count * (8 + graph.neighbors[start].as_slice().len() / 4)) as u64;
             search.best.sort_unstable();
             if search.best.is_empty() || !seen.insert(search.best.clone()) {
                 continue;
@@ -116,13 +116,11 @@ fn build_graph(table: &CliqueTable, literals: &[Literal], weights: Vec<f64>) -> 
             .iter()
             .for_each(|&clique| members.entry(clique).or_default().push(vertex));
     }
-    let mut neighbors = vec![BitSet::new(literals.len()); literals.len()];
+    let mut neighbors = vec![FixedBitSet::with_capacity(literals.len()); literals.len()];
     for vertices in members.values().filter(|vertices| vertices.len() > 1) {
-        let mut clique = BitSet::new(literals.len());
+        let mut clique = FixedBitSet::with_capacity(literals.len());
         vertices.iter().for_each(|&vertex| clique.toggle(vertex));
-        vertices
-            .iter()
-            .for_each(|&vertex| neighbors[vertex].combine(&clique, |first, second| first | second));
+        vertices.iter().for_each(|&vertex| neighbors[vertex].union_with(&clique));
     }
     for (vertex, neighbors) in
         neighbors.iter_mut().enumerate().filter(|(vertex, neighbors)| neighbors.contains(*vertex))

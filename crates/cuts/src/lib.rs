@@ -11,7 +11,6 @@
 mod accumulator;
 mod aggregation;
 mod approximate;
-mod bit_set;
 mod blocks;
 mod clique;
 mod clusters;

@@ -1,10 +1,9 @@
 //! {0, 1/2}-Chvatal-Gomory cuts, by Gaussian elimination modulo 2 (Koster, Zymolka and Kutschka).
 
+use fixedbitset::FixedBitSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{
-    CutKind, accumulator::Accumulator, bit_set::BitSet, generator::Generator, point::TOLERANCE,
-};
+use crate::{CutKind, accumulator::Accumulator, generator::Generator, point::TOLERANCE};
 
 const COLUMN_LIMIT: usize = 6000;
 const CANDIDATE_LIMIT: usize = 300;
@@ -16,7 +15,7 @@ const LOSS_LIMIT: f64 = 0.95;
 #[derive(Clone)]
 struct Combination {
     /// Columns by descending distance, followed by the rows.
-    elements: BitSet,
+    elements: FixedBitSet,
     is_odd: bool,
     slack: f64,
     is_pivot: bool,
@@ -58,7 +57,7 @@ impl Generator<'_> {
             if self.should_stop(work_limit) {
                 break;
             }
-            let members = elements.iter().filter_map(|element| element.checked_sub(columns.len()));
+            let members = elements.ones().filter_map(|element| element.checked_sub(columns.len()));
             // With these signs every slack has a positive coefficient, and is rounded away.
             let get_weight = |row: usize| {
                 let state = point.get_row_variable(row);
@@ -84,7 +83,7 @@ impl Generator<'_> {
             })
         };
         let reduce_row = |(index, &row): (usize, &usize)| {
-            let mut elements = BitSet::new(columns.len() + rows.len());
+            let mut elements = FixedBitSet::with_capacity(columns.len() + rows.len());
             elements.toggle(columns.len() + index);
             let mut has_odd_side = has_odd_bound(point.problem.column_count() + row);
             for (column, _) in point.problem.get_row(row).iter().filter(|entry| is_odd(entry.1)) {
@@ -111,7 +110,7 @@ impl Generator<'_> {
         combinations: &mut [Combination],
         column_count: usize,
         losses: &[f64],
-    ) -> Vec<(f64, BitSet)> {
+    ) -> Vec<(f64, FixedBitSet)> {
         let (mut candidates, mut seen) = (Vec::new(), FxHashSet::default());
         let work_limit = self.get_work_limit();
         for column in 0..column_count {
@@ -134,16 +133,16 @@ impl Generator<'_> {
                 if target.is_pivot && source.slack > losses[column] {
                     continue;
                 }
-                target.elements.combine(&source.elements, |first, second| first ^ second);
+                target.elements.symmetric_difference_with(&source.elements);
                 target.is_odd ^= source.is_odd;
                 target.slack += source.slack;
-                self.work += 1 + source.elements.word_count() as u64 / 8;
+                self.work += 1 + source.elements.as_slice().len() as u64 / 8;
                 let add_loss = |(loss, count): (f64, f64), element: usize| {
                     Some((loss + losses[element], count + 1.0)).filter(|sum| sum.0 < LOSS_LIMIT)
                 };
                 if target.is_odd
                     && let Some((loss, count)) =
-                        target.elements.iter().try_fold((0.0, 0.0), add_loss)
+                        target.elements.ones().try_fold((0.0, 0.0), add_loss)
                     && seen.insert(target.elements.clone())
                 {
                     candidates.push((count.sqrt() / (1.0 - loss), target.elements.clone()));

@@ -74,8 +74,12 @@ impl<'a> Collection<'a> {
         let should_stop = || {
             if self.poll_messages() {
                 let is_combiner = source.job.get_assignment().is_combiner[TaskKind::Relax];
+                let is_requested = source.job.is_state_requested(TaskKind::Relax);
                 let is_late = Instant::now() > deadline || self.state.borrow().missing_count == 0;
-                is_stopped.fetch_or(is_late || context.should_stop() || !is_combiner, Relaxed);
+                is_stopped.fetch_or(
+                    is_late || is_requested || context.should_stop() || !is_combiner,
+                    Relaxed,
+                );
             }
             is_stopped.load(Relaxed)
         };
@@ -104,10 +108,11 @@ impl<'a> Collection<'a> {
         self.receive_results();
     }
 
-    /// Returns whether all results have arrived, or the others are overdue.
+    /// Returns whether all results have arrived, the others are overdue, or this process is about to exit.
     pub fn is_complete(&self) -> bool {
         self.poll_messages();
         self.state.borrow().missing_count == 0
+            || self.source.job.is_state_requested(TaskKind::Relax)
             || self.started_at.elapsed() > self.duration.mul_f64(TIMEOUT_FACTOR) + RELAY_DELAY
     }
 

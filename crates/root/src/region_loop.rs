@@ -294,6 +294,24 @@ mod tests {
     }
 
     #[test]
+    fn result_has_the_work_of_a_further_thread_and_ends_it() {
+        let mut fixture = RootFixture::new();
+        let batch = fixture.create_batch();
+        let RootFixture { root, separator, random } = &mut fixture;
+        let region = Region::unpack_region(&batch.regions[0], &root.lp.model, separator);
+        let region_loop = RegionLoop::new(region, batch.settings);
+        let separation = region_loop.separation.clone();
+        std::thread::scope(|scope| {
+            scope
+                .spawn(|| (0..BASE_METHOD_COUNT).all(|_| separation.run_method(random, &|| false)));
+        });
+        let result = region_loop.run_steps(Instant::now(), random, &Instant::now, &|| true);
+        assert!(result.costs.call_counts[..BASE_METHOD_COUNT].iter().all(|&count| count >= 1.0));
+        assert!(result.cuts.len() > 10, "{} cuts", result.cuts.len());
+        assert!(!separation.run_method(random, &|| false));
+    }
+
+    #[test]
     fn later_steps_of_a_region_raise_the_bound_of_the_same_round() {
         let gains = [1, 4].map(compute_gain);
         assert!(gains[0] > 0.0 && gains[1] > 1.15 * gains[0], "{gains:?}");

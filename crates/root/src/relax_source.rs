@@ -234,7 +234,9 @@ impl RelaxSource {
                     return false;
                 }
                 polled_at.set(Instant::now());
-                polled_at.get() >= export_at || self.reserve_threads(context) != thread_count
+                polled_at.get() >= export_at
+                    || self.job.is_state_requested(TaskKind::Relax)
+                    || self.reserve_threads(context) != thread_count
             };
             status = root.run_iterations(
                 thread_count,
@@ -245,7 +247,11 @@ impl RelaxSource {
             if root.get_solver().is_diverging() {
                 self.handle_divergence(context, root, state);
             }
-            if status != RunStatus::Interrupted || Instant::now() >= export_at || should_stop() {
+            if status != RunStatus::Interrupted
+                || Instant::now() >= export_at
+                || self.job.is_state_requested(TaskKind::Relax)
+                || should_stop()
+            {
                 self.job.set_relaxation(root.export_relaxation().into());
                 self.publish_state_if_due(root, state);
                 export_at = state.next_publication_at;
@@ -295,6 +301,7 @@ impl RelaxSource {
             root.is_separation_due() && root.get_round_count().is_power_of_two();
         let is_due = Instant::now() >= state.next_publication_at
             || has_doubled_rounds
+            || self.job.is_state_requested(TaskKind::Relax)
             || self.is_finished(root);
         if is_due && self.is_combiner() {
             let (job, bound, finish_snapshot) =

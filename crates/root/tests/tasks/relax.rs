@@ -165,6 +165,34 @@ fn preempted_tasks_complete_rounds() {
 }
 
 #[test]
+fn combiner_publishes_its_progress_on_request() {
+    let mut process = Process::new(&generate_presolved(RAIL_ARGUMENTS), true);
+    process.run_tasks(2);
+    process.take_state(1);
+    assert!(!process.job.is_state_requested(TaskKind::Relax));
+    process.job.request_states();
+    assert!(process.job.has_state_request());
+    process.run_tasks(1);
+    assert!(process.take_state(2).is_some() && !process.job.has_state_request());
+}
+
+/// All costs are positive, and the origin is feasible.
+#[test]
+fn rounds_of_a_large_model_pause_while_they_prove_only_the_column_bounds() {
+    let mut builder = ProblemBuilder::default();
+    (0..=5000).for_each(|_| _ = builder.add_column(1.0, 0.0, 1.0, true));
+    for column in 0..5000 {
+        builder.add_row(f64::NEG_INFINITY, 1.0, [(column, 1.0), (column + 1, 1.0)]);
+    }
+    let mut process = Process::new(&presolve_problem(&builder.build()).unwrap(), true);
+    shunter_clock::start_work_clock();
+    process.run_tasks(1);
+    assert_eq!((process.get_round_count(), process.relax.get_demand()), (1, 0));
+    shunter_clock::count_work(1 << 40);
+    assert_eq!(process.relax.get_demand(), 1);
+}
+
+#[test]
 fn infeasible_relaxation_reports_divergence() {
     let mut builder = ProblemBuilder::default();
     (0..9).for_each(|_| _ = builder.add_column(1.0, 0.0, 10.0, false));
