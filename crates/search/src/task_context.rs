@@ -1,12 +1,18 @@
 //! A pool thread as the context of a task.
 
-use std::{borrow::Cow, sync::Arc};
+use std::{
+    borrow::Cow,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::ProblemBuilder;
 use shunter_relax::CertifiedBound;
-use shunter_task::{BoundOffer, Solution, SubMip, SubMipResult, Submission, TaskContext, TaskKind};
+use shunter_task::{
+    BackgroundLoop, BoundOffer, Solution, SubMip, SubMipResult, Submission, TaskContext, TaskKind,
+};
 
 use crate::{
     PoolConfig,
@@ -84,6 +90,49 @@ impl TaskContext for ThreadContext<'_> {
 
     fn reserve_threads(&self, thread_count: usize) -> usize {
         ThreadContext::reserve_threads(self, thread_count)
+    }
+
+    fn spawn_background(&self, work: BackgroundLoop) -> bool {
+        let (kind, seed) = (self.kind, self.random.clone().random());
+        self.shared.spawn_background(move |shared| {
+            let mut context = ThreadContext::new(shared, 0, None);
+            (context.kind, context.random) = (kind, Xoshiro256PlusPlus::seed_from_u64(seed));
+            work(&mut BackgroundContext(context));
+        });
+        true
+    }
+}
+
+/// The context of a thread that has no slot in the pool, and so is never preempted or suspended.
+struct BackgroundContext<'a>(ThreadContext<'a>);
+
+impl TaskContext for BackgroundContext<'_> {
+    fn should_stop(&self) -> bool {
+        self.0.shared.signals.is_finished.load(Relaxed)
+    }
+
+    fn get_random(&mut self) -> &mut Xoshiro256PlusPlus {
+        &mut self.0.random
+    }
+
+    fn submit_solution(&mut self, values: &[f64]) -> Submission {
+        self.0.submit_solution(values)
+    }
+
+    fn offer_bound(&self, _offer: BoundOffer) {
+        unreachable!("a background loop computes no bound");
+    }
+
+    fn record_gain(&self, gain: f64) {
+        self.0.record_gain(gain);
+    }
+
+    fn solve_sub_mip(&mut self, _sub_mip: &SubMip) -> SubMipResult {
+        unreachable!("a background loop solves no sub-MIP");
+    }
+
+    fn reserve_threads(&self, _thread_count: usize) -> usize {
+        1
     }
 }
 

@@ -22,6 +22,9 @@ pub trait TaskSource: Send + Sync {
     fn run_task(&self, context: &mut dyn TaskContext);
 }
 
+/// See [`TaskContext::spawn_background`].
+pub type BackgroundLoop = Box<dyn FnOnce(&mut dyn TaskContext) + Send>;
+
 /// The services of the thread that runs a task.
 pub trait TaskContext {
     /// Returns whether the job has ended or the task is preempted. Blocks while the job is suspended.
@@ -51,6 +54,13 @@ pub trait TaskContext {
     /// own until it ends or calls this again. Returns how many it has now, at least 1. The pool frees
     /// the others up to the kind's share, so a later call may return more.
     fn reserve_threads(&self, thread_count: usize) -> usize;
+
+    /// Runs `work` on a thread of its own, which the allocation of the pool cannot delay. It is for light work
+    /// that other processes wait for, and has to return soon after the job ends. Returns false, without
+    /// running it, if this context has no threads to offer.
+    fn spawn_background(&self, _work: BackgroundLoop) -> bool {
+        false
+    }
 
     /// Searches the original rows for a proof that the relaxation is infeasible. With one, the job ends
     /// and names those rows. A `bound` above every attainable objective is such a proof too.

@@ -19,7 +19,8 @@ pub mod testing;
 
 pub use backpressure::attach_guard;
 pub use context::{
-    CancelCondition, SubMip, SubMipEffort, SubMipResult, SubMipTree, TaskContext, TaskSource,
+    BackgroundLoop, CancelCondition, SubMip, SubMipEffort, SubMipResult, SubMipTree, TaskContext,
+    TaskSource,
 };
 pub use job::{Job, JobEvent, Message, PublishedState, RootRelaxation, Solution, StartPlan};
 pub use log::{SolverLog, describe_method, run_as_method};
