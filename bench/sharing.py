@@ -9,13 +9,14 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import shunter
 
 
 class Cluster:
     def __init__(
-        self, arguments: argparse.Namespace, directory: Path, processes: list[dict]
+        self, arguments: argparse.Namespace, directory: Path, processes: list[dict[str, Any]]
     ) -> None:
         self.arguments, self.directory = arguments, directory
         self.client = shunter.Client(directory / "cluster.toml")
@@ -33,7 +34,7 @@ class Cluster:
             time.sleep(0.05)
 
 
-def measure_small_jobs(cluster: Cluster) -> dict:
+def measure_small_jobs(cluster: Cluster) -> dict[str, Any]:
     """Submits the models in turn from four clients, and compares the answers for each model."""
     models, seeds = cluster.arguments.models, range(cluster.arguments.jobs)
 
@@ -58,7 +59,7 @@ def measure_small_jobs(cluster: Cluster) -> dict:
     }
 
 
-def measure_preemption(cluster: Cluster) -> dict:
+def measure_preemption(cluster: Cluster) -> dict[str, Any]:
     """Solves the first model to the gap. A second model preempts it for --seconds."""
     client, arguments, result = cluster.client, cluster.arguments, {}
     weekly_id = client.submit_job(
@@ -77,7 +78,7 @@ def measure_preemption(cluster: Cluster) -> dict:
     return {**result, "seconds": time.monotonic() - start_time, "gap": job.gap}
 
 
-def measure_scenarios(cluster: Cluster) -> dict:
+def measure_scenarios(cluster: Cluster) -> dict[str, Any]:
     """Runs jobs with one thread each. Different tolerances give each its own model."""
     client, arguments = cluster.client, cluster.arguments
     for index in range(arguments.jobs):
@@ -126,6 +127,7 @@ def main() -> None:
             f"--{name}={getattr(arguments, name)}" for name in ("replicas", "workers", "threads")
         ]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+            assert process.stdout is not None
             try:
                 cluster = Cluster(
                     arguments, Path(directory), json.loads(process.stdout.readline())["processes"]

@@ -25,7 +25,9 @@ TIMEOUT_SECONDS = 60
 CLUSTER_START_SECONDS = 3
 
 
-def start_process(stack, command, log_path):
+def start_process(
+    stack: contextlib.ExitStack, command: list[object], log_path: Path
+) -> subprocess.Popen[bytes]:
     environment = {**os.environ, "SHUNTER_LOG": LOG_LEVELS, "TMPDIR": str(log_path.parent)}
     with log_path.open("w") as log:
         process = subprocess.Popen(list(map(str, command)), stdout=log, stderr=log, env=environment)
@@ -34,13 +36,13 @@ def start_process(stack, command, log_path):
     return process
 
 
-def read_peak_mib(process):
+def read_peak_mib(process: subprocess.Popen[bytes]) -> int:
     """Returns 0 once `process` has exited."""
     _, _, rest = Path(f"/proc/{process.pid}/status").read_text().partition("VmHWM:")
     return int(rest.split()[0]) >> 10 if rest else 0
 
 
-def measure_stages(arguments, stack):
+def measure_stages(arguments: argparse.Namespace, stack: contextlib.ExitStack) -> dict[str, float]:
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
     options = ["--threads", arguments.threads]
     if arguments.workers:
@@ -49,7 +51,8 @@ def measure_stages(arguments, stack):
         time.sleep(CLUSTER_START_SECONDS)
         options = ["--cluster", directory / "cluster/cluster.toml"]
     command = [arguments.shunter, "solve", arguments.model, *options]
-    start, results, peak_mib = time.monotonic(), {}, 0
+    results: dict[str, float] = {}
+    start, peak_mib = time.monotonic(), 0
     solve = start_process(stack, command, directory / "solve.log")
     while arguments.until not in results and time.monotonic() < start + TIMEOUT_SECONDS:
         time.sleep(0.01)
@@ -61,7 +64,7 @@ def measure_stages(arguments, stack):
     return {**results, "peak_mib": peak_mib}
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     for name in ["shunter", "model", "threads"]:
         parser.add_argument(name)
