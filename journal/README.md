@@ -48,6 +48,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A tree at full size](full-size-tree.md)
 - [What a gap target may prune](gap-target.md)
 - [The general engine and its heuristics](general-search.md)
+- [Who confirms the bound of a job with one worker](guest-confirmation.md)
 - [Histories](histories.md)
 - [One meaning for integer bounds and all-integer rows](integer-normalization.md)
 - [One-row knapsacks](knapsack.md)
@@ -118,6 +119,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Finding leaks with a soak run](soak.md)
 - [The model alone decides which solutions are accepted](solution-acceptance.md)
 - [Merging the improvements of many workers](solution-merging.md)
+- [One rule for a shortage of disk space](space-budget.md)
 - [The sparse dual simplex](sparse-simplex.md)
 - [Disagreements between the documents, and their exceptions](stated-exceptions.md)
 - [A job is identified by its inputs](submission-identity.md)

@@ -198,25 +198,33 @@ fn describe_plan(plan: &PlanSummary) -> Vec<(&'static str, Option<String>)> {
     lines
 }
 
+fn join_versions(machines: &[shunter_client::MachineStatus]) -> String {
+    let versions = machines.iter().flat_map(|machine| &machine.versions).map(String::as_str);
+    Vec::from_iter(std::collections::BTreeSet::from_iter(versions)).join(", ")
+}
+
 pub fn describe_cluster(cluster: &ClusterStatus) -> String {
     let replicas = cluster.replicas.iter().map(|replica| {
         let health = if replica.is_healthy { "healthy" } else { "unavailable" };
-        [replica.id.to_string(), replica.address.clone(), replica.role.clone(), health.to_owned()]
+        let version = replica.version.as_deref().unwrap_or("-");
+        [&replica.id.to_string(), &replica.address, &replica.role, health, version]
+            .map(String::from)
     });
-    let header = ["REPLICA", "ADDRESS", "ROLE", "HEALTH"].map(String::from);
+    let header = ["REPLICA", "ADDRESS", "ROLE", "HEALTH", "VERSION"].map(String::from);
     let replicas = format_table([header].into_iter().chain(replicas));
     let machines = cluster.machines.iter().take(MAX_MACHINE_ROWS).map(|machine| {
         let [workers, threads, busy] =
             [machine.worker_count, machine.thread_count, machine.busy_thread_count]
                 .map(format_count);
-        [machine.name.clone(), workers, threads, busy]
+        [machine.name.clone(), workers, threads, busy, join_versions(std::slice::from_ref(machine))]
     });
-    let header = ["MACHINE", "WORKERS", "THREADS", "BUSY"].map(String::from);
+    let header = ["MACHINE", "WORKERS", "THREADS", "BUSY", "VERSION"].map(String::from);
     let total = [
         format!("all {}", format_count(cluster.machines.len())),
         format_count(cluster.worker_count),
         format_count(cluster.thread_count),
         format_count(cluster.busy_thread_count),
+        join_versions(&cluster.machines),
     ];
     let machines = format_table([header].into_iter().chain(machines).chain([total]));
     let running = match &cluster.running_job_ids[..] {

@@ -39,6 +39,7 @@ fn describe_tokens(list: &TokenList) -> String {
     let rows = list.tokens.iter().map(|token| {
         let [created, revoked] = [Some(token.created_at), token.revoked_at]
             .map(|time| time.map_or("-".to_owned(), |time| format!("{time:.0}")));
+        let revoked = if token.is_expired { "by a restore".to_owned() } else { revoked };
         [token.token_id.clone(), token.user.clone(), token.role.to_string(), created, revoked]
     });
     format_table([header].into_iter().chain(rows))

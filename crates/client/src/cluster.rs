@@ -16,6 +16,9 @@ pub struct ReplicaStatus {
     pub is_healthy: bool,
     /// Log entries that the replica has not acknowledged.
     pub lag_entry_count: Option<u64>,
+    /// The software version, once the replica has connected to the leader.
+    #[serde(default)]
+    pub version: Option<String>,
 }
 
 /// The worker processes of one machine.
@@ -25,6 +28,9 @@ pub struct MachineStatus {
     pub worker_count: usize,
     pub thread_count: usize,
     pub busy_thread_count: usize,
+    /// The software versions of its workers.
+    #[serde(default)]
+    pub versions: std::collections::BTreeSet<String>,
 }
 
 /// The worker processes of one machine that failed or timed out, and have not reconnected.
@@ -66,6 +72,9 @@ impl std::fmt::Display for FailingWorker {
 pub struct ClusterStatus {
     /// The software version of the leader.
     pub version: String,
+    /// The lowest protocol version that nodes must support. It rises once all replicas have a later one.
+    #[serde(default)]
+    pub cluster_version: u32,
     pub leader_id: u64,
     pub term: u64,
     pub replicas: Vec<ReplicaStatus>,

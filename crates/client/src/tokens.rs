@@ -49,6 +49,8 @@ pub struct TokenStatus {
     pub created_at: Timestamp,
     #[schema(value_type = Option<String>, format = DateTime)]
     pub revoked_at: Option<Timestamp>,
+    /// It precedes a restore or an override of the replicas, and so is refused.
+    pub is_expired: bool,
     /// Only in the reply to its creation.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub token: Option<String>,

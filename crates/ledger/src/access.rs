@@ -31,6 +31,8 @@ pub enum Author {
 pub struct Token {
     pub user: String,
     pub role: Role,
+    /// The history of the replicas at its creation. A later one may lack its revocation, and refuses it.
+    pub history_id: u64,
     pub created_unix_ms: u64,
     /// A revoked token stays, so that a delayed attempt of its creation cannot restore it.
     pub revoked_unix_ms: Option<u64>,
@@ -53,11 +55,13 @@ impl Tokens {
         hash: BlobHash,
         user: String,
         role: Role,
+        history_id: u64,
         unix_ms: u64,
     ) -> Result<(), LedgerError> {
         match self.0.get(&hash) {
             Some(known)
-                if (&known.user, known.role, known.revoked_unix_ms) == (&user, role, None) =>
+                if (&known.user, known.role, known.history_id, known.revoked_unix_ms)
+                    == (&user, role, history_id, None) =>
             {
                 Ok(())
             }
@@ -68,7 +72,13 @@ impl Tokens {
             None => {
                 self.0.insert(
                     hash,
-                    Token { user, role, created_unix_ms: unix_ms, revoked_unix_ms: None },
+                    Token {
+                        user,
+                        role,
+                        history_id,
+                        created_unix_ms: unix_ms,
+                        revoked_unix_ms: None,
+                    },
                 );
                 Ok(())
             }

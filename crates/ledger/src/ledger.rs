@@ -221,9 +221,10 @@ impl Ledger {
                 }
                 Reply::Submitted(id)
             }),
-            Operation::CreateToken { hash, user, role } => {
-                self.tokens.create_token(hash, user, role, unix_ms).map(|()| Reply::Done)
-            }
+            Operation::CreateToken { hash, user, role, history_id } => self
+                .tokens
+                .create_token(hash, user, role, history_id, unix_ms)
+                .map(|()| Reply::Done),
             Operation::RevokeToken(hash) => {
                 self.tokens.revoke_token(hash, unix_ms);
                 Ok(Reply::Done)

@@ -52,6 +52,7 @@ pub enum Operation {
         hash: BlobHash,
         user: String,
         role: Role,
+        history_id: u64,
     },
     RevokeToken(BlobHash),
 }

@@ -72,6 +72,9 @@ pub struct WorkerDescription {
     pub cache_id: u64,
     /// Where other workers fetch blobs from this one, and open links to it.
     pub peer_address: Option<String>,
+    /// Of the software.
+    #[serde(default)]
+    pub version: String,
 }
 
 /// What a worker is, and what it holds from an earlier connection.

@@ -34,7 +34,8 @@ pub use shunter_ledger::RunId;
 pub use solution::decode_incumbent;
 pub use to_coordinator::{CheckpointReport, Load, ToCoordinator};
 pub use to_worker::{
-    BlobSource, Heaviness, JobDescription, LeafSet, Pacing, SingleThreadRun, ToWorker,
+    BlobSource, GuestEvaluation, Heaviness, JobDescription, LeafSet, Pacing, SingleThreadRun,
+    ToWorker,
 };
 pub use transfer::{PackedBlob, receive_blob, receive_blob_if, send_blob};
 pub use vector_history::VectorHistory;

@@ -34,6 +34,8 @@ pub enum SharingReport {
     ClaimedBound(CertificateBound),
     /// Answers [`SharingUpdate::EvaluateCertificate`].
     EvaluatedBound(CertificateBound),
+    /// Answers [`crate::ToWorker::EvaluateAsGuest`] if the worker cannot load that job.
+    EvaluationDeclined,
 }
 
 /// From the leader.

@@ -64,6 +64,17 @@ pub enum ToWorker {
     SetCommitMark(String),
     /// The worker commits its frontier, drops its job and answers with [`crate::ToCoordinator::JobLeft`].
     LeaveJob,
+    /// Asks a worker outside a job to confirm a bound of it, since no further worker of that job can.
+    EvaluateAsGuest(Box<GuestEvaluation>),
+}
+
+/// The worker fetches all three blobs from the leader.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GuestEvaluation {
+    pub run_id: RunId,
+    pub model_blob: BlobHash,
+    pub presolved_blob: BlobHash,
+    pub certificate_blob: BlobHash,
 }
 
 /// Open leaves of the ledger, with their common paths stored once.

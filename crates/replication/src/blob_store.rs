@@ -3,7 +3,7 @@
 //! Every entry and snapshot in memory pins the blobs that it refers to, so garbage collection
 //! needs no list of roots and cannot race with a proposal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -48,13 +48,20 @@ struct StoredBlob {
     pin: Arc<()>,
     /// The blob stays until then without a pin, so that its writer can propose it.
     retained_until: Instant,
-    /// Whether a committed entry or snapshot has referred to the blob since its last retention began.
+    /// Whether a proposal depends on that retention. Otherwise a shortage of space ends it.
+    is_awaited: bool,
+    /// Whether a committed entry or snapshot has referred to the blob.
     is_committed: bool,
 }
 
 impl StoredBlob {
     fn new() -> Self {
-        Self { pin: Arc::default(), retained_until: Instant::now(), is_committed: false }
+        Self {
+            pin: Arc::default(),
+            retained_until: Instant::now(),
+            is_awaited: false,
+            is_committed: false,
+        }
     }
 }
 
@@ -200,28 +207,32 @@ impl BlobStore {
         reference.pin.is_some()
     }
 
-    /// Keeps the blob `id` for at least `duration`, pinned or not.
-    pub fn retain_blob(&self, id: &BlobId, duration: Duration) {
+    /// Keeps the blob `id` for `duration`, pinned or not. Unless it `is_awaited`, only while the disk has space.
+    pub fn retain_blob(&self, id: &BlobId, duration: Duration, is_awaited: bool) {
         if let Some(blob) = self.index.lock().get_mut(id) {
             blob.retained_until = blob.retained_until.max(Instant::now() + duration);
-            blob.is_committed = false;
+            blob.is_awaited |= is_awaited;
         }
     }
 
     pub fn mark_blobs_committed(&self, references: &[BlobReference]) {
         for reference in references {
             if let Some(blob) = self.index.lock().get_mut(&reference.id) {
-                blob.is_committed = true;
+                (blob.is_awaited, blob.is_committed) = (false, true);
             }
         }
     }
 
-    /// Ends the retention of the blobs that no longer await a proposal. Their pins still keep them.
-    pub fn end_retention_of_committed_blobs(&self) {
+    /// Ends the retentions that no proposal depends on. Pins still keep their blobs.
+    pub fn end_optional_retentions(&self) {
         let now = Instant::now();
-        for blob in self.index.lock().values_mut().filter(|blob| blob.is_committed) {
+        for blob in self.index.lock().values_mut().filter(|blob| !blob.is_awaited) {
             blob.retained_until = now;
         }
+    }
+
+    pub fn has_other_committed_blobs(&self, ids: &BTreeSet<BlobId>) -> bool {
+        self.index.lock().iter().any(|(id, blob)| blob.is_committed && !ids.contains(id))
     }
 
     /// Returns the total size of the blobs written in this boot.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use shunter_transport::run_blocking;
 
-use crate::disk_reserve;
+use crate::disk_reserve::{self, Reserve};
 
 /// A replica's files with this prefix are incomplete, and a boot removes them.
 pub(crate) const TEMPORARY_PREFIX: &str = "incomplete-";
@@ -47,14 +47,19 @@ pub trait Disk: Send + Sync + 'static {
 
     fn remove_file(&self, name: &str) -> BoxFuture<'_, io::Result<()>>;
 
-    /// Sets aside the space that a start needs, as far as that is possible, or releases it.
-    fn update_reserve(&self, _is_released: bool) -> BoxFuture<'_, ()> {
+    /// Sets aside the space that a start needs, as far as that is possible. While `is_open`, a write
+    /// that finds the disk full draws from that reserve.
+    fn update_reserve(&self, _is_open: bool) -> BoxFuture<'_, ()> {
         Box::pin(async {})
     }
 
     /// Returns whether a replica may need that reserve to start or to store a snapshot.
     fn is_full(&self) -> BoxFuture<'_, bool> {
         Box::pin(async { false })
+    }
+
+    fn get_reserved_bytes(&self) -> BoxFuture<'_, u64> {
+        Box::pin(async { 0 })
     }
 
     /// Returns the space for new files, without the reserve, or `None` if it is unknown.
@@ -81,9 +86,14 @@ struct LockedDirectory {
     path: PathBuf,
     handle: File,
     deferred_until: Mutex<Option<Instant>>,
+    reserve: Reserve,
 }
 
 impl LockedDirectory {
+    fn run_write<T>(&self, write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        self.reserve.run_write(&self.path, write)
+    }
+
     /// Runs `operation`, telling it whether to sync. The first one after a deferral syncs all files.
     fn run_operation<T>(&self, operation: impl FnOnce(bool) -> io::Result<T>) -> io::Result<T> {
         let mut deferred_until = self.deferred_until.lock();
@@ -115,9 +125,8 @@ impl FileDisk {
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let handle = lock_directory(&path).map_err(|error| name_path(&path, error))?;
-        Ok(Self {
-            directory: Arc::new(LockedDirectory { path, handle, deferred_until: Mutex::default() }),
-        })
+        let (deferred_until, reserve) = Default::default();
+        Ok(Self { directory: Arc::new(LockedDirectory { path, handle, deferred_until, reserve }) })
     }
 
     /// Postpones every sync for `duration`. A killed process still loses nothing, but a power loss
@@ -207,24 +216,32 @@ impl Disk for FileDisk {
     ) -> BoxFuture<'_, io::Result<()>> {
         let locked_directory = self.directory.clone();
         self.run_operation(name, move |path, directory| {
-            let mut file = retry_open(|| {
-                OpenOptions::new().append(true).create_new(mode.is_new).mode(0o600).open(path)
-            })?;
+            let open_file =
+                || OpenOptions::new().append(true).create_new(mode.is_new).mode(0o600).open(path);
+            let mut file = locked_directory.run_write(|| retry_open(open_file))?;
             if mode.is_new {
                 // The owner of the directory must be able to read what `sudo` creates. Only root
                 // has the permission for this.
                 let owner_id = locked_directory.handle.metadata()?.uid();
                 fchown(&file, Some(owner_id), None).ok();
             }
-            file.write_all(&data)?;
+            // A repetition continues after the bytes that a failed write has stored.
+            let mut unwritten = &data[..];
+            locked_directory.run_write(|| {
+                while !unwritten.is_empty() {
+                    unwritten = &unwritten[file.write(unwritten)?..];
+                }
+                Ok(())
+            })?;
             if mode.is_synced && directory.is_some() { file.sync_data() } else { Ok(()) }
         })
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> BoxFuture<'_, io::Result<()>> {
-        let new_path = self.directory.path.join(new_name);
-        self.run_operation(old_name, |old_path, directory| {
-            fs::rename(old_path, new_path)?;
+        let (new_path, locked_directory) =
+            (self.directory.path.join(new_name), self.directory.clone());
+        self.run_operation(old_name, move |old_path, directory| {
+            locked_directory.run_write(|| fs::rename(old_path, &new_path))?;
             directory.map_or(Ok(()), File::sync_all)
         })
     }
@@ -233,9 +250,10 @@ impl Disk for FileDisk {
         self.run_operation(name, |path, _| fs::remove_file(path))
     }
 
-    fn update_reserve(&self, is_released: bool) -> BoxFuture<'_, ()> {
+    fn update_reserve(&self, is_open: bool) -> BoxFuture<'_, ()> {
+        let directory = self.directory.clone();
         let update =
-            self.run_operation("", move |path, _| disk_reserve::update_reserve(path, is_released));
+            self.run_operation("", move |path, _| directory.reserve.update_size(path, is_open));
         Box::pin(async {
             if let Err(error) = update.await {
                 tracing::debug!(%error, "cannot update the reserve");
@@ -246,6 +264,11 @@ impl Disk for FileDisk {
     fn is_full(&self) -> BoxFuture<'_, bool> {
         let check = self.run_operation("", |path, _| disk_reserve::is_full(path));
         Box::pin(async { check.await.unwrap_or(false) })
+    }
+
+    fn get_reserved_bytes(&self) -> BoxFuture<'_, u64> {
+        let query = self.run_operation("", |path, _| Ok(disk_reserve::get_reserved_bytes(path)));
+        Box::pin(async { query.await.ok().flatten().unwrap_or(0) })
     }
 
     fn get_free_bytes(&self) -> BoxFuture<'_, Option<u64>> {

@@ -111,12 +111,16 @@ impl Disk for MonitoredDisk {
         self.track_operation(self.disk.remove_file(name))
     }
 
-    fn update_reserve(&self, is_released: bool) -> BoxFuture<'_, ()> {
-        self.track_operation(self.disk.update_reserve(is_released))
+    fn update_reserve(&self, is_open: bool) -> BoxFuture<'_, ()> {
+        self.track_operation(self.disk.update_reserve(is_open))
     }
 
     fn is_full(&self) -> BoxFuture<'_, bool> {
         self.track_operation(self.disk.is_full())
+    }
+
+    fn get_reserved_bytes(&self) -> BoxFuture<'_, u64> {
+        self.track_operation(self.disk.get_reserved_bytes())
     }
 
     fn get_free_bytes(&self) -> BoxFuture<'_, Option<u64>> {

@@ -1,6 +1,6 @@
 //! Lets a cluster whose disks have filled start again, so that a command can release blobs.
 //!
-//! A replica that starts on a full disk gives up its reserve once a polling barrier needs it. While no
+//! A replica that starts on a full disk opens its reserve once a polling barrier needs it. While no
 //! majority has space, the cluster accepts no workers, whose results would use up that space.
 
 use std::io;
@@ -57,7 +57,7 @@ impl Node {
         !is_quorum(&ids)
     }
 
-    pub async fn release_reserve_if_full(&self) {
+    pub async fn open_reserve_if_full(&self) {
         if self.is_disk_full() {
             self.disk.update_reserve(true).await;
         }
@@ -80,11 +80,13 @@ pub(crate) async fn watch_disk_space(node: &Arc<Node>, raft: &Raft) {
             tracing::info!("the disk has space again");
             node.record_disk_state(node.id, false);
         }
-        if !node.is_disk_full() {
+        if !node.is_disk_full()
+            && let Ok(_guard) = node.reserve_lock.try_lock()
+        {
             node.disk.update_reserve(false).await;
         }
         if node.is_out_of_space() {
-            node.release_reserve_if_full().await;
+            node.open_reserve_if_full().await;
             // The log itself may have filled the disk.
             if !is_compacted && node.leadership.borrow().leader.is_some() {
                 is_compacted = raft.trigger().snapshot().await.is_ok();
@@ -102,24 +104,51 @@ pub(crate) async fn watch_disk_space(node: &Arc<Node>, raft: &Raft) {
     }
 }
 
-/// Frees space whenever this replica lacks it for a blob, or its disk is full. Returns only with an error.
+/// Frees space whenever this replica lacks it for a blob, or its disk is full: it keeps only its state
+/// and the blobs of that. Returns only with an error.
 pub(crate) async fn reclaim_space_after_shortages(node: &Node, raft: &Raft) -> io::Result<()> {
-    let storage = &node.storage;
     loop {
         node.checked_blobs.shortage_signal.notified().await;
-        storage.blobs.end_retention_of_committed_blobs();
-        let log_bytes = storage.log.get_bytes_since_snapshot();
-        if log_bytes > SNAPSHOT_MARGIN_BYTES {
-            let state = storage.state.clone();
-            let state_bytes = run_blocking(move || state.capture_state()()).await?.0.len() as u64;
-            let free_bytes = node.disk.get_free_bytes().await.unwrap_or(0);
-            // A snapshot above `free_bytes` would stop this replica, and one above `log_bytes` frees nothing.
-            if 2 * state_bytes + SNAPSHOT_MARGIN_BYTES <= free_bytes.min(log_bytes) {
-                raft.trigger().snapshot().await.map_err(io::Error::other)?;
-            }
-        }
+        node.storage.blobs.end_optional_retentions();
+        let snapshot_index = compact_log(node, raft).await?;
+        // The followers fetch the entries meanwhile, which costs them less space than a snapshot.
         sleep(MIN_RECLAIM_INTERVAL).await;
+        if let Some(index) = snapshot_index {
+            raft.trigger().purge_log(index).await.map_err(io::Error::other)?;
+        }
     }
+}
+
+/// Takes a snapshot if that frees space, and fits with the reserve. Returns the last index that it covers.
+async fn compact_log(node: &Node, raft: &Raft) -> io::Result<Option<u64>> {
+    let (storage, disk) = (&node.storage, &node.disk);
+    let (log_bytes, index) =
+        (storage.log.get_bytes_since_snapshot(), *storage.applied_index.borrow());
+    let state = storage.state.clone();
+    let (data, blob_ids) = run_blocking(move || state.capture_state()()).await?;
+    let required_bytes = 2 * data.len() as u64 + SNAPSHOT_MARGIN_BYTES;
+    let has_obsolete_blobs =
+        storage.blobs.has_other_committed_blobs(&blob_ids.into_iter().collect());
+    let free_bytes = disk.get_free_bytes().await.unwrap_or(0);
+    // A snapshot that does not fit would stop this replica.
+    if (required_bytes > log_bytes && !has_obsolete_blobs)
+        || required_bytes > free_bytes + disk.get_reserved_bytes().await
+    {
+        return Ok(None);
+    }
+    let _guard = node.reserve_lock.lock().await;
+    if required_bytes > free_bytes {
+        disk.update_reserve(true).await;
+    }
+    // A snapshot in progress ignores the trigger, and can end before `index`.
+    while storage.log.with_image(|image| image.get_snapshot_log_id()).map_or(0, |id| id.index)
+        < index
+    {
+        raft.trigger().snapshot().await.map_err(io::Error::other)?;
+        sleep(CHECK_INTERVAL).await;
+    }
+    storage.log.flush_log().await?;
+    Ok(Some(index))
 }
 
 async fn poll_full_peers(node: &Arc<Node>) {

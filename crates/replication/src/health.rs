@@ -49,6 +49,8 @@ pub struct PeerHealth {
     /// It answered the leader recently, so it is up and past the recovery barrier.
     pub is_reachable: bool,
     pub matched_index: Option<u64>,
+    /// The software version, once the member has connected to this replica.
+    pub version: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -106,6 +108,7 @@ pub(crate) fn list_peers(node: &Node, metrics: &Metrics) -> Vec<PeerHealth> {
             member: member.clone(),
             is_voter: membership.voter_ids().any(|voter| voter == *id),
             is_reachable: *id == metrics.id || is_recent(node, last_contact),
+            version: node.peer_versions.lock().get(id).cloned(),
             matched_index: matched.map(|log_id| log_id.index),
         }
     };

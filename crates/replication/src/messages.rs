@@ -28,6 +28,7 @@ pub(crate) struct Hello {
     pub sender_history: Option<History>,
     pub receiver_id: ReplicaId,
     pub is_sender_disk_full: bool,
+    pub sender_version: String,
 }
 
 /// The request of a recovering replica to be admitted.

@@ -63,6 +63,10 @@ pub(crate) struct Node {
     /// The replicas, this one included, that started on a full disk and have reported no space since.
     /// Each has the time at which this replica learned that.
     pub full_disk_ids: Mutex<BTreeMap<ReplicaId, Instant>>,
+    /// Held while a snapshot may draw from the reserve, which then stays open.
+    pub reserve_lock: tokio::sync::Mutex<()>,
+    /// The software version of each replica that has connected to this one.
+    pub peer_versions: Mutex<BTreeMap<ReplicaId, String>>,
     pub storage: Storage,
     pub blob_retention: Duration,
     pub checked_blobs: CheckedBlobs,
@@ -240,6 +244,9 @@ impl Node {
             is_standalone: options.is_standalone,
             api_token_hash: options.api_token_hash.clone(),
             full_disk_ids: full_disk_ids.into(),
+            reserve_lock: Default::default(),
+            peer_versions: BTreeMap::from([(options.id, env!("CARGO_PKG_VERSION").to_owned())])
+                .into(),
             storage,
             blob_retention: options.blob_retention,
             checked_blobs: Default::default(),
@@ -294,7 +301,7 @@ impl Node {
         }
         let current = self.storage.log.get_admissions();
         if saved.get_admission(history_id, id) != current.get_admission(history_id, id) {
-            self.release_reserve_if_full().await;
+            self.open_reserve_if_full().await;
             let write =
                 replace_file(&*self.disk, ADMISSIONS_FILE_NAME, encode_frame(&current).into());
             self.stop_signal.stop_on_error(write.await)?;

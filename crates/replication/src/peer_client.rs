@@ -102,6 +102,7 @@ impl PeerClient {
         connection.enqueue_message(&Hello {
             sender_id: self.node.id,
             is_sender_disk_full: self.node.is_disk_full(),
+            sender_version: env!("CARGO_PKG_VERSION").to_owned(),
             sender_boot_id: self.node.seed,
             sender_address: self.node.find_own_address(),
             sender_history: self.node.storage.log.with_image(LogImage::get_history),

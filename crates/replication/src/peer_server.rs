@@ -87,6 +87,7 @@ impl PeerSession {
         if hello.sender_id != self.node.id {
             self.node.has_accepted_connection.store(true, Ordering::Relaxed);
             self.node.record_disk_state(hello.sender_id, hello.is_sender_disk_full);
+            self.node.peer_versions.lock().insert(hello.sender_id, hello.sender_version.clone());
         }
         let contact = hello.sender_address.clone().map(|address| (hello.sender_id, address));
         self.node.add_contacts(contact);
@@ -229,7 +230,7 @@ impl PeerSession {
                 let blobs = &self.node.storage.blobs;
                 *reference = receive_blob(&mut self.connection, blobs, reference.id).await?;
                 // A request that fails later is retried without transferring this blob again.
-                blobs.retain_blob(&reference.id, self.node.blob_retention);
+                blobs.retain_blob(&reference.id, self.node.blob_retention, true);
             }
         }
         Ok(())

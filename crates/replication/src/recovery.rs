@@ -177,7 +177,7 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted: &mut PollRound) -> 
                 // The only member has no peer that would report its admission.
                 claim.inspect(|claim| node.storage.log.merge_admissions(&claim.admissions));
                 if !round.values().any(|report| report.is_leader) {
-                    node.release_reserve_if_full().await;
+                    node.open_reserve_if_full().await;
                 }
                 return plan;
             }

@@ -24,7 +24,9 @@ use crate::history::HistoryId;
 use crate::node::Node;
 use crate::proposals::{QueuedProposal, Responder, forward_proposals};
 use crate::readiness::ReadinessChecker;
-use crate::request_scope::{add_blob_pin, has_recent_confirmation, record_confirmation};
+use crate::request_scope::{
+    add_blob_pin, has_recent_confirmation, is_in_request_scope, record_confirmation,
+};
 use crate::space_check::write_checked_blob;
 use crate::state_machine::{ApplyObserver, StateMachine};
 use crate::types::{Proposal, Raft};
@@ -266,11 +268,13 @@ impl<M: StateMachine> Replica<M> {
     /// for which no majority has the space.
     pub async fn put_blob(&self, data: Bytes) -> Result<BlobId, ReplicaError> {
         let (node, (sender, receiver)) = (self.node.clone(), oneshot::channel());
+        // A request pins its blobs until it ends.
+        let is_awaited = !is_in_request_scope();
         // A task of its own, so that a stalled write stays visible after its caller has given up.
         self.node.spawn_task(async move {
             let store_blob = async {
                 let (reference, guard) = write_checked_blob(&node, data).await?;
-                node.storage.blobs.retain_blob(&reference.id, node.blob_retention);
+                node.storage.blobs.retain_blob(&reference.id, node.blob_retention, is_awaited);
                 Ok((reference, guard))
             };
             sender.send(store_blob.await).ok();

@@ -31,6 +31,10 @@ pub async fn run_in_request_scope<T>(request: impl Future<Output = T>) -> T {
         .await
 }
 
+pub(crate) fn is_in_request_scope() -> bool {
+    BLOB_PINS.try_with(|_| ()).is_ok()
+}
+
 /// Keeps `reference` until the current request ends, if there is one. The commit of the same blob
 /// by another request can end its retention.
 pub(crate) fn add_blob_pin(reference: BlobReference) {

@@ -182,7 +182,7 @@ async fn check_majority_space(
                 (replies, is_repeated) = (query_peers(&confirmed_ids), true);
             }
             None => {
-                node.storage.blobs.retain_blob(&id, REFUSED_BLOB_RETENTION);
+                node.storage.blobs.retain_blob(&id, REFUSED_BLOB_RETENTION, true);
                 let causes =
                     shortages.iter().map(|(id, bytes)| format!("replica {id} lacks {bytes} bytes"));
                 let message = format!(

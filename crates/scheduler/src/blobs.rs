@@ -290,6 +290,7 @@ mod tests {
             thread_count: 1,
             cache_id: index.into(),
             peer_address: is_listening.then(|| index.to_string()),
+            version: String::new(),
         };
         let (mut tracker, mut outbox) = (BlobTracker::default(), Outbox::default());
         let (hash, mut metrics) = (BlobHash::hash_bytes(b"model"), SchedulerMetrics::default());
@@ -342,6 +343,7 @@ mod tests {
             thread_count: 1,
             cache_id: 7,
             peer_address: None,
+            version: String::new(),
         };
         let (mut tracker, mut outbox) = (BlobTracker::default(), Outbox::default());
         let (hash, mut metrics) = (BlobHash::hash_bytes(b"model"), SchedulerMetrics::default());

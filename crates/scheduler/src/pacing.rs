@@ -126,6 +126,7 @@ mod tests {
             thread_count,
             cache_id: 0,
             peer_address: None,
+            version: String::new(),
         };
         let mut workers = Workers::default();
         workers.insert_worker(ConnectionId(0), description, pacing, false, now);

@@ -40,6 +40,7 @@ pub struct WorkerSummary {
     /// Random for each boot of the worker.
     pub id: u64,
     pub name: String,
+    pub version: String,
     pub thread_count: u32,
     pub busy_thread_count: u32,
     /// The ledger leaves that the worker holds.

@@ -11,6 +11,8 @@ use shunter_tree::{Branch, CutoffRule, Decision, Frontier, ObjectiveLattice, Sta
 pub type EventSender = tokio::sync::mpsc::UnboundedSender<SearchEvent>;
 /// Returns the bound that a certificate proves. It can take a pass over the model.
 pub type CertificateEvaluator = Box<dyn FnOnce(&[u8]) -> f64 + Send>;
+/// The same for a job that the worker does not search. It returns soon after the flag is set.
+pub type GuestEvaluator = Arc<dyn Fn(&[u8], &AtomicBool) -> f64 + Send + Sync>;
 
 #[derive(Clone, Debug)]
 pub enum SearchEvent {
@@ -70,6 +72,11 @@ pub trait SearchBackend: Clone + Send + Sync + 'static {
         &self,
         setup: SearchSetup,
     ) -> impl Future<Output = Result<Self::Search, String>> + Send;
+
+    /// Decodes a job on the calling thread. Returns `None` if this backend cannot evaluate its certificates.
+    fn create_guest_evaluator(&self, _model: Bytes, _presolved: Bytes) -> Option<GuestEvaluator> {
+        None
+    }
 }
 
 /// Threads around one [`Frontier`]. No method waits for a thread, and dropping it stops them.

@@ -73,7 +73,7 @@ impl Certificates {
         self.evaluations.retain(|_, task| !task.is_finished());
         let (blobs, run_id) = (self.blobs.clone(), self.run_id);
         let evaluation = async move {
-            match download_certificate(&blobs, blob).await {
+            match download_from_leader(&blobs, blob).await {
                 Ok(certificate) => {
                     let bound = run_blocking(move || evaluator(&certificate)).await;
                     let report = SharingReport::EvaluatedBound(CertificateBound { blob, bound });
@@ -147,9 +147,9 @@ async fn send_claim(
     connection.reader.receive().await
 }
 
-async fn download_certificate(blobs: &BlobStore, hash: BlobHash) -> io::Result<Bytes> {
+pub(crate) async fn download_from_leader(blobs: &BlobStore, hash: BlobHash) -> io::Result<Bytes> {
     let (mut connection, _) = blobs.connect_to_leader().await?;
     connection.writer.send(&Request::FetchBlob(hash)).await?;
-    let (packed, certificate) = receive_blob(&mut connection.reader).await?;
-    (packed.hash == hash).then_some(certificate).ok_or(io::ErrorKind::InvalidData.into())
+    let (packed, blob) = receive_blob(&mut connection.reader).await?;
+    (packed.hash == hash).then_some(blob).ok_or(io::ErrorKind::InvalidData.into())
 }

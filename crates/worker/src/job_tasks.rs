@@ -32,8 +32,8 @@ pub(crate) enum TaskResult<S> {
     StartFetched(BlobHash, Bytes),
 }
 
-/// Stops presolve when its task is aborted.
-struct StopOnDrop(Arc<AtomicBool>);
+/// Stops blocking work when its task is aborted.
+pub(crate) struct StopOnDrop(pub Arc<AtomicBool>);
 
 impl Drop for StopOnDrop {
     fn drop(&mut self) {

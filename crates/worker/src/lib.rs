@@ -12,6 +12,7 @@ mod blob_cache;
 mod blob_store;
 mod certificates;
 mod config;
+mod guest_evaluations;
 mod job_tasks;
 mod lending;
 mod link;
@@ -25,7 +26,8 @@ mod shell;
 mod solver;
 
 pub use backend::{
-    CertificateEvaluator, EventSender, PreparedJob, Search, SearchBackend, SearchEvent, SearchSetup,
+    CertificateEvaluator, EventSender, GuestEvaluator, PreparedJob, Search, SearchBackend,
+    SearchEvent, SearchSetup,
 };
 pub use config::{WorkerConfig, WorkerError};
 pub use shell::run_worker;

@@ -3,7 +3,10 @@
 use std::{
     cell::Cell,
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -21,8 +24,8 @@ use shunter_transport::run_blocking;
 use shunter_tree::{Branch, Decision, Frontier, Statistics};
 
 use crate::{
-    CertificateEvaluator, EventSender, PreparedJob, Search, SearchBackend, SearchEvent,
-    SearchSetup, memory::measure_memory,
+    CertificateEvaluator, EventSender, GuestEvaluator, PreparedJob, Search, SearchBackend,
+    SearchEvent, SearchSetup, memory::measure_memory,
 };
 
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -80,10 +83,7 @@ impl SearchBackend for SolverBackend {
             let config = PoolConfig {
                 job: Some(job.into()),
                 original: Problem::decode_blob(model.clone())?,
-                prepared: Arc::new(
-                    Prepared::decode(Array::from_owner(setup.presolved))?
-                        .with_penalties(model.clone())?,
-                ),
+                prepared: Arc::new(decode_prepared(model.clone(), setup.presolved)?),
                 cutoff_rule: setup.cutoff_rule,
                 thread_count: setup.thread_count,
                 seed: setup.seed,
@@ -101,6 +101,30 @@ impl SearchBackend for SolverBackend {
         })
         .await
     }
+
+    fn create_guest_evaluator(&self, model: Bytes, presolved: Bytes) -> Option<GuestEvaluator> {
+        let decode = || decode_prepared(Array::from_owner(model), presolved);
+        let prepared = catch_unwind(AssertUnwindSafe(decode)).ok()?.ok()?;
+        Some(Arc::new(move |certificate, stop| {
+            evaluate_certificate(&prepared, certificate, 1, &|| stop.load(Relaxed))
+        }))
+    }
+}
+
+fn decode_prepared(model: Array<u8>, presolved: Bytes) -> Result<Prepared, DecodeError> {
+    Prepared::decode(Array::from_owner(presolved))?.with_penalties(model)
+}
+
+fn evaluate_certificate(
+    prepared: &Prepared,
+    certificate: &[u8],
+    thread_count: usize,
+    should_stop: &(dyn Fn() -> bool + Sync),
+) -> f64 {
+    let evaluate =
+        || prepared.evaluate_certificate(certificate, thread_count, should_stop).get_value();
+    // A certificate with an invalid index proves nothing.
+    catch_unwind(AssertUnwindSafe(evaluate)).unwrap_or(f64::NEG_INFINITY)
 }
 
 fn log_presolved_size(config: &PoolConfig) {
@@ -195,11 +219,7 @@ impl Search for SolverSearch {
             (self.config.job.as_ref().map(Arc::downgrade), self.config.thread_count);
         Box::new(move |certificate| {
             let has_job_ended = || job.as_ref().is_some_and(|job| job.strong_count() == 0);
-            let evaluate = || {
-                prepared.evaluate_certificate(certificate, thread_count, &has_job_ended).get_value()
-            };
-            // A certificate with an invalid index proves nothing.
-            catch_unwind(AssertUnwindSafe(evaluate)).unwrap_or(f64::NEG_INFINITY)
+            evaluate_certificate(&prepared, certificate, thread_count, &has_job_ended)
         })
     }
 

@@ -73,9 +73,10 @@ impl Service {
         let read_queue = self.coordinator.read(|ledger| {
             let ids =
                 Vec::from_iter(ledger.iter_running_jobs().map(|job| job.record.id.to_string()));
-            (ledger.iter_queue().len() - ids.len(), ids)
+            (ledger.iter_queue().len() - ids.len(), ids, ledger.get_cluster_version())
         });
-        let (queued_job_count, running_job_ids) = read_queue.await.map_err(convert_error)?;
+        let (queued_job_count, running_job_ids, cluster_version) =
+            read_queue.await.map_err(convert_error)?;
         let (health, summary) =
             (self.coordinator.get_replica().get_health(), self.coordinator.get_summary());
         let mut machines = BTreeMap::<&str, MachineStatus>::new();
@@ -83,6 +84,7 @@ impl Service {
             let create = || MachineStatus { name: worker.name.clone(), ..MachineStatus::default() };
             let machine = machines.entry(&worker.name).or_insert_with(create);
             machine.worker_count += 1;
+            machine.versions.insert(worker.version.clone());
             machine.thread_count += worker.thread_count as usize;
             machine.busy_thread_count += worker.busy_thread_count as usize;
         }
@@ -110,6 +112,7 @@ impl Service {
         failing_workers.sort_by_key(|worker| std::cmp::Reverse(worker.failure_count));
         Ok(ClusterStatus {
             version: env!("CARGO_PKG_VERSION").to_owned(),
+            cluster_version,
             leader_id: health.id,
             term: health.term,
             replicas: health.peers.iter().map(|peer| describe_replica(peer, &health)).collect(),
@@ -208,6 +211,7 @@ fn describe_replica(peer: &PeerHealth, leader: &Health) -> ReplicaStatus {
         address: peer.member.address.clone(),
         role: role.to_owned(),
         is_healthy: peer.is_reachable,
+        version: peer.version.clone(),
         lag_entry_count: indices.map(|(last, matched)| last.saturating_sub(matched)),
     }
 }

@@ -1,11 +1,16 @@
 //! Commits a client's write, at most once for each request id.
 
+use std::time::Duration;
+
 use shunter_client::{ApiError, ErrorCode, JobStatus};
 use shunter_ledger::{
     Action, BlobHash, ConversionVerdict, JobId, JobRecord, Ledger, LedgerError, Operation, Reply,
     Request, RequestKey,
 };
-use tokio::sync::MutexGuard;
+use tokio::{
+    sync::MutexGuard,
+    time::{Instant, sleep},
+};
 
 use super::{FULL_DISKS_MESSAGE, Service, describe_job, error::convert_error};
 use crate::http::deadline::acquire_before_deadline;
@@ -17,6 +22,7 @@ const MAX_REFUSAL_BYTES: usize = 4096;
 const MAX_FULL_DISK_LOG_BYTES: u64 = 16 << 10;
 /// That limit for the result of a repeated submit, which gives its client the existing job.
 const MAX_FULL_DISK_RESUBMIT_LOG_BYTES: u64 = 64 << 10;
+const COMPACTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn validate_label(option: &str, label: &str) -> Result<(), ApiError> {
     let length = label.len();
@@ -133,6 +139,9 @@ impl Service {
         // A leader that is already cut off proposes nothing. Without a quorum this waits for a
         // timeout, which must not add up over the queue of the lock.
         self.confirm_leader().await?;
+        if get_matched_job(&operation).is_some() {
+            self.wait_for_compaction(key, &operation).await;
+        }
         let _shared = match operation {
             Operation::Change { job, start: Some(_), .. } => {
                 Some(self.coordinator.get_solution_lock(job).read_owned().await)
@@ -147,6 +156,21 @@ impl Service {
         let author = (!matches!(operation, Operation::RecordResult(_))).then_some(self.author);
         let action = Action::Request(Box::new(Request { key, operation, author }));
         Ok((self.coordinator.propose(action).await.map_err(convert_error)?, guard))
+    }
+
+    /// Disks that have just filled get a snapshot, after which the log has room for `operation`.
+    async fn wait_for_compaction(&self, key: Option<RequestKey>, operation: &Operation) {
+        let is_recorded = || {
+            key.is_none_or(|key| {
+                self.coordinator
+                    .get_replica()
+                    .with_state(|state| state.0.find_request_result(key).is_some())
+            })
+        };
+        let deadline = Instant::now() + COMPACTION_TIMEOUT;
+        while self.lacks_space_for(key, operation) && !is_recorded() && Instant::now() < deadline {
+            sleep(COMPACTION_TIMEOUT / 40).await;
+        }
     }
 
     /// Returns whether the entry of `operation` would use the reserve that `delete` needs.

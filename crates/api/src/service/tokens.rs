@@ -20,7 +20,7 @@ fn format_token_id(hash: BlobHash) -> String {
     hash.to_string()[..TOKEN_ID_LENGTH].to_owned()
 }
 
-fn describe_token((hash, token): (BlobHash, &Token)) -> TokenStatus {
+fn describe_token((hash, token): (BlobHash, &Token), history_id: u64) -> TokenStatus {
     TokenStatus {
         token_id: format_token_id(hash),
         user: token.user.clone(),
@@ -31,6 +31,7 @@ fn describe_token((hash, token): (BlobHash, &Token)) -> TokenStatus {
         },
         created_at: convert_time(token.created_unix_ms),
         revoked_at: token.revoked_unix_ms.map(convert_time),
+        is_expired: token.history_id != history_id,
         token: None,
     }
 }
@@ -73,15 +74,20 @@ impl Service {
             Role::Admin => ledger::Role::Admin,
         };
         let hash = BlobHash::hash_bytes(token.as_bytes());
-        drop(self.commit_request(None, Ok(Operation::CreateToken { hash, user, role })).await?);
+        self.confirm_leader().await?;
+        let operation =
+            Operation::CreateToken { hash, user, role, history_id: self.get_token_history_id() };
+        drop(self.commit_request(None, Ok(operation)).await?);
         let status = self.read_token(hash).await.map_err(convert_error_after_commit)?;
         Ok(TokenStatus { token: Some(token), ..status })
     }
 
     pub async fn list_tokens(&self) -> Result<TokenList, ApiError> {
-        let list_tokens =
-            |ledger: &Ledger| Vec::from_iter(ledger.tokens.iter_tokens().map(describe_token));
-        let mut tokens = self.coordinator.read(list_tokens).await.map_err(convert_error)?;
+        let stored =
+            self.coordinator.read(|ledger| ledger.tokens.clone()).await.map_err(convert_error)?;
+        let history_id = self.get_token_history_id();
+        let mut tokens =
+            Vec::from_iter(stored.iter_tokens().map(|token| describe_token(token, history_id)));
         tokens.sort_by_key(|token| token.created_at);
         Ok(TokenList { tokens })
     }
@@ -110,10 +116,16 @@ impl Service {
         }
     }
 
+    /// A replica that a quorum has confirmed as the leader has a history.
+    fn get_token_history_id(&self) -> u64 {
+        self.coordinator.get_replica().get_history_id().map_or(0, |id| id.0)
+    }
+
     async fn read_token(&self, hash: BlobHash) -> Result<TokenStatus, ApiError> {
-        let find_token =
-            |ledger: &Ledger| Some(describe_token((hash, ledger.tokens.find_valid_token(hash)?)));
+        let find_token = |ledger: &Ledger| ledger.tokens.find_valid_token(hash).cloned();
         let token = self.coordinator.read(find_token).await.map_err(convert_error)?;
-        token.ok_or_else(|| convert_error(LedgerError::InvalidToken))
+        (token.map(|token| describe_token((hash, &token), self.get_token_history_id())))
+            .filter(|token| !token.is_expired)
+            .ok_or_else(|| convert_error(LedgerError::InvalidToken))
     }
 }

@@ -8,7 +8,7 @@ mod worker_events;
 use std::{collections::BTreeMap, time::Duration};
 
 use shunter_ledger::{Action, BlobHash, Job, JobClock};
-use shunter_protocol::{JobDescription, RunId, SingleThreadRun, ToWorker};
+use shunter_protocol::{JobDescription, RunId, SharingUpdate, SingleThreadRun, ToWorker};
 
 use crate::{
     ConnectionId, Output, SchedulerConfig, SchedulerMetrics, Time,
@@ -128,6 +128,12 @@ impl JobScheduler {
     pub fn move_outputs(&mut self, target: &mut Outbox) {
         while let Some(output) = self.outbox.pop_output() {
             match output {
+                // These name their blobs, and can go to a guest.
+                Output::Send(
+                    _,
+                    ToWorker::EvaluateAsGuest(_)
+                    | ToWorker::Sharing(SharingUpdate::ReleaseCertificate(_)),
+                ) => {}
                 // A worker that has left would apply the message to its next job.
                 Output::Send(connection, _)
                     if self.members.get_member_thread_count(connection).is_none() =>
@@ -209,7 +215,7 @@ impl JobScheduler {
         };
         self.sharing.advance(
             (self.description.run_id, job),
-            self.members.worker_count(),
+            (context.workers, self.members.worker_count()),
             context.blobs,
             now,
             (&mut self.outbox, context.metrics),

@@ -1,7 +1,9 @@
 //! The arrival, the messages and the departure of a worker of one job.
 
 use shunter_ledger::{Action, Preparation};
-use shunter_protocol::{JobDescription, MemoryShortage, Resumption, ToCoordinator, ToWorker};
+use shunter_protocol::{
+    JobDescription, MemoryShortage, Resumption, SharingReport, ToCoordinator, ToWorker,
+};
 
 use super::{JobContext, JobScheduler, describe_job, maintenance::has_result};
 use crate::{
@@ -79,11 +81,18 @@ impl JobScheduler {
         message: ToCoordinator,
         context: &mut JobContext,
     ) {
-        let member = context
-            .workers
-            .get_worker(connection)
-            .zip(self.members.get_member_thread_count(connection));
-        let Some((Worker { description, .. }, thread_count)) = member else { return };
+        let Some(Worker { description, .. }) = context.workers.get_worker(connection) else {
+            return;
+        };
+        let is_guest_reply = matches!(
+            message,
+            ToCoordinator::Sharing(
+                _,
+                SharingReport::EvaluatedBound(_) | SharingReport::EvaluationDeclined
+            )
+        );
+        let thread_count = self.members.get_member_thread_count(connection);
+        let Some(thread_count) = thread_count.or(is_guest_reply.then_some(0)) else { return };
         match message {
             ToCoordinator::Load(_, load) => self.update_run(context, |run, context| {
                 run.add_searcher(connection, thread_count.max(load.thread_count), context.now);

@@ -10,6 +10,7 @@ impl Scheduler {
         let describe_worker = |(connection, worker): (ConnectionId, &Worker)| {
             let mut summary = WorkerSummary {
                 id: worker.description.process_id,
+                version: worker.description.version.clone(),
                 name: worker.description.name.clone(),
                 thread_count: worker.description.thread_count,
                 busy_thread_count: 0,

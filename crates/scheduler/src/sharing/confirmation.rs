@@ -1,7 +1,8 @@
 //! Commits a bound on the whole problem only after a second evaluation of its certificate.
 //!
 //! What commits is the minimum of the author's claim and a confirmer's result, which is valid if either
-//! of them works correctly. If they disagree, a third worker decides which one is faulty.
+//! of them works correctly. If they disagree, a third worker decides which one is faulty. Where the job has no
+//! further worker, a *guest* evaluates the certificate: a worker that is idle, or searches another job.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,17 +10,19 @@ use std::{
 };
 
 use shunter_defects::{Defect, is_enabled};
-use shunter_protocol::{CertificateBound, SharingUpdate, ToWorker};
+use shunter_ledger::JobRecord;
+use shunter_protocol::{CertificateBound, GuestEvaluation, SharingUpdate, ToWorker};
 use shunter_tree::get_optimality_tolerance;
 
-use crate::{ConnectionId, outbox::Outbox};
+use crate::{ConnectionId, outbox::Outbox, workers::Workers};
 
 /// It doubles with each request for one claim, since a large certificate is slow on every worker.
 const FIRST_BACKUP_DELAY: Duration = Duration::from_secs(2);
 const MAX_BACKUP_DELAY: Duration = Duration::from_secs(32);
-/// The only member waits this long for a connected worker to load the job, before it confirms its own claims.
+/// The only member waits this long for a connected worker to load the job, before it asks a guest or itself.
 const LOADING_TIMEOUT: Duration = Duration::from_secs(10);
 
+#[derive(Clone, Copy)]
 struct Member {
     /// Equal for the processes of one machine, which share their copy of the model.
     cache_id: u64,
@@ -40,6 +43,8 @@ struct Claim {
 #[derive(Default)]
 pub(super) struct Confirmations {
     members: BTreeMap<ConnectionId, Member>,
+    /// The guests that have left a request unanswered, with that count. `None` if one cannot load the job.
+    guest_timeout_counts: BTreeMap<ConnectionId, Option<u32>>,
     /// By author.
     claims: BTreeMap<ConnectionId, Claim>,
     /// Until then, the members of the previous leader may return.
@@ -61,6 +66,15 @@ impl Confirmations {
     pub fn remove_member(&mut self, connection: ConnectionId) {
         self.members.remove(&connection);
         self.claims.remove(&connection);
+        self.withdraw_requests(connection);
+    }
+
+    pub fn handle_decline(&mut self, guest: ConnectionId) {
+        self.guest_timeout_counts.insert(guest, None);
+        self.withdraw_requests(guest);
+    }
+
+    fn withdraw_requests(&mut self, connection: ConnectionId) {
         for claim in self.claims.values_mut() {
             if claim.pending.remove(&connection) {
                 claim.backup_at = None;
@@ -116,12 +130,29 @@ impl Confirmations {
         self.confirmed.take()
     }
 
-    /// Sends the requests that are due. `worker_count` includes the workers that are not members.
-    pub fn advance(&mut self, worker_count: usize, now: Duration, outbox: &mut Outbox) {
+    /// Sends the requests that are due. `worker_count` includes the job's workers that are not members.
+    pub fn advance(
+        &mut self,
+        record: &JobRecord,
+        (workers, worker_count): (&Workers, usize),
+        now: Duration,
+        outbox: &mut Outbox,
+    ) {
+        let is_connected = |connection: &ConnectionId| workers.get_worker(*connection).is_some();
+        self.guest_timeout_counts.retain(|guest, _| is_connected(guest));
         for (&author, claim) in &mut self.claims {
+            if claim.pending.extract_if(.., |confirmer| !is_connected(confirmer)).count() > 0 {
+                claim.backup_at = None;
+            }
             if claim.backup_at.take_if(|time| now >= *time).is_some() {
                 for &connection in &claim.pending {
-                    self.members.entry(connection).and_modify(|member| member.timeout_count += 1);
+                    let count = match self.members.get_mut(&connection) {
+                        Some(member) => Some(&mut member.timeout_count),
+                        None => {
+                            self.guest_timeout_counts.entry(connection).or_insert(Some(0)).as_mut()
+                        }
+                    };
+                    count.into_iter().for_each(|count| *count += 1);
                 }
             } else if claim.backup_at.is_some() {
                 continue;
@@ -134,14 +165,15 @@ impl Confirmations {
                     continue;
                 }
             }
-            let confirmer = claim.select_confirmer(author, &self.members);
+            let guests = || iter_guests(record, workers, &self.guest_timeout_counts);
+            let confirmer = claim.select_confirmer(author, &self.members, guests);
             claim.pending.extend(confirmer);
             // Without a further candidate the requests are repeated, since a download may have failed.
             for &connection in
                 claim.pending.iter().filter(|&&other| confirmer.is_none_or(|new| new == other))
             {
-                let update = SharingUpdate::EvaluateCertificate(claim.certificate.blob);
-                outbox.send_message(connection, ToWorker::Sharing(update));
+                let is_member = self.members.contains_key(&connection);
+                outbox.send_message(connection, claim.create_request(record, is_member));
             }
             claim.backup_at = Some(now + claim.backup_delay);
             claim.backup_delay = MAX_BACKUP_DELAY.min(2 * claim.backup_delay);
@@ -153,26 +185,60 @@ impl Confirmations {
     }
 }
 
+/// Iterates over the workers outside the job that can confirm its bounds.
+fn iter_guests(
+    record: &JobRecord,
+    workers: &Workers,
+    timeout_counts: &BTreeMap<ConnectionId, Option<u32>>,
+) -> impl Iterator<Item = (ConnectionId, Member)> {
+    let guests = (workers.iter_workers())
+        .filter(|(_, worker)| worker.job_id != Some(record.id) && !worker.reliability.is_excluded);
+    // Each job starts at another worker, so that no guest loads them all.
+    let offset = record.id.0 as usize % workers.worker_count().max(1);
+    let mut guests = Vec::from_iter(guests);
+    let offset = offset.min(guests.len());
+    guests.rotate_left(offset);
+    guests.into_iter().filter_map(|(connection, worker)| {
+        let timeout_count = timeout_counts.get(&connection).copied().unwrap_or(Some(0))?;
+        Some((connection, Member { cache_id: worker.description.cache_id, timeout_count }))
+    })
+}
+
 impl Claim {
-    /// Prefers another machine, and then a worker that answers in time. Returns the author only if no other
-    /// member can still answer.
-    fn select_confirmer(
+    /// Prefers a member to a guest, then another machine, and then a worker that answers in time. Returns the
+    /// author only if no other worker can still answer.
+    fn select_confirmer<G: Iterator<Item = (ConnectionId, Member)>>(
         &self,
         author: ConnectionId,
         members: &BTreeMap<ConnectionId, Member>,
+        iter_guests: impl FnOnce() -> G,
     ) -> Option<ConnectionId> {
         let author_cache_id = members.get(&author).map(|member| member.cache_id);
-        let is_candidate = |connection: ConnectionId| {
-            connection != author
-                && !self.pending.contains(&connection)
-                && self.dissent.is_none_or(|(dissenter, _)| dissenter != connection)
+        let is_candidate = |(connection, _): &(ConnectionId, Member)| {
+            *connection != author
+                && !self.pending.contains(connection)
+                && self.dissent.is_none_or(|(dissenter, _)| dissenter != *connection)
         };
-        (members.iter().filter(|(connection, _)| is_candidate(**connection)))
-            .min_by_key(|(_, member)| {
-                (Some(member.cache_id) == author_cache_id, member.timeout_count)
-            })
-            .map(|(&connection, _)| connection)
+        let get_rank = |(_, member): &(ConnectionId, Member)| {
+            (Some(member.cache_id) == author_cache_id, member.timeout_count)
+        };
+        let members = members.iter().map(|(&connection, &member)| (connection, member));
+        (members.filter(is_candidate).min_by_key(get_rank))
+            .or_else(|| iter_guests().filter(is_candidate).min_by_key(get_rank))
+            .map(|(connection, _)| connection)
             .or(self.pending.is_empty().then_some(author))
+    }
+
+    fn create_request(&self, record: &JobRecord, is_member: bool) -> ToWorker {
+        match record.presolved_blob.filter(|_| !is_member) {
+            Some(presolved_blob) => ToWorker::EvaluateAsGuest(Box::new(GuestEvaluation {
+                run_id: record.get_run_id(),
+                model_blob: record.get_search_model(),
+                presolved_blob,
+                certificate_blob: self.certificate.blob,
+            })),
+            None => ToWorker::Sharing(SharingUpdate::EvaluateCertificate(self.certificate.blob)),
+        }
     }
 
     /// Reports a worker that two others or its own result contradict. Returns whether the claim is decided.

@@ -14,7 +14,9 @@ use bytes::Bytes;
 use shunter_ledger::{BlobHash, Incumbent, Job};
 use shunter_protocol::{RunId, SharingReport, WorkerDescription};
 
-use crate::{ConnectionId, Output, SchedulerMetrics, blobs::BlobTracker, outbox::Outbox};
+use crate::{
+    ConnectionId, Output, SchedulerMetrics, blobs::BlobTracker, outbox::Outbox, workers::Workers,
+};
 use messages::MessageRelay;
 use team::TeamState;
 use vectors::VectorFeed;
@@ -79,6 +81,7 @@ impl Sharing {
             SharingReport::EvaluatedBound(result) => {
                 self.team.confirmations.handle_evaluation(connection, result, outbox)
             }
+            SharingReport::EvaluationDeclined => self.team.confirmations.handle_decline(connection),
             SharingReport::RestartTree => self.team.request_restart(connection),
             SharingReport::Messages(messages) => self.messages.queue_batch(connection, messages),
             SharingReport::LinkFailed(peer) => {
@@ -109,7 +112,7 @@ impl Sharing {
     pub fn advance(
         &mut self,
         (run_id, job): (RunId, &Job),
-        worker_count: usize,
+        (workers, worker_count): (&Workers, usize),
         blobs: &BlobTracker,
         now: Duration,
         (outbox, metrics): (&mut Outbox, &mut SchedulerMetrics),
@@ -119,7 +122,8 @@ impl Sharing {
         }
         metrics.sent_vector_bytes += self.vectors.answer_requests(now, outbox);
         self.team.confirmations.advance(
-            worker_count.saturating_sub(self.lenders.len()),
+            &job.record,
+            (workers, worker_count.saturating_sub(self.lenders.len())),
             now,
             outbox,
         );

@@ -200,6 +200,7 @@ pub(super) mod tests {
             let description = WorkerDescription {
                 process_id: index.into(),
                 peer_address: is_listening(index).then(|| index.to_string()),
+                version: String::new(),
                 ..WorkerDescription::default()
             };
             groups.add_member(ConnectionId(index), &description);

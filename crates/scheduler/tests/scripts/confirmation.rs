@@ -57,6 +57,26 @@ impl Fixture {
         recipients
     }
 
+    /// Returns a job that has worker 0 only, in a cluster of `worker_count`.
+    fn create_team_with_guests(worker_count: u32) -> Self {
+        let options = JobOptions { max_thread_count: Some(1), ..JobOptions::default() };
+        let mut fixture = Self::create_presolved(options);
+        fixture.add_member(0);
+        (1..worker_count).for_each(|index| fixture.register_worker(index, index.into(), None));
+        fixture
+    }
+
+    /// Returns the only guest with a request.
+    fn take_guest(&mut self) -> u32 {
+        let is_request = |message: &mut ToWorker| matches!(message, ToWorker::EvaluateAsGuest(_));
+        let mut guests = Vec::new();
+        for (&connection, inbox) in &mut self.inboxes {
+            guests.extend(inbox.extract_if(.., is_request).map(|_| connection));
+        }
+        assert_eq!((guests.len(), self.take_confirmers()), (1, vec![]));
+        guests[0]
+    }
+
     fn take_confirmers(&mut self) -> Vec<u32> {
         self.take_recipients(SharingUpdate::EvaluateCertificate)
     }
@@ -168,4 +188,29 @@ fn two_workers_that_disagree_commit_the_lower_value_and_both_stay() {
         assert_eq!(fixture.take_recipients(SharingUpdate::ReleaseCertificate), [0]);
         assert!(fixture.closed.is_empty());
     }
+}
+
+#[test]
+fn guests_refute_the_only_worker_of_a_job() {
+    let mut fixture = Fixture::create_team_with_guests(3);
+    fixture.claim_bound(5.0);
+    assert_eq!(fixture.send_evaluation(0, 5.0), NO_BOUND);
+    for _ in 0..2 {
+        let guest = fixture.take_guest();
+        assert!(fixture.closed.is_empty());
+        assert_eq!(fixture.send_evaluation(guest, 3.0), 3.0);
+    }
+    assert_eq!(fixture.closed, [0]);
+}
+
+#[test]
+fn author_confirms_its_claim_only_after_all_guests_have_declined_or_left() {
+    let mut fixture = Fixture::create_team_with_guests(3);
+    fixture.claim_bound(5.0);
+    let guest = fixture.take_guest();
+    fixture.send_message(guest, ToCoordinator::Sharing(RUN, SharingReport::EvaluationDeclined));
+    assert_eq!(fixture.take_guest(), 3 - guest);
+    fixture.crash_worker(3 - guest);
+    assert_eq!(fixture.take_confirmers(), [0]);
+    assert_eq!(fixture.send_evaluation(0, 5.0), 5.0);
 }

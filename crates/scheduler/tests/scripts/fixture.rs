@@ -174,6 +174,7 @@ impl Fixture {
             thread_count: 1,
             cache_id: self.shared_cache_id.unwrap_or(process_id),
             peer_address: Some(format!("worker{process_id}:1")),
+            version: String::new(),
         };
         let registration = Registration {
             description,

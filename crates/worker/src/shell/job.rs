@@ -52,6 +52,17 @@ impl<B: SearchBackend> Shell<B> {
     pub(super) fn handle_message(&mut self, message: ToWorker) {
         match (&message, &mut self.job) {
             (ToWorker::SetPacing(pacing), _) => self.pacing = *pacing,
+            (ToWorker::EvaluateAsGuest(request), job) => {
+                let borrowed_limit = job.as_ref().and_then(|job| job.memory_limit_bytes);
+                return self.guest_evaluations.start_evaluation(
+                    **request,
+                    (self.backend.clone(), self.blobs.clone()),
+                    borrowed_limit.or(self.config.memory_limit_bytes),
+                );
+            }
+            (ToWorker::Sharing(SharingUpdate::ReleaseCertificate(blob)), _) => {
+                self.guest_evaluations.release_certificate(*blob)
+            }
             (ToWorker::SetObjective(objective), Some(job)) => {
                 job.description.objective = Some(*objective)
             }

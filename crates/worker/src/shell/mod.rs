@@ -28,6 +28,7 @@ use crate::{
     SearchBackend, WorkerConfig, WorkerError,
     blob_cache::BlobCache,
     blob_store::BlobStore,
+    guest_evaluations::GuestEvaluations,
     link::{LeaderSearch, Link, Refusals, sleep_until_due},
     members::Members,
     memory::{MemoryGuard, measure_memory},
@@ -56,6 +57,7 @@ struct Shell<B: SearchBackend> {
     commit_mark: Option<String>,
     pacing: Pacing,
     job: Option<JobState<B::Search>>,
+    guest_evaluations: GuestEvaluations,
     memory_guard: Option<MemoryGuard>,
     /// Until then, a worker whose threads are all busy does not look for the next leader.
     reconnect_at: Option<Instant>,
@@ -102,6 +104,7 @@ pub async fn run_worker(
         name: config.name.clone(),
         thread_count: config.thread_count as u32,
         cache_id: cache.as_ref().map_or(process_id, |cache| cache.id),
+        version: env!("CARGO_PKG_VERSION").to_owned(),
         peer_address: (acceptor.as_ref())
             .map(|acceptor| choose_peer_address(&config, acceptor.get_local_address())),
     };
@@ -130,6 +133,7 @@ pub async fn run_worker(
         commit_mark: None,
         pacing: Pacing::default(),
         job: None,
+        guest_evaluations: GuestEvaluations::default(),
         memory_guard,
         reconnect_at: None,
         suspend_at: None,
@@ -306,6 +310,7 @@ impl<B: SearchBackend> Shell<B> {
             self.memory_guard.iter_mut().for_each(MemoryGuard::clear_shortage);
         }
         self.history_id = link.leader_identity.history_id;
+        self.guest_evaluations = GuestEvaluations::default();
         self.blobs.set_leader(link.leader_address.clone(), link.leader_identity.boot_id);
         self.last_leader = Some(link.leader_address.clone());
         (self.link, self.leader_search, self.suspend_at) = (Some(link), None, None);

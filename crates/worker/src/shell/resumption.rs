@@ -39,6 +39,7 @@ mod tests {
                 thread_count: 1,
                 cache_id: 1,
                 peer_address: None,
+                version: String::new(),
             },
             pacing: Default::default(),
             stored_blobs: Vec::new(),

@@ -7,8 +7,6 @@ because of the superseded versions, which the last 256 log entries pin even afte
 
 import contextlib
 
-import pytest
-
 from support.base import (
     describe_result,
     limit_free_space,
@@ -31,7 +29,6 @@ def list_blob_sizes(path):
     return sorted(sizes)
 
 
-@pytest.mark.xfail(strict=False, reason="The last log entries pin their blobs")
 def test_refusal_keeps_superseded_blobs(request, directory, is_control):
     if rerun_in_mount_namespace(request, directory):
         return

@@ -5,8 +5,6 @@ for those. The leader refuses that file at each upload, and no replica takes a s
 restarts each replica that stops. With --control, the space of the log is free instead.
 """
 
-import pytest
-
 from support.base import (
     describe_result,
     limit_free_space,
@@ -63,8 +61,5 @@ def test_refused_blob_never_compacts_log(request, directory, is_control):
     check_job_progresses(request, directory, is_control, has_large_state=False)
 
 
-@pytest.mark.xfail(
-    reason="A snapshot after a refusal does not use the reserve", raises=AssertionError
-)
 def test_refused_blob_compacts_no_log_with_large_state(request, directory, is_control):
     check_job_progresses(request, directory, is_control, has_large_state=True)

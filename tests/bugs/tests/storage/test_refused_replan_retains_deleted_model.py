@@ -5,8 +5,6 @@ committed, and keeps it after the `delete` of job 1. The next submit fits only o
 stops the leader. With --control, the refused submit has another model.
 """
 
-import pytest
-
 from support.base import (
     describe_result,
     limit_free_space,
@@ -27,7 +25,6 @@ def write_model(directory, demand):
     return path
 
 
-@pytest.mark.xfail(strict=True, reason="The refused submit renews the retention")
 def test_refused_replan_retains_deleted_model(request, directory, is_control):
     if rerun_in_mount_namespace(request, directory):
         return

@@ -91,7 +91,6 @@ def test_full_disks_keep_the_results_of_request_ids(request, directory):
         assert wait_until(lambda: get_error("submit", small_path) is None, 60)
 
 
-@pytest.mark.xfail(reason="A released reserve is free space", raises=AssertionError)
 def test_other_process_takes_released_reserve(request, directory, is_control):
     if rerun_in_mount_namespace(request, directory):
         return

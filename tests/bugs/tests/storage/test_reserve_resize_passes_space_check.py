@@ -6,6 +6,7 @@ delays `fallocate`, as a busy disk does. With --control, `fallocate` has no dela
 repeated only after the resize.
 """
 
+import random
 from concurrent.futures import ThreadPoolExecutor
 
 from support.base import (
@@ -35,7 +36,9 @@ def test_reserve_resize_passes_space_check(request, directory, is_control):
         return
     small_path = directory / "small.lp"
     small_path.write_text("Minimize\n x\nSubject To\n c: x >= 3\nEnd\n")
-    terms = "".join(f" + d{index}\n" for index in range(52_000))
+    # The model is stored compressed, and has to keep about 1 MB.
+    costs = random.Random(1).choices(range(1, 1 << 50), k=52_000)
+    terms = "".join(f" + {cost}e-12 d{index}\n" for index, cost in enumerate(costs))
     model = f"Minimize\n cost:\n{terms}Subject To\n c: d0 >= 1\nEnd\n".encode()
     prefix = ["strace", "-Df", "--seccomp-bpf", "-o", "/dev/null", "-e", "trace=fallocate"]
     if not is_control:

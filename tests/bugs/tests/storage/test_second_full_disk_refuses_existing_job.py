@@ -5,8 +5,6 @@ second time its log exceeds 64 KiB, so the first repetition of a submit gets `no
 --control, the disks fill only once.
 """
 
-import pytest
-
 from support.base import (
     describe_result,
     limit_free_space,
@@ -25,7 +23,6 @@ def test_second_full_disk_refuses_existing_job(request, directory, is_control):
     check_repeated_submit(request, directory, is_control, should_await_snapshot=True)
 
 
-@pytest.mark.xfail(strict=False, reason="The submit races with the snapshot")
 def test_submit_before_compaction_misses_existing_job(request, directory, is_control):
     check_repeated_submit(request, directory, is_control, should_await_snapshot=is_control)
 
