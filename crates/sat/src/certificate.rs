@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use shunter_relax::CertifiedBound;
 
 use crate::{
-    formula::{Formula, INFINITE_LIMIT},
+    formula::{Formula, INFINITE_LIMIT, RowPrices},
     literal::{Term, View},
     proof::{PackedClause, ProofLog, Rule, Step},
     solver::Solver,
@@ -28,6 +28,7 @@ const MIN_STEPS_PER_THREAD: usize = 2000;
 struct Certificate {
     /// For the audit export. The evaluation ignores it.
     claimed_bound: f64,
+    prices: Option<RowPrices>,
     cost_limit: i64,
     /// Each rule, and the number of steps until its last use.
     steps: Vec<(Rule, u32)>,
@@ -83,6 +84,7 @@ pub(crate) fn encode_certificate(
     };
     let certificate = Certificate {
         claimed_bound,
+        prices: formula.prices.clone(),
         cost_limit,
         steps: steps.iter().enumerate().filter_map(encode_step).collect(),
     };
@@ -100,12 +102,14 @@ pub fn read_claimed_bound(payload: &[u8]) -> Option<f64> {
 /// certificate of this crate. An invalid or interrupted proof gives the trivial bound.
 pub fn evaluate_certificate(
     payload: &[u8],
-    compile_formula: impl FnOnce() -> Option<Arc<Formula>>,
+    compile_formula: impl FnOnce(Option<RowPrices>) -> Option<Formula>,
     thread_count: usize,
     should_stop: &(dyn Fn() -> bool + Sync),
 ) -> Option<CertifiedBound> {
-    let certificate: Certificate = postcard::from_bytes(payload.strip_prefix(&FORMAT_TAG)?).ok()?;
-    let (formula, batch_count) = (compile_formula()?, AtomicUsize::new(0));
+    let mut certificate: Certificate =
+        postcard::from_bytes(payload.strip_prefix(&FORMAT_TAG)?).ok()?;
+    let (formula, batch_count) =
+        (Arc::new(compile_formula(certificate.prices.take())?), AtomicUsize::new(0));
     let check_batches =
         || Checker::new(&formula).check_certificate(&certificate, &batch_count, should_stop);
     let thread_count = thread_count.min(certificate.steps.len() / MIN_STEPS_PER_THREAD);

@@ -11,14 +11,17 @@ mod gossip;
 mod lists;
 mod literal;
 mod portfolio;
+mod pricing;
 mod proof;
+mod searcher_set;
 mod solver;
 mod source;
 mod strategy;
 mod suitability;
 
 pub use certificate::{evaluate_certificate, read_claimed_bound};
-pub use formula::Formula;
+pub use formula::{Formula, RowPrices};
 pub use portfolio::{Portfolio, Searcher};
+pub use proof::ProofStore;
 pub use source::SatisfySource;
 pub use strategy::StrategyKind;

@@ -97,3 +97,10 @@ pub(crate) struct Term {
     pub view: View,
     pub weight: i64,
 }
+
+impl Term {
+    /// `coefficient` is not 0.
+    pub fn from_coefficient(view: View, coefficient: i64) -> Self {
+        Self { view: if coefficient > 0 { view } else { -view }, weight: coefficient.abs() }
+    }
+}

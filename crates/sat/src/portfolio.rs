@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_task::{BoundOffer, Submission, TaskContext};
+use shunter_task::{BoundOffer, Solution, Submission, TaskContext};
 
 use crate::{
     certificate::encode_certificate,
@@ -21,7 +21,7 @@ use crate::{
 const MAX_LOGGED_CLAUSE_COUNT: usize = 50_000;
 /// A search polls its context and exchanges clauses after this much work.
 const POLL_WORK: u64 = 5_000_000;
-const NANOSECONDS_PER_WORK: usize = 2;
+pub(crate) const NANOSECONDS_PER_WORK: usize = 2;
 
 /// Each certificate is checked from its first step. Beyond this many steps, a bound that leaves a gap waits until their count has doubled.
 const MAX_CHEAP_STEP_COUNT: u64 = 20_000;
@@ -39,6 +39,8 @@ struct PortfolioState {
     pub cost_limit: i64,
     /// The highest bound that a searcher has derived.
     pub cost_bound: i64,
+    /// That of the latest solution from outside.
+    adopted_objective: f64,
     waiting_offer: Option<BoundOffer>,
     /// The number of proof steps at the latest offer.
     offered_step_count: u64,
@@ -60,15 +62,20 @@ pub struct Portfolio {
     pub(crate) formula: Arc<Formula>,
     proofs: Arc<ProofStore>,
     state: Mutex<PortfolioState>,
-    pub(crate) gossip: Mutex<Gossip>,
+    /// Only a formula that all processes have in common has it.
+    pub(crate) gossip: Option<Mutex<Gossip>>,
+    /// The first phases of the searchers, unless it is empty.
+    phases: Vec<i32>,
+    witness: Option<Assignment>,
 }
 
 impl Portfolio {
-    pub fn new(formula: Arc<Formula>, max_proof_bytes: usize) -> Self {
+    pub fn new(formula: Arc<Formula>, proofs: Arc<ProofStore>) -> Self {
         let state = PortfolioState {
             best: None,
             cost_limit: INFINITE_LIMIT,
             cost_bound: -INFINITE_LIMIT,
+            adopted_objective: f64::INFINITY,
             waiting_offer: None,
             offered_step_count: 0,
             clauses: VecDeque::new(),
@@ -76,10 +83,30 @@ impl Portfolio {
         };
         Self {
             formula,
-            proofs: ProofStore::new(max_proof_bytes),
+            proofs,
             state: state.into(),
-            gossip: Mutex::default(),
+            gossip: None,
+            phases: Vec::new(),
+            witness: None,
         }
+    }
+
+    pub(crate) fn with_gossip(self, gossip: Gossip) -> Self {
+        Self { gossip: Some(gossip.into()), ..self }
+    }
+
+    /// Makes the searchers start near the point `columns`.
+    pub fn with_phases(self, columns: &[f64]) -> Self {
+        Self { phases: self.formula.convert_from_columns(columns), ..self }
+    }
+
+    /// Makes each searcher panic if it excludes the feasible point `columns`, unless that is no assignment.
+    pub fn with_witness(self, columns: &[f64]) -> Self {
+        let witness = self.formula.convert_exactly(columns).map(|values| Assignment {
+            cost: self.formula.compute_cost(&values),
+            values: values.into(),
+        });
+        Self { witness, ..self }
     }
 
     /// Restricts the search to the points whose objective is at most `threshold`.
@@ -117,8 +144,16 @@ impl Portfolio {
         self.formula.convert_to_bound(self.state.lock().cost_limit + 1).get_value()
     }
 
+    pub(crate) fn adopt_solution(&self, Solution { objective, values }: &Solution) {
+        let previous_objective =
+            std::mem::replace(&mut self.state.lock().adopted_objective, *objective);
+        if *objective < previous_objective {
+            self.record_assignment(&self.formula.convert_from_columns(values));
+        }
+    }
+
     /// Keeps `values` as the guide of the searchers, if it is the cheapest.
-    pub(crate) fn record_assignment(&self, values: &[i32]) {
+    fn record_assignment(&self, values: &[i32]) {
         let (cost, best) = (self.formula.compute_cost(values), &mut self.state.lock().best);
         if best.as_ref().is_none_or(|best| cost < best.cost) {
             *best =
@@ -144,7 +179,9 @@ impl Portfolio {
         };
         let (mut solver, mut random) =
             (Solver::new(&self.formula, proof), Xoshiro256PlusPlus::seed_from_u64(seed));
+        self.witness.iter().for_each(|witness| solver.set_witness(witness));
         solver.set_parameters(Parameters::select_variant(variant));
+        solver.set_phases(&self.phases);
         solver.reset_order(|sequence| {
             let start = random.random_range(0..=sequence.len());
             sequence.rotate_left(start);
@@ -241,7 +278,7 @@ impl Slice<'_> {
 
     /// Returns a clause that another process has derived.
     pub fn take_hint(&self) -> Option<Vec<Literal>> {
-        self.portfolio.gossip.lock().take_hint(self.portfolio.formula.count_variables())
+        self.portfolio.gossip.as_ref()?.lock().take_hint(self.portfolio.formula.count_variables())
     }
 
     /// Continues the search of the solver until the slice ends.
@@ -295,7 +332,7 @@ impl Slice<'_> {
         self.portfolio.record_assignment(values);
         let cost_limit = &mut self.portfolio.state.lock().cost_limit;
         if cost <= *cost_limit {
-            *cost_limit = cost - 1;
+            *cost_limit = self.portfolio.formula.round_cost_down(cost - 1);
             self.solution = Some(self.portfolio.formula.convert_to_columns(values));
         }
     }
@@ -304,6 +341,7 @@ impl Slice<'_> {
     pub fn offer_bound(&mut self, terms: &[Term]) {
         let (cost_bound, cost_limit) =
             (self.solver.compute_cost_bound(terms), self.solver.get_cost_limit());
+        let cost_bound = self.portfolio.formula.round_cost_up(cost_bound);
         let mut state = self.portfolio.state.lock();
         if cost_bound <= state.cost_bound {
             return;

@@ -60,7 +60,7 @@ impl PackedClause {
 }
 
 /// What the proofs of one process share.
-pub(crate) struct ProofStore {
+pub struct ProofStore {
     step_count: AtomicU64,
     byte_count: AtomicUsize,
     max_byte_count: usize,
@@ -77,12 +77,12 @@ impl ProofStore {
         })
     }
 
-    pub fn count_steps(&self) -> u64 {
+    pub(crate) fn count_steps(&self) -> u64 {
         self.step_count.load(Relaxed)
     }
 
     /// Returns whether the steps have ever exceeded their memory. From then on, the solvers log no proofs.
-    pub fn is_full(&self) -> bool {
+    pub(crate) fn is_full(&self) -> bool {
         self.is_full.load(Relaxed)
     }
 }

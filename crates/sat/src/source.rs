@@ -1,168 +1,278 @@
-//! Runs the searchers of a portfolio as tasks, and claims threads while they have the best prospects.
+//! Runs the searchers of two portfolios as tasks, and claims threads while they have the best prospects.
+//!
+//! The *plain* portfolio has the objective of the problem, and the *priced* one its reduced costs.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand::Rng;
+use shunter_clock::Instant;
 use shunter_presolve::Presolved;
 use shunter_task::{Job, TaskContext, TaskKind, TaskSource};
 
 use crate::{
-    formula::Formula,
-    portfolio::{Portfolio, Searcher},
-    strategy::StrategyKind,
+    formula::{Formula, RowPrices},
+    gossip::Gossip,
+    portfolio::{NANOSECONDS_PER_WORK, Portfolio},
+    pricing::Pricer,
+    proof::ProofStore,
+    searcher_set::{SearcherSet, Turn},
+    strategy::StrategyKind::{self, *},
     suitability::{Progress, Suitability, classify_problem},
 };
 
 /// The work of one task.
 const SLICE_WORK: u64 = 50_000_000;
-/// This many searchers take turns even on one thread.
-const MIN_SEARCHER_COUNT: usize = 3;
 const MAX_PROOF_BYTES: u64 = 2 << 30;
 /// The proofs take at most this fraction of the spare memory.
 const PROOF_MEMORY_DIVISOR: u64 = 8;
+const TRIAL_KINDS: [StrategyKind; 7] =
+    [CoreGuided, Descent, Ejection, CoreGuided, Descent, CoreGuided, Descent];
+/// A descent gains one term for each pass over a large formula.
+const PREFERRED_KINDS: [StrategyKind; 7] =
+    [CoreGuided, Ejection, CoreGuided, Ejection, Descent, CoreGuided, Ejection];
+const PRICED_KINDS: [StrategyKind; 3] = [CoreGuided, CoreGuided, Descent];
+const PLAIN: usize = 0;
+const PRICED: usize = 1;
 
-enum Slot {
-    Unused,
-    Paused(Box<Searcher>),
-    Running,
-    Retired,
+#[derive(Default)]
+struct Account {
+    searchers: Option<SearcherSet>,
+    work: u64,
+    share: f64,
+    /// The sum of each task's work over the share at that time. The account with the lower one runs next.
+    virtual_time: f64,
 }
 
-struct Searchers {
-    slots: Vec<Slot>,
-    work: u64,
-    mean_lbd: f64,
-    /// The objective of the latest incumbent that the portfolio has adopted.
-    adopted_objective: f64,
+enum PricerSlot {
+    Unused,
+    Paused(Box<Pricer>),
+    /// It is running or has finished.
+    Absent,
+}
+
+struct SourceState {
+    /// Indexed by [`PLAIN`] and [`PRICED`].
+    accounts: [Account; 2],
+    pricer: PricerSlot,
+    /// The work of the priced account from which the pricer continues.
+    pricer_due_work: u64,
+    /// The bound with which the priced portfolio has started.
+    priced_start_bound: Option<f64>,
     useful_thread_count: usize,
+}
+
+enum Task {
+    Search(usize, Turn),
+    Price(Option<Box<Pricer>>),
+}
+
+impl SourceState {
+    fn get_best_bound(&self) -> f64 {
+        let sets = self.accounts.iter().flat_map(|account| &account.searchers);
+        sets.map(|set| set.portfolio.get_bound()).fold(f64::NEG_INFINITY, f64::max)
+    }
+
+    fn start_task(&mut self, index: usize) -> Option<Task> {
+        let account = &mut self.accounts[index];
+        if index == PRICED && (account.searchers.is_none() || account.work >= self.pricer_due_work)
+        {
+            match std::mem::replace(&mut self.pricer, PricerSlot::Absent) {
+                PricerSlot::Unused => return Some(Task::Price(None)),
+                PricerSlot::Paused(pricer) => return Some(Task::Price(Some(pricer))),
+                PricerSlot::Absent => {}
+            }
+        }
+        Some(Task::Search(index, account.searchers.as_mut()?.start_turn()?))
+    }
+
+    /// A task is charged one slice at its start, so that concurrent threads divide by the shares too.
+    fn charge_work(&mut self, index: usize, work: f64) {
+        let account = &mut self.accounts[index];
+        account.virtual_time += work / account.share.max(1e-3);
+    }
+
+    fn record_work(&mut self, index: usize, work: u64) {
+        self.accounts[index].work += work;
+        self.charge_work(index, work as f64 - SLICE_WORK as f64);
+    }
 }
 
 /// The source of [`TaskKind::Satisfy`].
 pub struct SatisfySource {
     job: Arc<Job>,
+    presolved: Arc<Presolved>,
+    witness: Option<Arc<[f64]>>,
     suitability: Suitability,
-    portfolio: Portfolio,
-    searchers: Mutex<Searchers>,
+    proofs: Arc<ProofStore>,
+    state: Mutex<SourceState>,
 }
 
 impl SatisfySource {
-    /// Returns `None` for a problem that does not suit a conflict-driven search.
-    pub fn new(presolved: &Presolved, job: Arc<Job>) -> Option<Self> {
-        let suitability = classify_problem(presolved)?;
-        let formula =
-            Arc::new(Formula::compile(&presolved.problem, &presolved.is_implied_integer)?);
+    /// Returns `None` for a problem that does not suit a conflict-driven search. A task panics if it learns
+    /// a clause that excludes the feasible point `witness`.
+    pub fn new(
+        presolved: Arc<Presolved>,
+        job: Arc<Job>,
+        witness: Option<Arc<[f64]>>,
+    ) -> Option<Self> {
+        let suitability = classify_problem(&presolved)?;
         let proof_bytes = MAX_PROOF_BYTES.min(job.get_spare_memory_bytes() / PROOF_MEMORY_DIVISOR);
-        let slots = (0..job.thread_count.max(MIN_SEARCHER_COUNT)).map(|_| Slot::Unused).collect();
-        let searchers = Searchers {
-            slots,
-            work: 0,
-            mean_lbd: 0.0,
-            adopted_objective: f64::INFINITY,
+        let state = SourceState {
+            accounts: Default::default(),
+            pricer: PricerSlot::Absent,
+            pricer_due_work: 0,
+            priced_start_bound: None,
             useful_thread_count: 0,
         };
-        let source = Self {
-            job,
-            suitability,
-            portfolio: Portfolio::new(formula, proof_bytes as usize),
-            searchers: searchers.into(),
-        };
-        source.claim_threads(&mut source.searchers.lock());
+        let proofs = ProofStore::new(proof_bytes as usize);
+        let source = Self { job, presolved, witness, suitability, proofs, state: state.into() };
+        let portfolio = source.create_portfolio(None)?.with_gossip(Gossip::default());
+        let mut state = source.state.lock();
+        let is_trial = suitability == Suitability::Trial;
+        if is_trial
+            && portfolio.formula.can_prove_bounds()
+            && !portfolio.formula.list_objective_terms().is_empty()
+        {
+            state.pricer = PricerSlot::Unused;
+        }
+        let kinds = if is_trial { &TRIAL_KINDS } else { &PREFERRED_KINDS };
+        state.accounts[PLAIN].searchers =
+            Some(SearcherSet::new(portfolio, kinds, source.job.thread_count));
+        source.claim_threads(&mut state);
+        drop(state);
         Some(source)
     }
 
-    fn claim_threads(&self, searchers: &mut Searchers) {
-        if self.portfolio.is_exhausted() {
-            searchers.slots.fill_with(|| Slot::Retired);
+    fn create_portfolio(&self, prices: Option<RowPrices>) -> Option<Portfolio> {
+        let formula =
+            Formula::compile(&self.presolved.problem, &self.presolved.is_implied_integer, prices)?;
+        let portfolio = Portfolio::new(formula.into(), self.proofs.clone());
+        Some(match &self.witness {
+            Some(witness) => portfolio.with_witness(witness),
+            None => portfolio,
+        })
+    }
+
+    fn claim_threads(&self, state: &mut SourceState) {
+        let mut sets =
+            Vec::from_iter(state.accounts.iter_mut().flat_map(|account| &mut account.searchers));
+        let threshold = sets[PLAIN].portfolio.get_threshold();
+        if sets.iter().any(|set| set.portfolio.is_exhausted()) {
+            sets.iter_mut().for_each(|set| set.retire_searchers());
+            state.pricer = PricerSlot::Absent;
         }
-        let progress = Progress {
-            suitability: self.suitability,
-            work: searchers.work,
-            mean_lbd: searchers.mean_lbd,
-            own_bound: self.portfolio.get_bound(),
-            job_bound: self.job.get_bound().max(self.job.get_assignment().job_bound),
-            relaxation_bound: self.job.get_relaxation().map(|relaxation| relaxation.bound),
-            threshold: self.portfolio.get_threshold(),
-        };
-        let live_count =
-            searchers.slots.iter().filter(|slot| !matches!(slot, Slot::Retired)).count();
-        let share = if live_count > 0 { progress.compute_share() } else { 0.0 };
-        searchers.useful_thread_count =
+        let job_bound = self.job.get_bound().max(self.job.get_assignment().job_bound);
+        let job_bound = job_bound.max(state.get_best_bound());
+        let mut live_count = 0;
+        for (index, account) in state.accounts.iter_mut().enumerate() {
+            let set = account.searchers.as_ref();
+            let progress = Progress {
+                suitability: self.suitability,
+                work: account.work,
+                mean_lbd: set.map_or(0.0, |set| set.mean_lbd),
+                start_bound: state.priced_start_bound.filter(|_| index == PRICED),
+                own_bound: set.map_or(f64::NEG_INFINITY, |set| set.portfolio.get_bound()),
+                job_bound,
+                relaxation_bound: self.job.get_relaxation().map(|relaxation| relaxation.bound),
+                threshold,
+            };
+            let has_pricer = index == PRICED && !matches!(state.pricer, PricerSlot::Absent);
+            let task_count = set.map_or(usize::from(has_pricer), SearcherSet::count_live_searchers);
+            account.share = if task_count > 0 { progress.compute_share() } else { 0.0 };
+            live_count += task_count;
+        }
+        let [plain, priced] = state.accounts.each_ref().map(|account| account.share);
+        let share = plain.max(priced) + 0.25 * plain.min(priced);
+        state.useful_thread_count =
             live_count.min(1 + (2.0 * share * self.job.thread_count as f64) as usize);
         self.job.set_minimum_share(TaskKind::Satisfy, TaskKind::Satisfy, share as f32);
     }
 
-    /// Takes one of the first searchers, so that fewer threads run fewer of them. The first three share their work as 6:4:2.
-    fn take_slot(&self) -> Option<(usize, Slot)> {
-        let slots = &mut self.searchers.lock().slots;
-        let running_count = slots.iter().filter(|slot| matches!(slot, Slot::Running)).count();
-        let live_slots = slots.iter().enumerate().filter(|entry| !matches!(entry.1, Slot::Retired));
-        let rank_slot = |(index, slot): (usize, &Slot)| match slot {
-            Slot::Unused => Some((0, index)),
-            Slot::Paused(searcher) => {
-                Some((searcher.solver.work * (2 + index.min(2).pow(2) as u64), index))
-            }
-            _ => None,
-        };
-        let (_, index) = live_slots
-            .take(MIN_SEARCHER_COUNT.max(running_count + 1))
-            .filter_map(rank_slot)
-            .min()?;
-        Some((index, std::mem::replace(&mut slots[index], Slot::Running)))
+    fn start_task(&self) -> Option<Task> {
+        let state = &mut *self.state.lock();
+        let first =
+            usize::from(state.accounts[PRICED].virtual_time < state.accounts[PLAIN].virtual_time);
+        let (index, task) = [first, 1 - first]
+            .into_iter()
+            .find_map(|index| Some((index, state.start_task(index)?)))?;
+        // An account without a task earns no credit.
+        state.accounts[first].virtual_time = state.accounts[index].virtual_time;
+        state.charge_work(index, SLICE_WORK as f64);
+        Some(task)
     }
 
-    fn adopt_incumbent(&self) {
-        let Some(incumbent) = self.job.get_incumbent() else { return };
-        let adopted_objective =
-            std::mem::replace(&mut self.searchers.lock().adopted_objective, incumbent.objective);
-        if incumbent.objective < adopted_objective {
-            self.portfolio
-                .record_assignment(&self.portfolio.formula.convert_from_columns(&incumbent.values));
+    fn run_turn(&self, context: &mut dyn TaskContext, account_index: usize, mut turn: Turn) {
+        let Turn { portfolio, index, kind, searcher } = &mut turn;
+        portfolio.lower_threshold(context.get_improvement_threshold());
+        self.job.get_incumbent().inspect(|incumbent| portfolio.adopt_solution(incumbent));
+        if let Some(gossip) = &portfolio.gossip {
+            gossip.lock().exchange_batches(&self.job, portfolio, context.get_random());
         }
+        let searcher = searcher.get_or_insert_with(|| {
+            let variant = *index + self.job.get_assignment().process_index;
+            portfolio.create_searcher(*kind, variant, context.get_random().random()).into()
+        });
+        let start_work = searcher.solver.work;
+        searcher.run_slice(portfolio, context, SLICE_WORK);
+        let (work, conflict_count) =
+            (searcher.solver.work - start_work, searcher.count_conflicts());
+        tracing::trace!(
+            account_index,
+            index,
+            conflict_count,
+            bound = portfolio.get_bound(),
+            "conflict-driven search"
+        );
+        let state = &mut *self.state.lock();
+        state.record_work(account_index, work);
+        if let Some(searchers) = &mut state.accounts[account_index].searchers {
+            searchers.finish_turn(turn);
+        }
+        self.claim_threads(state);
+    }
+
+    /// A relaxation replaces the priced portfolio if it proves more than all cores so far.
+    fn run_pricer(&self, context: &mut dyn TaskContext, pricer: Option<Box<Pricer>>) {
+        let started_at = Instant::now();
+        let mut pricer = pricer.unwrap_or_else(|| Pricer::new(&self.presolved).into());
+        let replacement = pricer
+            .advance_stage(&self.presolved, &|| context.should_stop())
+            .filter(|relaxation| relaxation.bound > self.state.lock().get_best_bound() + 1e-6)
+            .and_then(|relaxation| {
+                let portfolio = self.create_portfolio(Some(relaxation.prices))?;
+                tracing::debug!(
+                    relaxation.bound,
+                    "priced the objective of the conflict-driven search"
+                );
+                Some((portfolio.with_phases(&relaxation.values), relaxation.bound))
+            });
+        let work = (started_at.elapsed().as_nanos() / NANOSECONDS_PER_WORK as u128) as u64;
+        let state = &mut *self.state.lock();
+        state.record_work(PRICED, work);
+        state.pricer_due_work = state.accounts[PRICED].work + work.max(4 * SLICE_WORK);
+        if let Some((portfolio, bound)) = replacement {
+            state.accounts[PRICED].searchers =
+                Some(SearcherSet::new(portfolio, &PRICED_KINDS, self.job.thread_count));
+            state.priced_start_bound = Some(bound);
+        }
+        if !pricer.is_finished {
+            state.pricer = PricerSlot::Paused(pricer);
+        }
+        self.claim_threads(state);
     }
 }
 
 impl TaskSource for SatisfySource {
     fn get_demand(&self) -> usize {
-        self.searchers.lock().useful_thread_count
+        self.state.lock().useful_thread_count
     }
 
     fn run_task(&self, context: &mut dyn TaskContext) {
-        let Some((index, slot)) = self.take_slot() else { return };
-        self.portfolio.lower_threshold(context.get_improvement_threshold());
-        self.adopt_incumbent();
-        self.portfolio.gossip.lock().exchange_batches(
-            &self.job,
-            &self.portfolio,
-            context.get_random(),
-        );
-        let mut searcher = match slot {
-            Slot::Paused(searcher) => searcher,
-            _ => {
-                let kind = StrategyKind::select_kind(index);
-                self.portfolio
-                    .create_searcher(
-                        kind,
-                        index + self.job.get_assignment().process_index,
-                        context.get_random().random(),
-                    )
-                    .into()
-            }
-        };
-        let start_work = searcher.solver.work;
-        searcher.run_slice(&self.portfolio, context, SLICE_WORK);
-        tracing::trace!(
-            index,
-            conflict_count = searcher.count_conflicts(),
-            "conflict-driven search"
-        );
-        let mut searchers = self.searchers.lock();
-        searchers.work += searcher.solver.work - start_work;
-        if index == 0 {
-            searchers.mean_lbd = searcher.solver.search.restarts.mean_lbds[1];
+        match self.start_task() {
+            Some(Task::Search(account_index, turn)) => self.run_turn(context, account_index, turn),
+            Some(Task::Price(pricer)) => self.run_pricer(context, pricer),
+            None => self.claim_threads(&mut self.state.lock()),
         }
-        searchers.slots[index] =
-            if searcher.is_stalled() { Slot::Retired } else { Slot::Paused(searcher) };
-        self.claim_threads(&mut searchers);
     }
 }

@@ -13,8 +13,11 @@ const LEADING_SHARES: [f64; 2] = [0.5, 0.75];
 /// The initial share, and the work after which it has fallen to a quarter.
 const TRIAL_SHARE: f64 = 0.25;
 const TRIAL_WORK: f64 = 1.5e9;
-/// No search with a much higher mean literal block distance has finished.
-const MAX_PROMISING_LBD: f64 = 60.0;
+/// The share of a priced formula that leads only by its relaxation, until it has gained this fraction of the gap.
+const STALLED_SHARE: f64 = 0.1;
+const MIN_PRICED_GAIN: f64 = 0.1;
+/// No trial with a much higher mean literal block distance than the first has finished. The second is for a preferred search.
+const MAX_PROMISING_LBDS: [f64; 2] = [60.0, 200.0];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Suitability {
@@ -58,10 +61,12 @@ fn is_logical_row(problem: &Problem, row: usize) -> bool {
 #[derive(Clone, Copy)]
 pub(crate) struct Progress {
     pub suitability: Suitability,
-    /// The total of the searchers of this process.
+    /// The total of the searchers of this formula in this process.
     pub work: u64,
     /// That of the first searcher.
     pub mean_lbd: f64,
+    /// The bound that a priced formula has without a search.
+    pub start_bound: Option<f64>,
     pub own_bound: f64,
     pub job_bound: f64,
     pub relaxation_bound: Option<f64>,
@@ -83,8 +88,12 @@ impl Progress {
         let is_far_ahead =
             self.relaxation_bound.is_some_and(|bound| self.own_bound > bound + 0.2 * gap + 1.0);
         let leading_share = LEADING_SHARES[usize::from(is_preferred || is_far_ahead)];
+        let is_stalled =
+            self.start_bound.is_some_and(|bound| self.own_bound < bound + MIN_PRICED_GAIN * gap);
+        let leading_share = if is_stalled { STALLED_SHARE } else { leading_share };
+        let max_lbd = MAX_PROMISING_LBDS[usize::from(is_preferred)];
         trial_share.max(leading_share * gap_ratio.powi(4))
-            * (MAX_PROMISING_LBD / self.mean_lbd).min(1.0).powi(2)
+            * (max_lbd / self.mean_lbd).min(1.0).powi(2)
     }
 }
 
@@ -98,6 +107,7 @@ mod tests {
             suitability: Suitability::Trial,
             work: 20_000_000_000,
             mean_lbd: 30.0,
+            start_bound: None,
             own_bound: 90.0,
             job_bound: 90.0,
             relaxation_bound: Some(89.5),
@@ -108,6 +118,7 @@ mod tests {
         for own_bound in [50.0, f64::NEG_INFINITY] {
             assert!(Progress { own_bound, ..leading }.compute_share() < 0.01);
         }
+        assert_eq!(Progress { start_bound: Some(89.5), ..leading }.compute_share(), STALLED_SHARE);
         assert!(Progress { mean_lbd: 600.0, ..leading }.compute_share() < 0.01);
     }
 }

@@ -14,10 +14,9 @@ impl Prepared {
         thread_count: usize,
         should_stop: &(dyn Fn() -> bool + Sync),
     ) -> CertifiedBound {
-        let compile_formula = || {
+        let compile_formula = |prices| {
             let presolved = self.get_presolved()?;
-            shunter_sat::Formula::compile(&presolved.problem, &presolved.is_implied_integer)
-                .map(Into::into)
+            shunter_sat::Formula::compile(&presolved.problem, &presolved.is_implied_integer, prices)
         };
         shunter_decompose::evaluate_certificate(payload, self.get_problem())
             .or_else(|| Some(self.decode_root_certificate(payload)?.evaluate_bound()))

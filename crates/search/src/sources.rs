@@ -50,7 +50,12 @@ fn create_source(
         TaskKind::Satisfy if !shared.settings.uses_conflict_search => None,
 
         TaskKind::Satisfy => {
-            Some(Arc::new(shunter_sat::SatisfySource::new(presolved, job.clone())?))
+            let witness = shared.get_witness().map(crate::Witness::get_values);
+            Some(Arc::new(shunter_sat::SatisfySource::new(
+                presolved.clone(),
+                job.clone(),
+                witness,
+            )?))
         }
 
         TaskKind::PassMessages => {

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use super::{Columns, Formula, INFINITE_LIMIT, ObjectiveScale, RowTerm, Selection};
+use super::{Columns, Definition, Formula, INFINITE_LIMIT, ObjectiveScale, RowTerm};
 use crate::{
     lists::Lists,
     literal::{Literal, Term, View},
@@ -21,12 +21,18 @@ pub(super) struct Builder {
     pub clauses: Lists<Literal>,
     pub rows: Lists<Term>,
     pub row_limits: Vec<i64>,
-    pub selections: Vec<Selection>,
+    pub definitions: Vec<Definition>,
 }
 
 impl Builder {
     pub fn new(upper_bounds: Vec<i32>) -> Self {
         Self { upper_bounds, ..Self::default() }
+    }
+
+    pub fn add_variable(&mut self, width: i32, definition: Definition) -> View {
+        self.definitions.push(definition);
+        self.upper_bounds.push(width);
+        View::from_variable(self.upper_bounds.len() - 1)
     }
 
     pub fn get_width(&self, view: View) -> i32 {
@@ -130,11 +136,12 @@ impl Builder {
             row_limits: [INFINITE_LIMIT].into_iter().chain(self.row_limits).collect(),
             upper_bounds: self.upper_bounds,
             clauses: self.clauses,
-            selections: self.selections,
+            definitions: self.definitions,
             cliques,
             rows,
             columns,
             objective_scale,
+            prices: None,
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::literal::{MAX_BOUND, Term, View};
 const TRUNCATED_WIDTH: f64 = (1 << 22) as f64;
 const MAX_OFFSET: f64 = 1e15;
 /// No scaled sum has a larger magnitude.
-const MAX_ACTIVITY: f64 = (1u64 << 58) as f64;
+pub(super) const MAX_ACTIVITY: f64 = (1u64 << 58) as f64;
 /// A limit of this magnitude is redundant or infeasible.
 pub(crate) const INFINITE_LIMIT: i64 = 1 << 61;
 
@@ -35,12 +35,34 @@ impl Columns {
     pub fn new(problem: &Problem, is_implied_integer: &[bool]) -> Option<Self> {
         let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
         let is_wide = |lower: f64, upper: f64| upper - lower > f64::from(MAX_BOUND);
-        if lower.iter().zip(&upper).any(|(&lower, &upper)| is_wide(lower, upper)) {
+        let has_wide_column = |lower: &[f64], upper: &[f64]| {
+            lower.iter().zip(upper).any(|(&lower, &upper)| is_wide(lower, upper))
+        };
+        if has_wide_column(&lower, &upper) {
             ImpliedBounds { lower, upper, .. } = ImpliedBounds::compute(problem, f64::INFINITY);
         }
         let lowest_objective = bound_objective(problem, &lower, &upper);
         let mut columns =
             Self { offsets: Vec::new(), widths: Vec::new(), objective_limit: f64::INFINITY };
+        let wide_costs = (0..lower.len()).filter(|&column| {
+            is_wide(lower[column], upper[column]) && problem.objective[column] != 0.0
+        });
+        let lowest_cost =
+            wide_costs.map(|column| problem.objective[column].abs()).fold(f64::INFINITY, f64::min);
+        // A limit on the objective also bounds the columns without a cost that rows tie to those with one.
+        let assumed_limit = lowest_objective + 0.5 * TRUNCATED_WIDTH * lowest_cost;
+        if assumed_limit.is_finite() {
+            let implied = ImpliedBounds::compute(problem, assumed_limit);
+            if implied
+                .lower
+                .iter()
+                .zip(&implied.upper)
+                .all(|(lower, upper)| lower.ceil() <= upper.floor())
+            {
+                (lower, upper, columns.objective_limit) =
+                    (implied.lower, implied.upper, assumed_limit);
+            }
+        }
         for column in 0..problem.column_count() {
             let (lower, upper, cost) =
                 (lower[column].ceil(), upper[column].floor(), problem.objective[column]);
@@ -69,20 +91,21 @@ impl Columns {
         Some(columns)
     }
 
-    /// Scales decimal coefficients exactly if they are short, and otherwise rounds them.
+    /// Scales decimal coefficients exactly if the sum then stays within `max_activity`, and otherwise rounds them.
     pub fn scale_sum(
         &self,
         entries: impl Iterator<Item = (usize, f64)> + Clone,
+        max_activity: f64,
     ) -> Option<ScaledSum> {
         let get_extent =
             |column: usize| (self.offsets[column].abs() + f64::from(self.widths[column])).max(1.0);
         let magnitude: f64 =
             entries.clone().map(|(column, value)| value.abs() * get_extent(column)).sum();
         let exact_scale = find_integral_scale(entries.clone().map(|entry| entry.1))
-            .filter(|(denominator, divisor)| magnitude * denominator / divisor <= MAX_ACTIVITY)
+            .filter(|(denominator, divisor)| magnitude * denominator / divisor <= max_activity)
             .or((magnitude == 0.0).then_some((1.0, 1.0)));
         let (multiplier, divisor) = exact_scale.unwrap_or_else(|| {
-            (2f64.powi((MAX_ACTIVITY / magnitude).log2().min(2000.0) as i32), 2.0)
+            (2f64.powi((max_activity / magnitude).log2().floor().min(2000.0) as i32), 2.0)
         });
         let mut sum =
             ScaledSum { terms: Vec::new(), factor: multiplier / divisor, constant: 0, error: 0.0 };
@@ -96,11 +119,7 @@ impl Columns {
                 sum.error += (1.0 + f64::EPSILON * weight.abs() as f64) * get_extent(column);
             }
             if weight != 0 && self.widths[column] > 0 {
-                let view = View::from_variable(column);
-                sum.terms.push(Term {
-                    view: if weight > 0 { view } else { -view },
-                    weight: weight.abs(),
-                });
+                sum.terms.push(Term::from_coefficient(View::from_variable(column), weight));
             }
         }
         Some(sum)
@@ -146,6 +165,17 @@ impl Formula {
             .collect()
     }
 
+    /// Returns `None` unless the formula has to admit the feasible point `columns`.
+    pub(crate) fn convert_exactly(&self, columns: &[f64]) -> Option<Vec<i32>> {
+        let values = self.convert_from_columns(columns);
+        let is_exact = self
+            .convert_to_columns(&values)
+            .iter()
+            .zip(columns)
+            .all(|(value, column)| (value - column).abs() <= 1e-9);
+        is_exact.then_some(values)
+    }
+
     /// Returns the nearest assignment, which can violate rows.
     pub(crate) fn convert_from_columns(&self, values: &[f64]) -> Vec<i32> {
         let Columns { offsets, widths, .. } = &self.columns;
@@ -153,9 +183,10 @@ impl Formula {
             ((values[column] - offsets[column]).round() as i32).clamp(0, widths[column])
         };
         let mut assignment = Vec::from_iter((0..offsets.len()).map(convert_value));
-        self.selections
-            .iter()
-            .for_each(|selection| assignment.push(selection.evaluate(&assignment)));
+        for (definition, &upper) in self.definitions.iter().zip(&self.upper_bounds[offsets.len()..])
+        {
+            assignment.push(definition.evaluate(&assignment).clamp(0, upper.into()) as i32);
+        }
         assignment
     }
 }

@@ -3,12 +3,19 @@
 mod builder;
 mod columns;
 mod objective;
+mod prices;
 mod selections;
 
 use shunter_model::Problem;
 
 pub(crate) use self::columns::INFINITE_LIMIT;
-use self::{builder::Builder, columns::Columns, objective::ObjectiveScale, selections::Selection};
+pub use self::prices::RowPrices;
+use self::{
+    builder::Builder,
+    columns::{Columns, MAX_ACTIVITY},
+    objective::ObjectiveScale,
+    prices::MAX_PRICED_ACTIVITY,
+};
 use crate::{
     lists::Lists,
     literal::{Literal, Term, View},
@@ -23,6 +30,34 @@ pub(crate) struct RowTerm {
     pub view: View,
     pub width: i32,
     pub weight: i64,
+}
+
+/// A variable that is a function of earlier ones.
+enum Definition {
+    /// The value of the member that holds, or else `default_value`.
+    Selection { members: Vec<(i32, View)>, default_value: i32 },
+    /// `limit` minus the sum of `terms`.
+    Slack { terms: Vec<Term>, limit: i64 },
+}
+
+impl Definition {
+    fn evaluate(&self, values: &[i32]) -> i64 {
+        match self {
+            Self::Selection { members, default_value } => {
+                let member = members
+                    .iter()
+                    .find(|member| member.1.to_binary_literal().is_satisfied_by(values));
+                member.map_or(*default_value, |member| member.0).into()
+            }
+            Self::Slack { terms, limit } => {
+                limit
+                    - terms
+                        .iter()
+                        .map(|term| term.weight * i64::from(term.view.evaluate(values)))
+                        .sum::<i64>()
+            }
+        }
+    }
 }
 
 /// The first variables are the columns of the problem, shifted to the lower bound 0. The others are functions of
@@ -42,26 +77,38 @@ pub struct Formula {
     pub(crate) rows_by_view: Lists<(u32, i64)>,
     columns: Columns,
     /// The definitions of the further variables.
-    selections: Vec<Selection>,
+    definitions: Vec<Definition>,
+    /// What the objective was compiled with.
+    pub(crate) prices: Option<RowPrices>,
     objective_scale: ObjectiveScale,
 }
 
 impl Formula {
     /// The result depends only on the arguments, so that another process can check a proof against it.
-    pub fn compile(problem: &Problem, is_implied_integer: &[bool]) -> Option<Self> {
+    pub fn compile(
+        problem: &Problem,
+        is_implied_integer: &[bool],
+        prices: Option<RowPrices>,
+    ) -> Option<Self> {
         let columns = Columns::new(problem, is_implied_integer)?;
         let mut builder = Builder::new(columns.widths.clone());
         for row in 0..problem.row_count() {
-            let sum = columns.scale_sum(problem.get_row(row).iter())?;
+            let sum = columns.scale_sum(problem.get_row(row).iter(), MAX_ACTIVITY)?;
             let (lower, upper) = (problem.row_lower[row], problem.row_upper[row]);
             builder.add_range(&sum.terms, sum.negate().scale_limit(-lower), sum.scale_limit(upper));
         }
-        builder.substitute_selections();
         let costs = problem.objective.iter().copied().enumerate().filter(|entry| entry.1 != 0.0);
-        let mut sum = columns.scale_sum(costs)?;
+        let mut sum = columns
+            .scale_sum(costs, if prices.is_some() { MAX_PRICED_ACTIVITY } else { MAX_ACTIVITY })?;
+        let step = match &prices {
+            Some(prices) => builder.price_objective((problem, &columns), prices, &mut sum)?,
+            None => 1,
+        };
+        builder.substitute_selections();
         let (terms, constant) = builder.group_objective(std::mem::take(&mut sum.terms));
-        let scale = ObjectiveScale::new(problem, &columns, sum, constant);
-        Some(builder.build_formula(&terms, columns, scale))
+        sum.constant += constant;
+        let scale = ObjectiveScale::new(problem, sum, step, columns.objective_limit);
+        Some(Self { prices, ..builder.build_formula(&terms, columns, scale) })
     }
 
     pub(crate) fn count_variables(&self) -> usize {

@@ -6,20 +6,21 @@ use shunter_model::Problem;
 use shunter_propagate::get_representation_error;
 use shunter_relax::CertifiedBound;
 
-use super::{Builder, Columns, Formula, INFINITE_LIMIT, Selection, columns::ScaledSum};
+use super::{Builder, Definition, Formula, INFINITE_LIMIT, columns::ScaledSum};
 use crate::literal::{Term, View};
 
 pub(super) struct ObjectiveScale {
     sum: ScaledSum,
     offset: f64,
     limit: f64,
+    /// The terms of `sum` and its constant add up to a multiple of this.
+    step: i64,
 }
 
 impl ObjectiveScale {
-    /// The terms of `sum` equal the cost plus `constant`.
-    pub fn new(problem: &Problem, columns: &Columns, mut sum: ScaledSum, constant: i64) -> Self {
-        sum.constant += constant;
-        Self { sum, offset: problem.objective_offset, limit: columns.objective_limit }
+    /// `sum` has the cost as its terms. The formula has an optimal point, unless the optimum is at least `limit`.
+    pub fn new(problem: &Problem, sum: ScaledSum, step: i64, limit: f64) -> Self {
+        Self { sum, offset: problem.objective_offset, limit, step }
     }
 }
 
@@ -34,14 +35,29 @@ impl Formula {
         let ObjectiveScale { sum, offset, .. } = &self.objective_scale;
         let error = 2.0 * f64::EPSILON * (threshold.abs() + offset.abs());
         let limit = sum.scale_limit(threshold - offset + error);
-        if limit > INFINITE_LIMIT / 2 { INFINITE_LIMIT } else { limit.max(-INFINITE_LIMIT) }
+        if limit > INFINITE_LIMIT / 2 {
+            INFINITE_LIMIT
+        } else {
+            self.round_cost_down(limit).max(-INFINITE_LIMIT)
+        }
+    }
+
+    /// Returns the highest cost up to `cost` that an assignment can have.
+    pub(crate) fn round_cost_down(&self, cost: i64) -> i64 {
+        let ObjectiveScale { sum, step, .. } = &self.objective_scale;
+        cost - (cost + sum.constant).rem_euclid(*step)
+    }
+
+    /// Returns the lowest cost from `cost` on that an assignment can have.
+    pub(crate) fn round_cost_up(&self, cost: i64) -> i64 {
+        self.round_cost_down(cost - 1) + self.objective_scale.step
     }
 
     /// Returns the bound on the objective, given that no assignment costs less than `cost`.
     pub(crate) fn convert_to_bound(&self, cost: i64) -> CertifiedBound {
-        let ObjectiveScale { sum, offset, limit } = &self.objective_scale;
-        let value = (cost + sum.constant) as f64 / sum.factor;
-        let is_exact = sum.factor == 1.0
+        let ObjectiveScale { sum, offset, limit, step } = &self.objective_scale;
+        let value = (self.round_cost_up(cost) + sum.constant) as f64 / sum.factor;
+        let is_exact = sum.factor == *step as f64
             && [value, *offset, value + offset]
                 .into_iter()
                 .all(|value| get_representation_error(value) == 0.0);
@@ -133,7 +149,8 @@ impl Builder {
             let mut views =
                 Vec::from_iter(level.iter().map(|member| member.1).chain(previous_indicator));
             let members = views.iter().map(|&view| (1, view)).collect();
-            let indicator = self.add_variable(1, Selection { members, default_value: 0 });
+            let indicator =
+                self.add_variable(1, Definition::Selection { members, default_value: 0 });
             previous_indicator = Some(indicator);
             views.iter().for_each(|&view| self.add_clause(&[-view, indicator]));
             views.push(-indicator);

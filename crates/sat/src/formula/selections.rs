@@ -6,7 +6,7 @@
 use num_integer::gcd;
 use rustc_hash::FxHashMap;
 
-use super::Builder;
+use super::{Builder, Definition};
 use crate::{
     lists::Lists,
     literal::{Literal, MAX_BOUND, Term, View},
@@ -16,27 +16,7 @@ const MIN_DISTINCT_WEIGHT_COUNT: usize = 3;
 /// Each member costs up to four clauses.
 const MAX_TOTAL_MEMBER_COUNT: usize = 300_000;
 
-/// A variable that has the value of the member that holds, or else `default_value`.
-pub(super) struct Selection {
-    pub members: Vec<(i32, View)>,
-    pub default_value: i32,
-}
-
-impl Selection {
-    pub fn evaluate(&self, values: &[i32]) -> i32 {
-        let member =
-            self.members.iter().find(|member| member.1.to_binary_literal().is_satisfied_by(values));
-        member.map_or(self.default_value, |member| member.0)
-    }
-}
-
 impl Builder {
-    pub(super) fn add_variable(&mut self, width: i32, selection: Selection) -> View {
-        self.selections.push(selection);
-        self.upper_bounds.push(width);
-        View::from_variable(self.upper_bounds.len() - 1)
-    }
-
     pub(super) fn substitute_selections(&mut self) {
         let is_large = |entry: &(usize, View)| {
             self.cliques.get_range(entry.0).len() >= MIN_DISTINCT_WEIGHT_COUNT
@@ -89,10 +69,7 @@ impl Builder {
                 });
                 let Some((view, offset)) = *variable else { continue };
                 group.iter().for_each(|entry| terms[entry.2].weight = 0);
-                terms.push(Term {
-                    view: if factor > 0 { view } else { -view },
-                    weight: factor.abs(),
-                });
+                terms.push(Term::from_coefficient(view, factor));
                 self.row_limits[row] -= constant + factor * offset;
             }
             self.rows.push_list(terms.into_iter().filter(|term| term.weight > 0));
@@ -120,8 +97,10 @@ impl Builder {
         let members =
             Vec::from_iter(members.iter().map(|&(weight, view)| ((weight - offset) as i32, view)));
         let default_value = if is_partition { 0 } else { -offset as i32 };
-        let view =
-            self.add_variable(width as i32, Selection { members: members.clone(), default_value });
+        let view = self.add_variable(
+            width as i32,
+            Definition::Selection { members: members.clone(), default_value },
+        );
         let list_exclusion = |lowest: i32, highest: i32| {
             let below = (lowest > 0).then_some(Literal::at_most(view, lowest - 1));
             below

@@ -8,8 +8,6 @@ use super::{
 };
 use crate::{formula::Formula, literal::Literal};
 
-/// A wider variable is usually a function of narrower ones, and decisions on it enumerate its values.
-const MAX_BUMPED_WIDTH: i32 = 20_000;
 const MAX_MINIMIZATION_DEPTH: u32 = 100;
 /// Minimization explains no longer row, since that takes a pass over it.
 const MAX_MINIMIZATION_ROW_LENGTH: usize = 100;
@@ -180,8 +178,7 @@ impl Solver {
                 &mut self.analysis.view_stamps[view.get_index()],
                 self.analysis.stamp,
             ) != self.analysis.stamp
-                && -self.trail.get_root_lower(-view) - self.trail.get_root_lower(view)
-                    <= MAX_BUMPED_WIDTH
+                && self.trail.get_root_width(view) <= self.search.max_bumped_width
             {
                 self.order.bump_variable(view.get_variable());
             }

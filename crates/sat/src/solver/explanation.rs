@@ -55,6 +55,7 @@ impl Solver {
     ) {
         match reason {
             Reason::Decision => {}
+            Reason::Cycle => output.extend(&self.cycles.literals),
             Reason::Implication(view) => output.push(view.to_binary_literal()),
             Reason::Clause(index) => {
                 let (literals, view) = (

@@ -2,6 +2,7 @@
 
 mod analysis;
 mod clauses;
+mod cycles;
 mod explanation;
 mod order;
 mod parameters;
@@ -11,17 +12,20 @@ mod search;
 mod trail;
 mod vivification;
 mod watches;
+mod witness;
 
 use std::{collections::VecDeque, sync::Arc};
 
 use self::{
     analysis::Analysis,
     clauses::{Clauses, Lemma},
+    cycles::CycleSearch,
     order::VariableOrder,
-    propagation::{RowState, get_trigger_slack},
+    propagation::RowState,
     search::SearchState,
     trail::{Reason, Trail},
     watches::{TRIPLE_THRESHOLD, Watch},
+    witness::Witness,
 };
 pub(crate) use self::{parameters::Parameters, restarts::compute_luby_term, search::Outcome};
 use crate::{
@@ -50,15 +54,19 @@ pub(crate) struct Solver {
     propagated_count: usize,
     clauses: Clauses,
     rows: Vec<RowState>,
+    /// By row: its [`RowState::trigger_slack`] while it is not queued.
+    trigger_slacks: Vec<i64>,
     row_queue: VecDeque<u32>,
     /// The sum of each is at most 0. Two of them define a sum variable.
     triples: Vec<[View; 3]>,
     order: VariableOrder,
     analysis: Analysis,
+    cycles: CycleSearch,
     /// Scratch space of an explanation: `(entry index, weight)`.
     raised_terms: Vec<(usize, i64)>,
     cost_limit: i64,
     is_infeasible: bool,
+    witness: Option<Witness>,
 }
 
 impl Solver {
@@ -80,6 +88,7 @@ impl Solver {
             work: 0,
             search: SearchState::default(),
             rows: formula.row_limits.iter().enumerate().map(create_row_state).collect(),
+            trigger_slacks: vec![i64::MAX; formula.row_limits.len()],
             row_queue: (0..formula.row_limits.len() as u32).collect(),
             trail,
             propagated_count: 0,
@@ -87,9 +96,11 @@ impl Solver {
             triples: Vec::new(),
             order,
             analysis: Analysis::default(),
+            cycles: CycleSearch::default(),
             raised_terms: Vec::new(),
             cost_limit: INFINITE_LIMIT,
             is_infeasible: false,
+            witness: None,
         };
         solver.propagate_root();
         solver
@@ -168,6 +179,7 @@ impl Solver {
         }
         let sum = self.trail.add_variable(lower, upper);
         self.order.add_variable(lower);
+        self.witness.iter_mut().for_each(|witness| witness.append_sum(first, second));
         self.clauses.watches.add_variable(lower, upper);
         for views in [[first, second, -sum], [-first, -second, sum]] {
             let watch = Watch {
@@ -251,6 +263,7 @@ impl Solver {
             self.propagated_count = 0;
         }
         self.proof.add_root_step(None);
+        self.check_root_against_witness();
     }
 
     /// Makes the next step of the proof depend on `reason`, and returns it if it is a lemma.
@@ -288,7 +301,7 @@ impl Solver {
 
     fn clear_row_queue(&mut self) {
         for row in self.row_queue.drain(..) {
-            self.rows[row as usize].trigger_slack = get_trigger_slack(&self.formula, row as usize);
+            self.rows[row as usize].trigger_slack = self.trigger_slacks[row as usize];
         }
     }
 }

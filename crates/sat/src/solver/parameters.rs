@@ -17,6 +17,8 @@ pub(crate) struct Parameters {
     pub bisects_domains: bool,
     /// The first phase of each variable without a cost: 0 or 1.
     pub initial_phase: i32,
+    /// A wider variable is usually a function of narrower ones, and decisions on it enumerate its values.
+    pub max_bumped_width: i32,
 }
 
 impl Parameters {
@@ -26,6 +28,7 @@ impl Parameters {
         Self {
             restart_mode: [Stable, Alternating, Stable, Stable, Focused, Alternating][variant % 6],
             bisects_domains: variant % 3 == 1,
+            max_bumped_width: if variant % 6 == 4 { 20 } else { 20_000 },
             initial_phase: (variant % 4 == 3).into(),
         }
     }

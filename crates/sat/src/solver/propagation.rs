@@ -13,6 +13,8 @@ use crate::{
 /// The work of one trail entry and of one clause visit, in units of one scanned literal.
 const ENTRY_WORK: u64 = 24;
 const VISIT_WORK: u64 = 12;
+/// A cycle of rows exhausts a narrower domain within a few passes.
+const MIN_CYCLE_WIDTH: i32 = 8;
 
 #[derive(Clone, Copy)]
 pub(super) struct RowState {
@@ -20,10 +22,6 @@ pub(super) struct RowState {
     pub slack: i64,
     /// A row with at least this slack implies nothing. It is `i64::MIN` while the row is queued.
     pub trigger_slack: i64,
-}
-
-pub(super) fn get_trigger_slack(formula: &Formula, row: usize) -> i64 {
-    formula.rows.get_list(row).first().map_or(0, |term| term.weight * i64::from(term.width))
 }
 
 impl Solver {
@@ -54,7 +52,23 @@ impl Solver {
         }
     }
 
-    /// A cycle of rows can move wide bounds in steps of 1.
+    /// Returns a limit on `weight * width`, at the root, over the terms of `row`.
+    fn compute_trigger_slack(&self, formula: &Formula, row: usize) -> i64 {
+        match formula.rows.get_list(row) {
+            [first, _, _, _, _, ..] => first.weight * i64::from(first.width),
+            // The cost limit often narrows times far below the big M of their rows.
+            terms => terms.iter().fold(0, |max, term| {
+                max.max(
+                    term.weight
+                        * i64::from(
+                            self.trail.get_upper(term.view) - self.trail.get_lower(term.view),
+                        ),
+                )
+            }),
+        }
+    }
+
+    /// A cycle of rows with unequal weights can move wide bounds in steps of 1.
     pub(super) fn is_trail_full(&self) -> bool {
         self.trail.entries.len() > 1_000_000 + 8 * self.trail.count_variables()
     }
@@ -174,9 +188,11 @@ impl Solver {
     }
 
     fn propagate_row(&mut self, formula: &Formula, row: u32) -> Result<(), Conflict> {
-        let state = &mut self.rows[row as usize];
-        state.trigger_slack = get_trigger_slack(formula, row as usize);
-        let (slack, reason) = (state.slack, Reason::Row(row));
+        if self.trail.get_level() == 0 {
+            self.trigger_slacks[row as usize] = self.compute_trigger_slack(formula, row as usize);
+        }
+        self.rows[row as usize].trigger_slack = self.trigger_slacks[row as usize];
+        let (slack, reason) = (self.rows[row as usize].slack, Reason::Row(row));
         if slack < 0 {
             return Err(Conflict { literal: None, reason });
         }
@@ -190,6 +206,9 @@ impl Solver {
             if term.weight * i64::from(self.trail.get_upper(term.view) - lower) > slack {
                 let step = if term.weight > slack { 0 } else { (slack / term.weight) as i32 };
                 self.trail.push_literal(Literal::at_most(term.view, lower + step), reason);
+                if term.width > MIN_CYCLE_WIDTH && self.trail.is_last_view_repeated() {
+                    self.detect_cycle(formula)?;
+                }
             }
         }
         Ok(())

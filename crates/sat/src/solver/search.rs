@@ -48,6 +48,7 @@ pub(crate) struct SearchState {
     assumptions: Vec<Literal>,
     assumed_count: usize,
     bisects_domains: bool,
+    pub(super) max_bumped_width: i32,
     conflict_limit: Option<u64>,
     /// The longest trail without a conflict since the last restart. The stable mode returns to it.
     target: Vec<i32>,
@@ -60,6 +61,7 @@ pub(crate) struct SearchState {
 impl Solver {
     pub fn set_parameters(&mut self, parameters: Parameters) {
         self.search.restarts.mode = parameters.restart_mode;
+        self.search.max_bumped_width = parameters.max_bumped_width;
         self.search.bisects_domains = parameters.bisects_domains;
         let mut phases = vec![parameters.initial_phase; self.count_variables()];
         self.minimize_cost_terms(&mut phases);
@@ -90,10 +92,17 @@ impl Solver {
         self.search.target.clear();
     }
 
-    /// Forgets all activities, and lets `permute` change the initial sequence of the variables.
+    /// Forgets all activities, and lets `permute` change the initial sequence of the variables. The wide ones come last.
     pub fn reset_order(&mut self, permute: impl FnOnce(&mut [u32])) {
         self.backtrack(0);
-        self.order.reset_order(permute);
+        let trail = &self.trail;
+        self.order.reset_order(|sequence| {
+            permute(sequence);
+            sequence.sort_by_key(|&variable| {
+                trail.get_root_width(View::from_variable(variable as usize))
+                    > self.search.max_bumped_width
+            });
+        });
     }
 
     pub fn get_activity(&self, view: View) -> f32 {
@@ -235,6 +244,7 @@ impl Solver {
 
     /// Adds the clause of the latest analysis to the proof, and exports it if it is short.
     pub(super) fn log_clause(&mut self, literals: &[Literal], lbd: u32) -> StepReference {
+        self.check_clause_against_witness(literals);
         let step = self.proof.add_clause_step(literals);
         if lbd <= MAX_SHARED_LBD
             && literals.len() <= MAX_SHARED_LENGTH

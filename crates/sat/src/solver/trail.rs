@@ -13,6 +13,8 @@ pub(super) enum Reason {
     Clause(u32),
     Row(u32),
     Triple(u32),
+    /// Only of a conflict.
+    Cycle,
 }
 
 #[derive(Clone, Copy)]
@@ -75,6 +77,11 @@ impl Trail {
     }
 
     #[inline]
+    pub fn get_root_width(&self, view: View) -> i32 {
+        -self.get_root_lower(-view) - self.get_root_lower(view)
+    }
+
+    #[inline]
     pub fn is_fixed(&self, variable: usize) -> bool {
         let view = View::from_variable(variable);
         self.get_lower(view) == self.get_upper(view)
@@ -122,6 +129,15 @@ impl Trail {
         self.lower[entry.literal.view.get_index()] = entry.previous_bound;
         self.latest_indices[entry.literal.view.get_index()] = entry.previous_index;
         entry
+    }
+
+    /// Returns whether the view of the last entry has an earlier entry at the same level.
+    #[inline]
+    pub fn is_last_view_repeated(&self) -> bool {
+        let last = self.entries[self.entries.len() - 1];
+        self.entries
+            .get(last.previous_index as usize)
+            .is_some_and(|entry| entry.level == last.level)
     }
 
     /// Makes the entries of level 0 permanent, and removes them.

@@ -73,7 +73,7 @@ impl Ejection {
             }
         }
         self.batch_size = improved_count.max(1);
-        if let Some(current) = &self.current {
+        if let Some(current) = self.current.as_ref().filter(|_| self.move_count > 0) {
             slice.solver.search.guide = current.values.to_vec();
         }
         (self.move_count, self.is_in_move) = (self.move_count + 1, true);

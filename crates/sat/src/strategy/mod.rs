@@ -20,14 +20,6 @@ pub(crate) trait Strategy: Send {
 }
 
 impl StrategyKind {
-    /// Returns the strategy of the searcher `index` of a process.
-    pub(crate) fn select_kind(index: usize) -> Self {
-        use StrategyKind::*;
-        const SEQUENCE: [StrategyKind; 7] =
-            [CoreGuided, Descent, Ejection, CoreGuided, Descent, CoreGuided, Descent];
-        SEQUENCE[index % SEQUENCE.len()]
-    }
-
     pub(crate) fn create_strategy(self, solver: &mut Solver) -> Box<dyn Strategy> {
         let terms = solver.formula.list_objective_terms();
         match self {

@@ -1,13 +1,13 @@
 //! Runs searchers in turn, and verifies each solution and certificate.
 
-use std::{cell::RefCell, sync::Arc};
+use std::cell::RefCell;
 
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_acceptance::accept_solution;
 use shunter_model::Problem;
-use shunter_sat::{Formula, Portfolio, StrategyKind, evaluate_certificate};
+use shunter_sat::{Formula, Portfolio, ProofStore, RowPrices, StrategyKind, evaluate_certificate};
 use shunter_task::{BoundOffer, SubMip, SubMipResult, Submission, TaskContext};
 
 pub struct Context<'a> {
@@ -19,7 +19,7 @@ pub struct Context<'a> {
 }
 
 pub fn evaluate_payload(problem: &Problem, payload: &[u8]) -> f64 {
-    let compile_formula = || Formula::compile(problem, &[]).map(Arc::new);
+    let compile_formula = |prices| Formula::compile(problem, &[], prices);
     evaluate_certificate(payload, compile_formula, 2, &|| false)
         .map_or(f64::NEG_INFINITY, |bound| bound.get_value())
 }
@@ -78,18 +78,36 @@ impl TaskContext for Context<'_> {
 }
 
 /// Returns `None` if `problem` has no formula.
+pub fn create_portfolio(
+    problem: &Problem,
+    prices: Option<RowPrices>,
+    max_proof_bytes: usize,
+) -> Option<Portfolio> {
+    Some(Portfolio::new(
+        Formula::compile(problem, &[], prices)?.into(),
+        ProofStore::new(max_proof_bytes),
+    ))
+}
+
 pub fn solve_problem<'a>(
     problem: &'a Problem,
     kinds: &[StrategyKind],
     max_proof_bytes: usize,
 ) -> Option<Context<'a>> {
-    let portfolio = Portfolio::new(Formula::compile(problem, &[])?.into(), max_proof_bytes);
+    Some(run_portfolio(problem, &create_portfolio(problem, None, max_proof_bytes)?, kinds))
+}
+
+pub fn run_portfolio<'a>(
+    problem: &'a Problem,
+    portfolio: &Portfolio,
+    kinds: &[StrategyKind],
+) -> Context<'a> {
     let mut searchers = Vec::from_iter(kinds.iter().zip(0..).map(|(&kind, seed)| {
         portfolio.create_searcher(kind, problem.nonzero_count() + seed as usize, seed)
     }));
     let mut context = Context::new(problem, 0);
     for turn in (0..3000).take_while(|_| !portfolio.is_exhausted()) {
-        searchers[turn % kinds.len()].run_slice(&portfolio, &mut context, 2000 * (1 + turn as u64));
+        searchers[turn % kinds.len()].run_slice(portfolio, &mut context, 2000 * (1 + turn as u64));
     }
-    Some(context)
+    context
 }

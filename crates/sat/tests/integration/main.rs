@@ -1,5 +1,7 @@
 mod certificates;
 mod context;
+mod cycles;
 mod enumeration;
+mod prices;
 mod problems;
 mod source;

@@ -6,7 +6,7 @@ use shunter_presolve::{Mode, Options, presolve};
 use shunter_sat::SatisfySource;
 use shunter_task::{Assignment, Job, JobEvent, Message, TaskKind, TaskSource};
 
-use crate::{context::Context, problems::build_pigeonhole_problem};
+use crate::{context::Context, problems::build_sequencing_problem};
 
 fn create_job(process_index: usize) -> (Arc<Job>, mpsc::Receiver<JobEvent>) {
     let (sender, events) = mpsc::channel();
@@ -17,8 +17,8 @@ fn create_job(process_index: usize) -> (Arc<Job>, mpsc::Receiver<JobEvent>) {
 
 #[test]
 fn received_clauses_change_no_answer_even_if_they_are_damaged() {
-    let (problem, optimum) = (build_pigeonhole_problem(7), -7.0);
-    let presolved = presolve(&problem, &Options::new(Mode::Fast), &false.into()).unwrap();
+    let (problem, optimum) = build_sequencing_problem(9);
+    let presolved = Arc::new(presolve(&problem, &Options::new(Mode::Fast), &false.into()).unwrap());
     let mut payloads: Vec<Vec<u8>> = Vec::new();
     for process_index in 0..2 {
         let (job, events) = create_job(process_index);
@@ -35,7 +35,7 @@ fn received_clauses_change_no_answer_even_if_they_are_damaged() {
                 );
             }
         }
-        let source = SatisfySource::new(&presolved, job).unwrap();
+        let source = SatisfySource::new(presolved.clone(), job, None).unwrap();
         let mut context = Context::new(&presolved.problem, process_index as u64);
         while source.get_demand() > 0 {
             source.run_task(&mut context);
