@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-/// While an exchange is expected, one attempt keeps to at most this duration.
+/// While a submission is due, one attempt keeps to at most this duration.
 const SHORT_SECONDS: f64 = 0.1;
 /// Half of the attempts keep to this share of the age of the search.
 const MEDIUM_AGE_SHARE: f64 = 0.05;
@@ -47,16 +47,14 @@ pub(crate) struct RunningAttempts([AtomicUsize; 4]);
 impl RunningAttempts {
     pub fn run_within_limits(
         &self,
-        exchange_seconds: Option<f64>,
+        is_submission_due: bool,
         age: Duration,
         run_attempt: impl FnOnce(AttemptLimits),
     ) {
         let counts = self.0.each_ref().map(|count| count.load(Relaxed));
         let ([short_count, _, long_count, large_count], total) = (counts, counts.iter().sum());
-        let (class, max_seconds, max_large_seconds) = if short_count == 0
-            && let Some(seconds) = exchange_seconds
-        {
-            (0, seconds.min(SHORT_SECONDS), 0.0)
+        let (class, max_seconds, max_large_seconds) = if short_count == 0 && is_submission_due {
+            (0, SHORT_SECONDS, 0.0)
         } else if 2 * (long_count + large_count) > total {
             (1, SHORT_SECONDS + MEDIUM_AGE_SHARE * age.as_secs_f64(), 0.0)
         } else if ATTEMPTS_PER_LARGE_ATTEMPT * large_count > total {
@@ -76,7 +74,7 @@ mod tests {
 
     fn start_attempts(attempts: &RunningAttempts, count: usize, started: &mut Vec<AttemptLimits>) {
         if count > 0 {
-            attempts.run_within_limits(Some(f64::INFINITY), Duration::from_secs(100), |limits| {
+            attempts.run_within_limits(true, Duration::from_secs(100), |limits| {
                 started.push(limits);
                 start_attempts(attempts, count - 1, started);
             });

@@ -2,8 +2,7 @@
 //! around other solutions, their recombination, and the merging of the results of all processes.
 //!
 //! Invariants:
-//! - Threads read immutable snapshots and queue their results. Each mutex of this crate is only
-//!   ever tried, so no thread waits for a merge.
+//! - Threads read immutable snapshots and queue their results, so no attempt waits for a merge.
 //! - Every point that is shared is feasible in the presolved problem, whatever a message contains.
 //! - No message is acknowledged, and no process waits for one.
 

@@ -2,23 +2,25 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shunter_lns::{Move, WorkingPoint};
+use shunter_lns::WorkingPoint;
 use shunter_model::Problem;
 use shunter_task::{Job, Recipient, TaskKind};
 
 use crate::{
     exchange::PointUpdate,
+    lineage::SharedMove,
     population::ChallengerTerms,
-    strategy::{StrategyIndex, StrategyStatistics, Usage},
+    strategy::{AttemptTotals, StrategyIndex, StrategyStatistics},
 };
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ImproveMessage {
     /// For the combiner: improvements of a recent incumbent.
-    Moves(Vec<Move>),
+    Moves(Vec<SharedMove>),
     /// For the combiner: the attempts since the last such message.
-    Usage(Vec<(StrategyIndex, Usage)>),
+    Usage(Vec<(StrategyIndex, AttemptTotals)>),
     /// From the combiner: the attempts of all processes.
     Statistics(StrategyStatistics),
     Population(PopulationMessage),
@@ -29,9 +31,9 @@ pub(crate) enum ImproveMessage {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PopulationMessage {
     /// An improved solution.
-    Solution(PackedPoint),
+    Solution { objective: f64, point: PackedPoint },
     /// For the head of a group: a new solution.
-    Candidate(PackedPoint),
+    Candidate { objective: f64, point: PackedPoint },
     /// From the head. `interval` is the time to the next such message, or zero at the end.
     Challenger {
         terms: ChallengerTerms,
@@ -40,13 +42,22 @@ pub(crate) enum PopulationMessage {
         interval: Duration,
     },
     /// For the head: the moves and attempts on the challenger `id`.
-    Report { id: u64, moves: Vec<Move>, usages: Vec<(StrategyIndex, Usage)> },
+    Report { id: u64, moves: Vec<SharedMove>, usages: Vec<(StrategyIndex, AttemptTotals)> },
+    /// From the head: the changes of the challenger `id` since its previous message.
+    ChallengerUpdate { id: u64, update: PointUpdate },
 }
 
 impl ImproveMessage {
     pub fn send_to(&self, job: &Job, recipient: Recipient) {
-        let payload = postcard::to_stdvec(self).expect("postcard supports ImproveMessage");
-        job.send_message(TaskKind::Improve, recipient, payload.into());
+        self.send_to_all(job, [recipient]);
+    }
+
+    pub fn send_to_all(&self, job: &Job, recipients: impl IntoIterator<Item = Recipient>) {
+        let payload =
+            Bytes::from(postcard::to_stdvec(self).expect("postcard supports ImproveMessage"));
+        for recipient in recipients {
+            job.send_message(TaskKind::Improve, recipient, payload.clone());
+        }
     }
 }
 

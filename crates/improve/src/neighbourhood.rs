@@ -10,7 +10,7 @@ use shunter_task::TaskContext;
 use crate::{
     alternation::alternate_sides,
     attempt_limits::AttemptLimits,
-    lineage::{Attempt, Lineage, Proposal},
+    lineage::{Attempt, Credit, Lineage, Proposal},
     methods::{Method, TrialSearch, dive_near_start, search_choices, solve_sub_mip},
     population::Population,
     region_context::RegionContext,
@@ -47,10 +47,14 @@ impl NeighbourhoodSearch<'_> {
         lineage: &Lineage,
         limits: AttemptLimits,
     ) {
+        // Until a first attempt has ended, its duration is a guess, and more of them could take all threads.
+        let running_indices = lineage.untried_strategies.lock().clone();
         let is_allowed = |strategy: &Strategy| {
             let is_smallest = strategy.method == Method::SubMip && strategy.index.1 == 0;
             let size = strategy.size.min(self.selector.structure.get_entry_count());
-            (is_smallest || strategy.expected_seconds <= limits.get_max_seconds(size))
+            (is_smallest
+                || (strategy.expected_seconds <= limits.get_max_seconds(size)
+                    && !running_indices.contains(&strategy.index)))
                 && (!strategy.method.is_nested() || self.population.is_some())
                 && (strategy.selection != Selection::PopulationDifference
                     || !self.selector.donors.is_empty())
@@ -58,7 +62,13 @@ impl NeighbourhoodSearch<'_> {
         let table = lineage.get_strategies();
         let strategy = table.choose_strategy(table.get_age(), is_allowed, context.get_random());
         let Some(strategy) = strategy else { return };
+        if strategy.is_untried {
+            lineage.untried_strategies.lock().push(strategy.index);
+        }
         self.run_attempt(context, lineage, strategy);
+        if strategy.is_untried {
+            lineage.untried_strategies.lock().retain(|&index| index != strategy.index);
+        }
     }
 
     fn run_attempt(&self, context: &mut dyn TaskContext, lineage: &Lineage, strategy: Strategy) {
@@ -96,7 +106,11 @@ impl NeighbourhoodSearch<'_> {
         let max_gain = MAX_CREDITED_GAP_SHARE * remaining_gap.unwrap_or(f64::INFINITY);
         lineage.submit_proposal(Proposal {
             step,
-            attempt: Some(Attempt { index: strategy.index, duration, max_gain }),
+            attempt: Some(Attempt {
+                credit: Credit { index: strategy.index, max_gain },
+                duration,
+                found_gain,
+            }),
         });
     }
 

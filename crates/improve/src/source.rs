@@ -1,8 +1,14 @@
-//! The task source. A task searches one neighbourhood, and does whatever shared work is due.
+//! The task source. A task searches one neighbourhood.
+//!
+//! In a job with several processes, background loops merge and submit, whatever the threads of the pool do.
+//! A single process does that between its tasks, which keeps a job on one thread reproducible.
 
-use std::sync::{
-    Arc, Weak,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use arc_swap::ArcSwapOption;
@@ -10,7 +16,7 @@ use parking_lot::Mutex;
 use shunter_clock::Instant;
 use shunter_lns::{Guide, RowStructure, WorkingPoint, clear_cutoff_rows};
 use shunter_model::Problem;
-use shunter_task::{Job, RootRelaxation, Solution, TaskContext, TaskSource};
+use shunter_task::{Job, RootRelaxation, Solution, TaskContext, TaskKind, TaskSource};
 
 use crate::{
     attempt_limits::{AttemptLimits, RunningAttempts},
@@ -24,11 +30,24 @@ use crate::{
     strategy::StrategyTable,
 };
 
-/// Until the next merge, all threads of the cluster can find gains that are already known.
-const MAX_UNMERGED_THREAD_SECONDS: f64 = 0.5;
+/// The pause of a background loop. It adds to the latency of each move twice.
+const POLL_INTERVAL: Duration = Duration::from_millis(4);
 
 /// The source of [`shunter_task::TaskKind::Improve`] in one process.
 pub struct ImproveSource {
+    search: Arc<ProcessSearch>,
+    /// Set once the job has several processes: whether background loops run the steps of [`SHARED_STEPS`].
+    has_background_loops: OnceLock<bool>,
+}
+
+type SharedStep = fn(&ProcessSearch, &mut dyn TaskContext, &Lineage);
+
+/// The work that other processes wait for. Each step has its own loop, so a long one delays no other.
+const SHARED_STEPS: [SharedStep; 3] =
+    [ProcessSearch::exchange_moves, ProcessSearch::submit_point, ProcessSearch::update_population];
+
+/// What the tasks and the background loops share.
+struct ProcessSearch {
     problem: Problem,
     job: Arc<Job>,
     structure: RowStructure,
@@ -52,7 +71,7 @@ impl ImproveSource {
     pub fn new(problem: &Problem, job: Arc<Job>) -> Self {
         let problem = clear_cutoff_rows(problem);
         let structure = RowStructure::new(&problem);
-        Self {
+        let search = ProcessSearch {
             repair: PlanRepair::new(&problem, job.clone()),
             problem,
             job,
@@ -65,14 +84,41 @@ impl ImproveSource {
             unusable_objective: AtomicU64::new(f64::NAN.to_bits()),
             attempts: RunningAttempts::default(),
             ownerships: Default::default(),
-        }
+        };
+        Self { search: search.into(), has_background_loops: OnceLock::new() }
+    }
+
+    fn spawn_background_loops(&self, context: &dyn TaskContext) -> bool {
+        SHARED_STEPS.into_iter().all(|run_step| {
+            let search = self.search.clone();
+            context.spawn_background(Box::new(move |context| {
+                while !context.should_stop() {
+                    match search.get_main_lineage() {
+                        Some(main) => run_step(&search, context, &main),
+                        // Without a point no message is of use, and unread ones would fill the mailbox.
+                        None => drop(search.job.take_messages(TaskKind::Improve)),
+                    }
+                    std::thread::sleep(POLL_INTERVAL);
+                }
+            }))
+        })
+    }
+}
+
+impl ProcessSearch {
+    fn has_usable_incumbent(&self) -> bool {
+        self.job.get_incumbent().is_some_and(|best| {
+            self.main.load().is_some()
+                || self.job.has_candidates()
+                || best.objective.to_bits() != self.unusable_objective.load(Relaxed)
+        })
     }
 
     /// Creates the main lineage on the first call: from the incumbent, or from a candidate if presolve
     /// has removed the incumbent.
     fn get_main_lineage(&self) -> Option<Arc<Lineage>> {
         if self.main.load().is_none() {
-            let incumbent = self.job.get_incumbent()?;
+            let incumbent = self.job.get_incumbent().filter(|_| self.has_usable_incumbent())?;
             let candidates = std::iter::once_with(|| self.job.take_candidates()).flatten();
             let mut points = std::iter::once(incumbent.clone())
                 .chain(candidates)
@@ -104,11 +150,21 @@ impl ImproveSource {
         self.guide.load_full().expect("the guide is set before the main lineage")
     }
 
-    fn synchronize_lineage(&self, context: &mut dyn TaskContext, main: &Lineage) {
+    fn exchange_moves(&self, context: &mut dyn TaskContext, main: &Lineage) {
         if let Some(mut exchange) = self.exchange.try_lock() {
-            let messages = exchange.synchronize_lineage(context, &self.job, main, Instant::now());
+            let messages =
+                exchange.synchronize_lineage(&self.job, main, Instant::now(), context.get_random());
             messages.into_iter().for_each(|message| self.population.queue_message(message));
         }
+    }
+
+    fn submit_point(&self, context: &mut dyn TaskContext, main: &Lineage) {
+        Exchange::submit_lineage(&self.exchange, context, &self.job, main, Instant::now());
+    }
+
+    fn update_population(&self, context: &mut dyn TaskContext, main: &Lineage) {
+        let (Self { population, job, problem, .. }, random) = (self, context.get_random());
+        Update { population, job, main, problem, now: Instant::now(), random }.update_population();
     }
 
     /// Searches a neighbourhood of the challenger if that is due, and otherwise one of `main`.
@@ -164,53 +220,47 @@ impl ImproveSource {
             challenger.record_attempt(started_at.elapsed(), due_challenger.is_some());
         }
     }
-
-    /// Returns how long an exchange may be delayed, if moves of other processes may arrive or `main` is ahead of
-    /// the incumbent.
-    fn get_exchange_seconds(&self, main: &Lineage) -> Option<f64> {
-        let assignment = self.job.get_assignment();
-        let is_ahead = |best: Solution| is_better(main.get_objective(), best.objective);
-        match assignment.merges_moves() {
-            true => Some(MAX_UNMERGED_THREAD_SECONDS / assignment.cluster_thread_count as f64),
-            false => self.job.get_incumbent().is_some_and(is_ahead).then_some(f64::INFINITY),
-        }
-    }
 }
 
 impl TaskSource for ImproveSource {
     fn get_demand(&self) -> usize {
-        let is_usable = |objective: f64| {
-            self.main.load().is_some()
-                || self.job.has_candidates()
-                || objective.to_bits() != self.unusable_objective.load(Relaxed)
-        };
-        let has_point = self.job.get_incumbent().is_some_and(|best| is_usable(best.objective));
-        if has_point { self.job.thread_count } else { self.repair.get_demand() }
+        let (search, is_shared) =
+            (&self.search, self.search.job.get_assignment().process_count > 1);
+        match search.has_usable_incumbent() {
+            true => search.job.thread_count,
+            // One task starts the background loops.
+            false => search
+                .repair
+                .get_demand()
+                .max(usize::from(is_shared && self.has_background_loops.get().is_none())),
+        }
     }
 
     fn run_task(&self, context: &mut dyn TaskContext) {
-        if self.repair.run_task(context) {
+        let search = &*self.search;
+        if search.job.get_assignment().process_count > 1 {
+            self.has_background_loops.get_or_init(|| self.spawn_background_loops(context));
+        }
+        if search.repair.run_task(context) {
             return;
         }
-        let Some(main) = self.get_main_lineage() else { return };
-        self.synchronize_lineage(context, &main);
-        let guide = &*self.get_guide();
-        let Self { population, job, problem, .. } = self;
-        Update {
-            population,
-            job,
-            main: &main,
-            problem,
-            now: Instant::now(),
-            random: context.get_random(),
+        let Some(main) = &search.get_main_lineage() else { return };
+        let has_loops = self.has_background_loops.get() == Some(&true);
+        if !has_loops {
+            SHARED_STEPS.iter().for_each(|run_step| run_step(search, context, main));
         }
-        .update_population();
-        let (exchange_seconds, age) =
-            (self.get_exchange_seconds(&main), main.get_strategies().get_age());
-        self.attempts.run_within_limits(exchange_seconds, age, |limits| {
-            self.run_attempt(context, &main, guide, limits)
-        });
-        self.synchronize_lineage(context, &main);
+        let guide = &*search.get_guide();
+        let is_ahead = |best: Solution| is_better(main.get_objective(), best.objective);
+        let is_submission_due = !has_loops && search.job.get_incumbent().is_some_and(is_ahead);
+        search.attempts.run_within_limits(
+            is_submission_due,
+            main.get_strategies().get_age(),
+            |limits| search.run_attempt(context, main, guide, limits),
+        );
+        if !has_loops {
+            search.exchange_moves(context, main);
+            search.submit_point(context, main);
+        }
     }
 }
 

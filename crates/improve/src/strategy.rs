@@ -4,7 +4,7 @@
 //! Each combination of method and selection rule has a series of levels. Each level multiplies the size,
 //! and with it the work limit. The longest attempt grows with the age of the search, up to minutes.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, seq::IndexedRandom};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,9 @@ const PRIOR_RATE: f64 = 0.3;
 const MAX_AGE_SHARE: f64 = 0.4;
 /// within these limits.
 const ATTEMPT_SECONDS_LIMITS: (f64, f64) = (1.0, 600.0);
+
+/// A level that is expected to take this share of all the time so far does not wait for the one below.
+const CHEAP_SHARE: f64 = 0.002;
 
 const ADJACENT_WEIGHT: f64 = 0.25;
 /// Each family of methods gets up to this much time for exploration, relative to the time by gains.
@@ -62,6 +65,7 @@ pub(crate) struct Strategy {
     pub size: usize,
     pub index: StrategyIndex,
     pub expected_seconds: f64,
+    pub is_untried: bool,
 }
 
 /// Sums over some attempts.
@@ -81,6 +85,24 @@ impl Usage {
         self.attempt_count = self.attempt_count.saturating_add(other.attempt_count);
         self.gain += other.gain;
         self.seconds += other.seconds;
+    }
+}
+
+/// A [`Usage`], and how much of its gain was lost to repeats and conflicts.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct AttemptTotals {
+    pub usage: Usage,
+    /// At the points from which the attempts started.
+    pub found_gain: f64,
+    /// At the points into which their moves were merged. Unlike that of `usage`, it has no limit.
+    pub merged_gain: f64,
+}
+
+impl AttemptTotals {
+    pub fn add_totals(&mut self, other: Self) {
+        self.usage.add_usage(other.usage);
+        self.found_gain += other.found_gain;
+        self.merged_gain += other.merged_gain;
     }
 }
 
@@ -105,8 +127,8 @@ pub(crate) struct StrategyStatistics {
 pub(crate) struct StrategyTable {
     series: Vec<(Method, Selection)>,
     statistics: StrategyStatistics,
-    /// The attempts since [`Self::take_usage`].
-    unreported: Vec<[Usage; LEVEL_COUNT]>,
+    /// The attempts since [`Self::take_totals`].
+    unreported: BTreeMap<StrategyIndex, AttemptTotals>,
     entry_count: usize,
     /// The time at which the table had the age of `statistics`.
     updated_at: Instant,
@@ -148,7 +170,7 @@ impl StrategyTable {
                 total_seconds: 0.0,
                 age: Duration::ZERO,
             },
-            unreported: vec![Default::default(); series.len()],
+            unreported: BTreeMap::new(),
             series,
             entry_count: structure.get_entry_count(),
             updated_at: Instant::now(),
@@ -160,7 +182,7 @@ impl StrategyTable {
         let mut table = self.clone();
         table.discount_records(FORKED_SECONDS / self.sum_usage().seconds.max(FORKED_SECONDS));
         table.statistics.total_seconds = 0.0;
-        table.take_usage();
+        table.unreported.clear();
         table
     }
 
@@ -207,8 +229,8 @@ impl StrategyTable {
                 * family_shares[family_index]
                 * weight
                 / exploration_sums[family_index];
-            let is_untried = matches!(strategy.method, Method::Dive | Method::Restart)
-                && self.get_usage(strategy.index).attempt_count == 0;
+            let is_untried =
+                matches!(strategy.method, Method::Dive | Method::Restart) && strategy.is_untried;
             let affordable_count =
                 FAMILY_SHARE * self.get_total_seconds() / strategy.expected_seconds;
             let factor = if is_untried {
@@ -238,7 +260,7 @@ impl StrategyTable {
         usages.map(|usage| FAMILY_SHARE * get_rate(usage).min(1.0))
     }
 
-    /// Returns the levels of a series up to the first that is untried or would take too long.
+    /// Returns the levels of a series that are tried, follow a tried one or are cheap, and take not too long.
     fn list_open_levels(
         &self,
         series_index: usize,
@@ -248,17 +270,27 @@ impl StrategyTable {
             (self.series[series_index], &self.statistics.records[series_index]);
         let max_seconds = (MAX_AGE_SHARE * age.as_secs_f64())
             .clamp(ATTEMPT_SECONDS_LIMITS.0, ATTEMPT_SECONDS_LIMITS.1);
-        let tried_count =
-            records.iter().take_while(|record| record.usage.attempt_count > 0).count();
-        let sizes =
-            method.list_sizes(selection, self.entry_count).take(LEVEL_COUNT.min(tried_count + 1));
-        let strategies = sizes.enumerate().map(move |(level, size)| {
-            let expected_seconds = match level {
-                _ if level < tried_count => records[level].mean_seconds,
-                0 => method.estimate_seconds(size),
-                _ => (1 + method.get_size_growth()) as f64 * records[level - 1].mean_seconds,
+        let cheap_seconds = CHEAP_SHARE * self.get_total_seconds();
+        let sizes = method.list_sizes(selection, self.entry_count).take(LEVEL_COUNT).enumerate();
+        let (mut expected_seconds, mut untried_count) = (0.0, 0);
+        let strategies = sizes.map_while(move |(level, size)| {
+            let record = records.get(level).filter(|record| record.usage.attempt_count > 0);
+            untried_count = if record.is_some() { 0 } else { untried_count + 1 };
+            expected_seconds = match record {
+                Some(record) => record.mean_seconds,
+                None if level == 0 => method.estimate_seconds(size),
+                None => (1 + method.get_size_growth()) as f64 * expected_seconds,
             };
-            Strategy { method, selection, size, index: (series_index, level), expected_seconds }
+            let (index, is_untried) = ((series_index, level), record.is_none());
+            (untried_count < 2 || (untried_count == 2 && expected_seconds <= cheap_seconds))
+                .then_some(Strategy {
+                    method,
+                    selection,
+                    size,
+                    index,
+                    expected_seconds,
+                    is_untried,
+                })
         });
         strategies.filter(move |strategy| {
             (strategy.index.1 == 0 && !method.is_nested())
@@ -311,12 +343,13 @@ impl StrategyTable {
         }
     }
 
-    /// Ignores an index that is out of range.
-    pub fn record_usage(&mut self, (series_index, level): StrategyIndex, usage: Usage) {
-        if series_index >= self.series.len() || level >= LEVEL_COUNT || usage.attempt_count == 0 {
+    /// Ignores an index that is out of range. The gain of a move can arrive apart from its attempt.
+    pub fn record_attempts(&mut self, index: StrategyIndex, totals: AttemptTotals) {
+        let ((series_index, level), usage) = (index, totals.usage);
+        if series_index >= self.series.len() || level >= LEVEL_COUNT {
             return;
         }
-        self.unreported[series_index][level].add_usage(usage);
+        self.unreported.entry(index).or_default().add_totals(totals);
         self.statistics.total_seconds += usage.seconds;
         let memory_seconds = MIN_MEMORY_SECONDS + MEMORY_SHARE * self.statistics.total_seconds;
         self.discount_records((-usage.seconds / memory_seconds).exp());
@@ -324,18 +357,29 @@ impl StrategyTable {
         records.resize(records.len().max(level + 1), Record::default());
         let (record, attempt_count) = (&mut records[level], usage.attempt_count as f64);
         record.usage.add_usage(usage);
-        let weight = (attempt_count / record.usage.attempt_count.min(20) as f64).min(1.0);
-        record.mean_seconds +=
-            weight * ((usage.seconds / attempt_count).max(1e-6) - record.mean_seconds);
+        if usage.attempt_count > 0 {
+            let weight = (attempt_count / record.usage.attempt_count.min(20) as f64).min(1.0);
+            record.mean_seconds +=
+                weight * ((usage.seconds / attempt_count).max(1e-6) - record.mean_seconds);
+        }
     }
 
     /// Returns the attempts since the previous call.
-    pub fn take_usage(&mut self) -> Vec<(StrategyIndex, Usage)> {
-        let series = self.unreported.iter_mut().map(std::mem::take).enumerate();
-        let usages = series.flat_map(|(series_index, levels)| {
-            levels.into_iter().enumerate().map(move |(level, usage)| ((series_index, level), usage))
-        });
-        usages.filter(|(_, usage)| usage.attempt_count > 0).collect()
+    pub fn take_totals(&mut self) -> BTreeMap<StrategyIndex, AttemptTotals> {
+        std::mem::take(&mut self.unreported)
+    }
+
+    /// As [`Self::take_totals`], without the gains that the recipient credits when it merges their moves.
+    pub fn take_report(&mut self) -> Vec<(StrategyIndex, AttemptTotals)> {
+        let mut report = Vec::from_iter(self.take_totals());
+        report
+            .iter_mut()
+            .for_each(|(_, totals)| (totals.usage.gain, totals.merged_gain) = (0.0, 0.0));
+        report
+    }
+
+    pub fn get_method(&self, (series_index, _): StrategyIndex) -> Method {
+        self.series[series_index].0
     }
 
     pub fn export_statistics(&self) -> StrategyStatistics {
@@ -375,10 +419,8 @@ mod tests {
         let run_attempt = |_| {
             let strategy = table.choose_strategy(age, |_| true, random).unwrap();
             let seconds = 1e-6 * strategy.size as f64;
-            table.record_usage(
-                strategy.index,
-                Usage { attempt_count: 1, gain: seconds * get_rate(&strategy), seconds },
-            );
+            let usage = Usage { attempt_count: 1, gain: seconds * get_rate(&strategy), seconds };
+            table.record_attempts(strategy.index, AttemptTotals { usage, ..Default::default() });
             strategy
         };
         (0..5000).map(run_attempt).collect()

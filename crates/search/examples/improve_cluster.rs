@@ -39,6 +39,9 @@ struct Arguments {
     commit_seconds: f64,
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Writes an input that starts from the final solution.
+    #[arg(long)]
+    output: Option<PathBuf>,
 }
 
 /// The blobs of the problem and the relaxation, and the dive, the relaxation's values and its duals.
@@ -46,8 +49,8 @@ type Input = ([Vec<u8>; 2], [Vec<f64>; 3]);
 
 struct Context<'a> {
     inner: &'a mut dyn TaskContext,
-    problem: &'a Problem,
-    job: &'a Job,
+    problem: Problem,
+    job: Arc<Job>,
     deadline: Instant,
 }
 
@@ -62,7 +65,7 @@ impl TaskContext for Context<'_> {
 
     fn submit_solution(&mut self, values: &[f64]) -> Submission {
         let mut values = values.to_vec();
-        let Some(objective) = shunter_engine::accept_candidate(self.problem, &mut values) else {
+        let Some(objective) = shunter_engine::accept_candidate(&self.problem, &mut values) else {
             return Submission::Rejected;
         };
         self.job.set_incumbent(Solution { objective, values: values.into() });
@@ -80,11 +83,28 @@ impl TaskContext for Context<'_> {
     fn reserve_threads(&self, _: usize) -> usize {
         1
     }
+
+    fn spawn_background(&self, work: BackgroundLoop) -> bool {
+        let (problem, job, deadline) = (self.problem.clone(), self.job.clone(), self.deadline);
+        let seed = job.get_assignment().process_index as u64;
+        std::thread::spawn(move || {
+            run_with_task_context(seed, |inner| {
+                work(&mut Context { inner, problem, job, deadline })
+            })
+        });
+        true
+    }
 }
 
-fn run_source(source: &dyn TaskSource, problem: &Problem, job: &Job, deadline: Instant, seed: u64) {
+fn run_source(
+    source: &dyn TaskSource,
+    problem: &Problem,
+    job: &Arc<Job>,
+    deadline: Instant,
+    seed: u64,
+) {
     run_with_task_context(seed, |inner| {
-        let context = &mut Context { inner, problem, job, deadline };
+        let context = &mut Context { inner, problem: problem.clone(), job: job.clone(), deadline };
         while !context.should_stop() {
             source.run_task(context);
         }
@@ -190,8 +210,8 @@ fn main() -> anyhow::Result<()> {
         let input = create_input(read_model(path, None)?.problem, duration)?;
         return Ok(std::fs::write(&arguments.input, postcard::to_stdvec(&input)?)?);
     }
-    let (blobs, [dive, values, duals]): Input =
-        postcard::from_bytes(&std::fs::read(&arguments.input)?)?;
+    let mut input: Input = postcard::from_bytes(&std::fs::read(&arguments.input)?)?;
+    let (blobs, [dive, values, duals]) = input.clone();
     let [problem, relaxed] = blobs.map(|blob| Problem::decode_blob(Array::from_owner(blob)));
     let (problem, relaxed) = (problem?, relaxed?);
     let bound = problem.compute_objective(&values);
@@ -242,6 +262,10 @@ fn main() -> anyhow::Result<()> {
         let started_at = Instant::now();
         barrier.wait();
         run_network(started_at, &arguments, &jobs, events);
+        if let Some(path) = &arguments.output {
+            input.1[0] = jobs[0].get_incumbent().context("no incumbent")?.values.to_vec();
+            std::fs::write(path, postcard::to_stdvec(&input)?)?;
+        }
         // A long attempt would delay the end of the scope.
         std::process::exit(0)
     })

@@ -1,58 +1,62 @@
 //! Synchronizes the main lineage of a process with the incumbent of the job.
 //!
 //! The combiner merges the moves of all processes, sends them the result and submits it. Every other process
-//! continues from each result, and sends its moves to the combiner. No move is acknowledged: one
-//! that still applies to a later incumbent is sent again, and one that does not was either merged or
-//! in conflict. A process whose moves get no answer submits its whole point.
+//! continues from each result, and sends its moves to the combiner. A process whose moves get no answer submits
+//! its whole point.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use parking_lot::{Mutex, MutexGuard};
 use rand::Rng;
 use shunter_clock::Instant;
 use shunter_lns::{Move, MoveMerger, WorkingPoint, find_fusion_move};
-
-use shunter_task::{Job, Recipient, Submission, TaskContext, TaskKind};
+use shunter_task::{Job, Recipient, Solution, Submission, TaskContext, TaskKind};
 
 use crate::{
-    lineage::{Lineage, LineageState},
+    lineage::{Lineage, LineageState, SharedMove},
     message::{ImproveMessage, PopulationMessage, take_messages},
 };
 
-mod merges;
+mod losses;
+mod outbox;
 mod stream;
 #[cfg(test)]
 mod tests;
 
-use merges::MergeRecord;
-use stream::PointStream;
-pub(crate) use stream::PointUpdate;
+use self::{losses::LossLog, outbox::RESEND_DELAY, stream::PointStream};
+pub(crate) use self::{
+    outbox::Outbox,
+    stream::{PointUpdate, SentPoint},
+};
 
 /// The least time between two submissions, as a multiple of the duration of one.
 const SUBMISSION_INTERVAL_FACTOR: u32 = 5;
-/// A move that an incumbent lacks after this time was lost or refused.
-const RESEND_DELAY: Duration = Duration::from_millis(1500);
+/// The verifier also rejects a point whose completion is still running. So an incumbent may follow a rejection
+/// within this multiple of its duration.
+const COMPLETION_TIMEOUT_FACTOR: u32 = 10;
 /// If no incumbent at all follows a move for this long, there is no working combiner.
 const MERGE_TIMEOUT: Duration = Duration::from_secs(3);
 const NEGLIGIBLE_VIOLATION: f64 = 5e-10;
-/// A move of this size has too many conflicts to be replayed, so fusion recovers it.
-const MIN_FUSED_ENTRY_COUNT: usize = 100;
-const MAX_PENDING_COUNT: usize = 4096;
-const STATISTICS_INTERVAL: Duration = Duration::from_secs(2);
+const STATISTICS_INTERVAL: Duration = Duration::from_millis(400);
+const STATISTICS_INTERVAL_PER_PROCESS: Duration = Duration::from_millis(1);
+
+enum SubmissionState {
+    Idle { next_at: Instant },
+    Running { objective: f64 },
+    Rejected { point: Arc<WorkingPoint>, expires_at: Instant },
+}
 
 pub(crate) struct Exchange {
     /// The objective of the latest incumbent that the lineage has produced or absorbed.
     known_objective: f64,
-    /// The moves that no incumbent is known to contain, each with the time at which it was sent.
-    pending_moves: Vec<(Instant, Move)>,
-    /// The first time at which a move was sent since the last incumbent.
+    outbox: Outbox,
+    /// The first time at which the lineage was ahead since the last incumbent.
     waiting_since: Option<Instant>,
-    /// Whether the verifier rejected the point of the lineage, so that the incumbent has to replace it.
-    is_rejected: bool,
+    submission: SubmissionState,
     stream: PointStream,
-    merges: MergeRecord,
+    losses: LossLog,
     /// The objective of the latest incumbent or point of the combiner that the lineage has continued from.
     base_objective: f64,
-    next_submission_at: Instant,
     next_statistics_at: Instant,
 }
 
@@ -60,13 +64,12 @@ impl Exchange {
     pub fn new(now: Instant) -> Self {
         Self {
             known_objective: f64::INFINITY,
-            pending_moves: Vec::new(),
+            outbox: Outbox::default(),
             waiting_since: None,
-            is_rejected: false,
+            submission: SubmissionState::Idle { next_at: now },
             stream: PointStream::default(),
-            merges: MergeRecord::default(),
+            losses: LossLog::default(),
             base_objective: f64::INFINITY,
-            next_submission_at: now,
             next_statistics_at: now,
         }
     }
@@ -74,64 +77,99 @@ impl Exchange {
     /// Exchanges moves, incumbents and statistics. Returns the messages for the population.
     pub fn synchronize_lineage(
         &mut self,
+        job: &Job,
+        lineage: &Lineage,
+        now: Instant,
+        random: &mut impl Rng,
+    ) -> Vec<PopulationMessage> {
+        let (is_combiner, process_count) = (is_combiner(job), job.get_assignment().process_count);
+        let started_at = Instant::now();
+        let messages = lineage.update_state(|state| {
+            let unsent_moves =
+                std::mem::replace(&mut state.unsent_moves, (!is_combiner).then(Vec::new));
+            match is_combiner {
+                true => self.outbox = Outbox::default(),
+                false => self.outbox.add_moves(unsent_moves.into_iter().flatten()),
+            }
+            let (moves, messages) = receive_messages(job, state, &mut self.stream, is_combiner);
+            self.absorb_incumbent(job, &mut state.merger, is_combiner, now, random);
+            let move_count = moves.len();
+            state.merge_shared_moves(moves);
+            self.losses.record_exchange(move_count, started_at.elapsed(), now);
+            if is_combiner {
+                let objective = state.merger.get_point().get_objective();
+                self.losses.log_losses(&mut state.strategies, objective, now);
+            }
+            if now >= self.next_statistics_at && process_count > 1 {
+                self.next_statistics_at = now
+                    + STATISTICS_INTERVAL
+                    + STATISTICS_INTERVAL_PER_PROCESS * process_count as u32;
+                send_statistics(job, state, is_combiner);
+            }
+            messages
+        });
+        let moves = self.outbox.take_due_moves(job, now);
+        if !moves.is_empty() {
+            ImproveMessage::Moves(moves).send_to(job, Recipient::Combiner);
+        }
+        if is_combiner && process_count > 1 {
+            self.stream.send_update(job, lineage.get_point(), now);
+        }
+        messages
+    }
+
+    /// Submits the point of `lineage` if that is due. The lock is free meanwhile, so merging goes on.
+    pub fn submit_lineage(
+        exchange: &Mutex<Self>,
         context: &mut dyn TaskContext,
         job: &Job,
         lineage: &Lineage,
         now: Instant,
-    ) -> Vec<PopulationMessage> {
-        let assignment = job.get_assignment();
-        let is_combiner = assignment.is_combiner[TaskKind::Improve] || assignment.process_count < 2;
-        let messages = lineage.try_update(|state| {
-            let unsent_moves =
-                std::mem::replace(&mut state.unsent_moves, (!is_combiner).then(Vec::new));
-            self.send_moves(job, unsent_moves.unwrap_or_default(), now);
-            if is_combiner {
-                self.pending_moves.clear();
-            }
-            let (moves, messages) = receive_messages(job, state, &mut self.stream, is_combiner);
-            self.absorb_incumbent(job, &mut state.merger, is_combiner, now, context.get_random());
-            self.merges.merge_moves(&mut state.merger, moves, now);
-            self.resend_lost_moves(job, now);
-            if now >= self.next_statistics_at && assignment.process_count > 1 {
-                self.next_statistics_at = now + STATISTICS_INTERVAL;
-                send_statistics(job, state, is_combiner);
-                self.merges.finish_interval(is_combiner, state.merger.get_point().get_objective());
-            }
-            messages
-        });
+    ) {
         let point = lineage.get_point();
-        if is_combiner && assignment.process_count > 1 {
-            self.stream.send_update(job, point.clone(), now);
+        let start_submission = |mut exchange: MutexGuard<Self>| {
+            exchange.start_submission(job, point.get_objective(), now)
+        };
+        if !exchange.try_lock().is_some_and(start_submission) {
+            return;
         }
-        if !is_better(point.get_objective(), self.known_objective) {
-            self.waiting_since = None;
-        } else if now >= self.next_submission_at
-            && (is_combiner || now >= *self.waiting_since.get_or_insert(now) + MERGE_TIMEOUT)
-        {
-            self.submit_point(context, &point, now);
-            adopt_refinement(job, lineage, &point);
-        }
-        messages.unwrap_or_default()
-    }
-
-    fn submit_point(&mut self, context: &mut dyn TaskContext, point: &WorkingPoint, now: Instant) {
         let started_at = Instant::now();
-        match context.submit_solution(point.get_values()) {
-            Submission::Feasible { objective } => {
-                self.known_objective = objective.min(point.get_objective());
+        let submission = context.submit_solution(point.get_values());
+        let (duration, violation) = (started_at.elapsed(), point.compute_largest_violation());
+        // The completion corrects each point that violates a row. Continuing from its result keeps that from recurring.
+        let refined = job.get_incumbent().filter(|best| {
+            violation > NEGLIGIBLE_VIOLATION
+                && WorkingPoint::new(point.get_problem(), best.values.to_vec())
+                    .compute_largest_violation()
+                    < violation
+        });
+        let exchange = &mut *exchange.lock();
+        let Submission::Feasible { objective } = submission else {
+            let expires_at = now + COMPLETION_TIMEOUT_FACTOR * duration;
+            return exchange.submission = SubmissionState::Rejected { point, expires_at };
+        };
+        let next_at = now + (SUBMISSION_INTERVAL_FACTOR * duration).min(RESEND_DELAY);
+        exchange.submission = SubmissionState::Idle { next_at };
+        // An incumbent that was absorbed meanwhile is better than the submitted point.
+        if point.get_objective() < exchange.known_objective {
+            exchange.known_objective = objective.min(point.get_objective());
+            if let Some(refined) = refined {
+                lineage.update_state(|state| replace_base(&mut state.merger, &point, &refined));
             }
-            Submission::Rejected => self.is_rejected = true,
         }
-        self.next_submission_at =
-            now + (SUBMISSION_INTERVAL_FACTOR * started_at.elapsed()).min(RESEND_DELAY);
     }
 
-    fn send_moves(&mut self, job: &Job, moves: Vec<Move>, now: Instant) {
-        if !moves.is_empty() {
-            self.pending_moves.extend(moves.iter().map(|step| (now, step.clone())));
-            self.pending_moves.drain(..self.pending_moves.len().saturating_sub(MAX_PENDING_COUNT));
-            ImproveMessage::Moves(moves).send_to(job, Recipient::Combiner);
+    fn start_submission(&mut self, job: &Job, objective: f64, now: Instant) -> bool {
+        if !is_better(objective, self.known_objective) {
+            self.waiting_since = None;
+            return false;
         }
+        let is_due = matches!(self.submission, SubmissionState::Idle { next_at } if now >= next_at)
+            && (is_combiner(job) || now >= *self.waiting_since.get_or_insert(now) + MERGE_TIMEOUT);
+        if is_due {
+            self.submission = SubmissionState::Running { objective };
+        }
+        is_due
     }
 
     /// Continues from an incumbent that was found elsewhere, and keeps the own gains that it lacks.
@@ -144,17 +182,22 @@ impl Exchange {
         random: &mut impl Rng,
     ) {
         let Some(incumbent) = job.get_incumbent() else { return };
-        let is_usable = || {
-            WorkingPoint::new(merger.get_point().get_problem(), incumbent.values.to_vec())
-                .is_feasible()
-        };
-        if std::mem::take(&mut self.is_rejected) && is_usable() {
-            tracing::debug!("the verifier rejected the improved point");
-            self.known_objective = incumbent.objective;
-            self.pending_moves.clear();
-            return merger.set_values(&incumbent.values);
+        let mut is_new = incumbent.objective < self.known_objective;
+        match &self.submission {
+            SubmissionState::Running { objective } => {
+                is_new &= is_better(incumbent.objective, *objective)
+            }
+            SubmissionState::Rejected { point, expires_at } if is_new || now >= *expires_at => {
+                let point = point.clone();
+                self.submission = SubmissionState::Idle { next_at: now };
+                if WorkingPoint::new(point.get_problem(), incumbent.values.to_vec()).is_feasible() {
+                    tracing::debug!(is_new, "the verifier rejected the improved point");
+                    (self.known_objective, self.outbox) = (incumbent.objective, Outbox::default());
+                    return replace_base(merger, &point, &incumbent);
+                }
+            }
+            _ => {}
         }
-        let is_new = incumbent.objective < self.known_objective;
         if is_new {
             (self.known_objective, self.waiting_since) = (incumbent.objective, None);
         }
@@ -169,7 +212,8 @@ impl Exchange {
             if point.is_feasible()
                 && !is_better(self.base_objective.min(incumbent.objective), point.get_objective())
             {
-                return self.replay_moves(job, merger, &previous, now, random);
+                self.base_objective = point.get_objective();
+                return self.outbox.replay_moves(merger, &previous, random);
             } else if !is_new {
                 return merger.set_values(previous.get_values());
             }
@@ -184,62 +228,32 @@ impl Exchange {
                 merger.set_values(previous.get_values());
             }
         } else {
-            self.replay_moves(job, merger, &previous, now, random);
+            self.base_objective = merger.get_point().get_objective();
+            self.outbox.replay_moves(merger, &previous, random);
         }
-    }
-
-    /// Adds the own gains of `previous` to the new point of `merger`.
-    fn replay_moves(
-        &mut self,
-        job: &Job,
-        merger: &mut MoveMerger,
-        previous: &WorkingPoint,
-        now: Instant,
-        random: &mut impl Rng,
-    ) {
-        self.base_objective = merger.get_point().get_objective();
-        let has_large_move =
-            self.pending_moves.iter().any(|(_, step)| step.0.len() >= MIN_FUSED_ENTRY_COUNT);
-        self.pending_moves.retain(|(_, step)| merger.merge_move(step).is_some());
-        if has_large_move {
-            let step = find_fusion_move(merger.get_point(), previous.get_values(), random);
-            if merger.merge_move(&step).is_some() {
-                self.send_moves(job, vec![step], now);
-            }
-        }
-    }
-
-    fn resend_lost_moves(&mut self, job: &Job, now: Instant) {
-        let is_lost = |(sent_at, _): &mut (Instant, Move)| now >= *sent_at + RESEND_DELAY;
-        let lost_moves = self.pending_moves.extract_if(.., is_lost).map(|entry| entry.1).collect();
-        self.send_moves(job, lost_moves, now);
     }
 }
 
-/// The completion corrects each point that violates a row. Continuing from its
-/// result, with the moves since `submitted`, keeps that from recurring.
-fn adopt_refinement(job: &Job, lineage: &Lineage, submitted: &WorkingPoint) {
-    let violation = submitted.compute_largest_violation();
-    let Some(incumbent) = job.get_incumbent().filter(|_| violation > NEGLIGIBLE_VIOLATION) else {
-        return;
-    };
-    let refined = WorkingPoint::new(submitted.get_problem(), incumbent.values.to_vec());
-    if refined.compute_largest_violation() < violation {
-        lineage.try_update(|LineageState { merger, .. }| {
-            let step =
-                Move::from_difference(submitted.get_values(), merger.get_point().get_values());
-            merger.set_values(refined.get_values());
-            merger.merge_move(&step);
-        });
-    }
+fn is_combiner(job: &Job) -> bool {
+    let assignment = job.get_assignment();
+    assignment.is_combiner[TaskKind::Improve] || assignment.process_count < 2
+}
+
+/// Continues from `incumbent`, with the moves that `merger` has applied since the point `submitted`.
+fn replace_base(merger: &mut MoveMerger, submitted: &WorkingPoint, incumbent: &Solution) {
+    let step = Move::from_difference(submitted.get_values(), merger.get_point().get_values());
+    merger.set_values(&incumbent.values);
+    merger.merge_move(&step);
 }
 
 fn send_statistics(job: &Job, state: &mut LineageState, is_combiner: bool) {
-    let usage = state.strategies.take_usage();
     match is_combiner {
+        _ if job.is_congested(TaskKind::Improve) => {}
         true => ImproveMessage::Statistics(state.strategies.export_statistics())
             .send_to(job, Recipient::Others),
-        false => ImproveMessage::Usage(usage).send_to(job, Recipient::Combiner),
+        false => {
+            ImproveMessage::Usage(state.strategies.take_report()).send_to(job, Recipient::Combiner)
+        }
     }
 }
 
@@ -249,17 +263,17 @@ fn receive_messages(
     state: &mut LineageState,
     stream: &mut PointStream,
     is_combiner: bool,
-) -> (Vec<Move>, Vec<PopulationMessage>) {
+) -> (Vec<SharedMove>, Vec<PopulationMessage>) {
     let (mut moves, mut others) = (Vec::new(), Vec::new());
     for message in take_messages(job) {
         match message {
             ImproveMessage::Population(message) => others.push(message),
             ImproveMessage::Moves(steps) if is_combiner => moves.extend(steps),
             ImproveMessage::Update(update) if !is_combiner => stream.receive_update(update),
-            ImproveMessage::Usage(usages) if is_combiner => {
-                usages
+            ImproveMessage::Usage(report) if is_combiner => {
+                report
                     .into_iter()
-                    .for_each(|(index, usage)| state.strategies.record_usage(index, usage));
+                    .for_each(|(index, totals)| state.strategies.record_attempts(index, totals));
             }
             ImproveMessage::Statistics(statistics) if !is_combiner => {
                 state.strategies.import_statistics(statistics);

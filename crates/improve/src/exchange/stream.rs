@@ -24,18 +24,33 @@ pub(crate) struct PointUpdate {
     values: Vec<(u32, f64)>,
 }
 
-#[derive(Default)]
-pub(super) struct PointStream {
-    /// In the combiner: the latest point that it sent, and when.
-    sent: Option<(Arc<WorkingPoint>, Instant)>,
-    /// Elsewhere: the updates that are better than the incumbent.
-    updates: VecDeque<PointUpdate>,
-    is_changed: bool,
+impl PointUpdate {
+    /// Returns `None`, after a part of the changes, if the update is malformed.
+    pub fn apply_changes(&self, values: &mut [f64]) -> Option<()> {
+        for &(column, value) in &self.values {
+            *values.get_mut(column as usize).filter(|_| value.is_finite())? = value;
+        }
+        Some(())
+    }
 }
 
-impl PointStream {
-    pub fn send_update(&mut self, job: &Job, point: Arc<WorkingPoint>, now: Instant) {
-        let (previous, sent_at) = self.sent.get_or_insert_with(|| (point.clone(), now));
+/// The latest point that a process has sent, and when.
+#[derive(Default)]
+pub(crate) struct SentPoint(Option<(Arc<WorkingPoint>, Instant)>);
+
+impl SentPoint {
+    pub fn new(point: Arc<WorkingPoint>, now: Instant) -> Self {
+        Self(Some((point, now)))
+    }
+
+    /// Returns the changes that lead to `point`, if there are any and it is time to send them.
+    pub fn take_update(
+        &mut self,
+        job: &Job,
+        point: Arc<WorkingPoint>,
+        now: Instant,
+    ) -> Option<PointUpdate> {
+        let (previous, sent_at) = self.0.get_or_insert_with(|| (point.clone(), now));
         let assignment = job.get_assignment();
         let mean_thread_count = (assignment.cluster_thread_count / assignment.process_count).max(1);
         let seconds =
@@ -45,19 +60,36 @@ impl PointStream {
             || previous.get_version() == point.get_version()
             || job.is_congested(TaskKind::Improve)
         {
-            return;
+            return None;
         }
         let entries = (0..).zip(point.get_values().iter().copied());
         let values = entries
             .filter(|&(column, value)| value != previous.get_values()[column as usize])
             .collect();
-        ImproveMessage::Update(PointUpdate { objective: point.get_objective(), values })
-            .send_to(job, Recipient::Others);
+        let update = PointUpdate { objective: point.get_objective(), values };
         (*previous, *sent_at) = (point, now);
+        Some(update)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct PointStream {
+    /// In the combiner.
+    sent: SentPoint,
+    /// Elsewhere: the updates that are better than the incumbent.
+    updates: VecDeque<PointUpdate>,
+    is_changed: bool,
+}
+
+impl PointStream {
+    pub fn send_update(&mut self, job: &Job, point: Arc<WorkingPoint>, now: Instant) {
+        if let Some(update) = self.sent.take_update(job, point, now) {
+            ImproveMessage::Update(update).send_to(job, Recipient::Others);
+        }
     }
 
     pub fn receive_update(&mut self, update: PointUpdate) {
-        (self.sent, self.is_changed) = (None, true);
+        (self.sent, self.is_changed) = (SentPoint::default(), true);
         self.updates.push_back(update);
         self.updates.drain(..self.updates.len().saturating_sub(MAX_UPDATE_COUNT));
     }
@@ -74,9 +106,7 @@ impl PointStream {
             return None;
         }
         let mut values = incumbent.values.to_vec();
-        for &(column, value) in self.updates.iter().flat_map(|update| &update.values) {
-            *values.get_mut(column as usize).filter(|_| value.is_finite())? = value;
-        }
+        self.updates.iter().try_for_each(|update| update.apply_changes(&mut values))?;
         Some(values)
     }
 }

@@ -19,7 +19,7 @@ struct Process {
     job: Job,
     events: mpsc::Receiver<JobEvent>,
     lineage: Lineage,
-    exchange: Exchange,
+    exchange: Mutex<Exchange>,
     is_running: bool,
 }
 
@@ -43,7 +43,7 @@ impl Cluster {
             let job = Job::new(1, false, move |event| sender.send(event).unwrap());
             let point = WorkingPoint::new(&problem, committed.values.to_vec());
             let lineage = Lineage::new(point, StrategyTable::new(&RowStructure::new(&problem)));
-            Process { job, events, lineage, exchange: Exchange::new(now), is_running: true }
+            Process { job, events, lineage, exchange: Exchange::new(now).into(), is_running: true }
         };
         let processes = (0..PROCESS_COUNT).map(create_process).collect();
         let (random, messages) = (Xoshiro256PlusPlus::seed_from_u64(seed), Vec::new());
@@ -95,7 +95,8 @@ impl Cluster {
             return;
         };
         let context = &mut TestContext::new(&self.problem, job, self.random.random());
-        exchange.synchronize_lineage(context, job, lineage, self.now);
+        exchange.lock().synchronize_lineage(job, lineage, self.now, &mut self.random);
+        Exchange::submit_lineage(exchange, context, job, lineage, self.now);
         if let Some(best) =
             job.get_incumbent().filter(|best| best.objective < self.committed.objective)
         {
@@ -175,8 +176,10 @@ fn malformed_messages_change_nothing() {
     let job = &cluster.processes[1].job;
     let entries =
         [vec![(u32::MAX, 1.0)], vec![(0, f64::NAN)], vec![(0, -1.0)], vec![(1, 1.0), (0, -1.0)]];
-    ImproveMessage::Moves(entries.into_iter().map(Move).collect())
-        .send_to(job, Recipient::Combiner);
+    ImproveMessage::Moves(
+        entries.map(|entries| SharedMove { step: Move(entries), credit: None }).into(),
+    )
+    .send_to(job, Recipient::Combiner);
 
     job.send_message(TaskKind::Improve, Recipient::Others, vec![200; 3].into());
     cluster.improve_task(2, 7);

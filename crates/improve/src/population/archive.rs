@@ -39,7 +39,7 @@ impl Archive {
             return None;
         };
         let is_newer =
-            update.main.try_update(|main| main.strategies.restore_statistics(state.statistics))?;
+            update.main.update_state(|main| main.strategies.restore_statistics(state.statistics));
         self.has_loaded_state = true;
         let donors = state
             .donors

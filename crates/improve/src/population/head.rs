@@ -4,7 +4,7 @@
 //! minutes. So its effort doubles for as long as it is projected to pass the incumbent, or is better
 //! than all earlier challengers were at the same effort.
 
-use std::time::Duration;
+use std::{mem::take, time::Duration};
 
 use rand::Rng;
 use shunter_clock::Instant;
@@ -13,8 +13,10 @@ use shunter_task::{Recipient, TaskKind};
 
 use super::{Challenger, ChallengerTerms, Update, project_objective};
 use crate::{
-    exchange::is_better,
+    exchange::{SentPoint, is_better},
+    lineage::SharedMove,
     message::{PackedPoint, PopulationMessage},
+    strategy::{AttemptTotals, StrategyIndex},
 };
 
 /// The share of the time for a candidate that is better than all before it,
@@ -41,26 +43,30 @@ pub(super) struct GroupHead {
     challenger_objectives: [f64; 2],
     next_broadcast_at: Option<Instant>,
     next_offer_at: Option<Instant>,
+    sent_point: SentPoint,
+    /// What the members have reported since the last merge.
+    reported_moves: Vec<SharedMove>,
+    reported_usages: Vec<(StrategyIndex, AttemptTotals)>,
 }
 
 impl GroupHead {
     pub fn handle_message(&mut self, update: &mut Update, message: PopulationMessage) {
         match message {
-            PopulationMessage::Candidate(packed) => {
-                if let Some(point) = packed.unpack_point(update.problem) {
+            PopulationMessage::Candidate { point, .. } => {
+                if let Some(point) = point.unpack_point(update.problem) {
                     self.add_candidate(update, point);
                 }
             }
             PopulationMessage::Report { id, moves, usages } if id == self.challenger_id => {
-                if let Some(challenger) = update.population.get_challenger() {
-                    challenger.lineage.submit_report(moves, usages);
-                }
+                self.reported_moves.extend(moves);
+                self.reported_usages.extend(usages);
             }
             _ => {}
         }
     }
 
     pub fn advance_challenger(&mut self, update: &mut Update) {
+        let (moves, usages) = (take(&mut self.reported_moves), take(&mut self.reported_usages));
         let Some(challenger) = update.population.get_challenger() else {
             return self.start_next_challenger(update);
         };
@@ -69,25 +75,50 @@ impl GroupHead {
             let point = WorkingPoint::clone(&challenger.lineage.get_point());
             return self.start_challenger(update, point, challenger.terms.time_share);
         }
+        if !moves.is_empty() || !usages.is_empty() {
+            challenger.lineage.update_state(|state| {
+                state.merge_shared_moves(moves);
+                usages
+                    .into_iter()
+                    .for_each(|(index, totals)| state.strategies.record_attempts(index, totals));
+            });
+        }
         self.evaluate_challenger(update, &challenger);
-        let has_ended = update.population.get_challenger().is_none();
         let assignment = update.job.get_assignment();
         let group = assignment.get_group(assignment.process_index);
-        if group.len() > 1 && (has_ended || Some(update.now) >= self.next_broadcast_at) {
-            let point = PackedPoint::new(challenger.lineage.get_point().get_values());
-            let byte_count = point.get_byte_count() * assignment.process_count;
-            let interval = match has_ended {
-                true => Duration::ZERO,
-                false => MIN_BROADCAST_INTERVAL
-                    .max(Duration::from_secs_f64(byte_count as f64 / BROADCAST_BYTES_PER_SECOND)),
-            };
-            self.next_broadcast_at = self.next_broadcast_at.max(Some(update.now + interval));
-            let (terms, evaluation_count) = (challenger.terms, challenger.get_evaluation_count());
-            update.send_message(
-                PopulationMessage::Challenger { terms, evaluation_count, point, interval },
-                group.filter(|&index| index != assignment.process_index).map(Recipient::Process),
-            );
+        if group.len() > 1
+            && let Some(message) = self.describe_challenger(update, &challenger)
+        {
+            let members = group.filter(|&index| index != assignment.process_index);
+            update.send_message(message, members.map(Recipient::Process));
         }
+    }
+
+    /// Returns the whole point if that is due, and otherwise its changes.
+    fn describe_challenger(
+        &mut self,
+        update: &Update,
+        challenger: &Challenger,
+    ) -> Option<PopulationMessage> {
+        let (Update { job, now, .. }, point) = (update, challenger.lineage.get_point());
+        let has_ended = update.population.get_challenger().is_none();
+        if !has_ended
+            && (Some(*now) < self.next_broadcast_at || job.is_congested(TaskKind::Improve))
+        {
+            let update = self.sent_point.take_update(job, point, *now)?;
+            return Some(PopulationMessage::ChallengerUpdate { id: challenger.terms.id, update });
+        }
+        let packed = PackedPoint::new(point.get_values());
+        let byte_count = packed.get_byte_count() * job.get_assignment().process_count;
+        let interval = match has_ended {
+            true => Duration::ZERO,
+            false => MIN_BROADCAST_INTERVAL
+                .max(Duration::from_secs_f64(byte_count as f64 / BROADCAST_BYTES_PER_SECOND)),
+        };
+        (self.next_broadcast_at, self.sent_point) =
+            (Some(*now + interval), SentPoint::new(point, *now));
+        let (terms, evaluation_count) = (challenger.terms, challenger.get_evaluation_count());
+        Some(PopulationMessage::Challenger { terms, evaluation_count, point: packed, interval })
     }
 
     /// Continues a challenger of an earlier run.
@@ -135,6 +166,7 @@ impl GroupHead {
             update.job.thread_count * assignment.get_group(assignment.process_index).len();
         let terms = ChallengerTerms { id: update.random.random(), time_share, thread_count };
         (self.challenger_id, self.challenger_objectives) = (terms.id, [point.get_objective(); 2]);
+        self.next_broadcast_at = None;
         update.population.replace_challenger(Some(Challenger::new(point, update.main, terms)));
     }
 
@@ -206,7 +238,10 @@ fn send_solution(update: &mut Update, point: &WorkingPoint) {
     let combiner = (!assignment.is_combiner[TaskKind::Improve]).then_some(Recipient::Combiner);
     let peer = (peer_index != assignment.process_index).then_some(Recipient::Process(peer_index));
     update.send_message(
-        PopulationMessage::Solution(PackedPoint::new(point.get_values())),
+        PopulationMessage::Solution {
+            objective: point.get_objective(),
+            point: PackedPoint::new(point.get_values()),
+        },
         combiner.into_iter().chain(peer),
     );
 }

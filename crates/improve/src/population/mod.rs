@@ -15,13 +15,14 @@ use std::sync::Arc;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use crossbeam_queue::ArrayQueue;
+use ordered_float::OrderedFloat;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_clock::Instant;
 use shunter_lns::find_fusion_move;
 use shunter_model::Problem;
-use shunter_task::{Job, Recipient};
+use shunter_task::{Job, Recipient, Solution};
 
 pub(crate) use self::challenger::{Challenger, ChallengerTerms, project_objective};
 use self::{archive::Archive, head::GroupHead, member::GroupMember};
@@ -31,7 +32,9 @@ use crate::{
 };
 
 const MAX_DONOR_COUNT: usize = 8;
-const MAX_QUEUED_MESSAGE_COUNT: usize = 1024;
+const MAX_QUEUED_MESSAGE_COUNT: usize = 4096;
+/// See [`retain_useful_messages`].
+const MAX_BATCH_SIZE: usize = 3;
 
 pub(crate) struct Population {
     /// The newest first.
@@ -106,21 +109,15 @@ impl Update<'_> {
             head.resume_challenger(self, point);
         }
         archive.publish_state(self);
-        self.job
-            .take_candidates()
-            .iter()
-            .for_each(|candidate| self.forward_candidate(&candidate.values));
-        let messages = Vec::from_iter(
+        self.job.take_candidates().iter().for_each(|candidate| self.forward_candidate(candidate));
+        let mut messages = Vec::from_iter(
             std::iter::from_fn(|| population.messages.pop()).take(population.messages.len()),
         );
-        let latest_index = messages
-            .iter()
-            .rposition(|message| matches!(message, PopulationMessage::Challenger { .. }));
-        for (index, message) in messages.into_iter().enumerate() {
+        retain_useful_messages(&mut messages);
+        for message in messages {
             match message {
-                PopulationMessage::Challenger { .. } if Some(index) != latest_index => {}
-                PopulationMessage::Solution(packed) => {
-                    if let Some(point) = packed.unpack_point(self.problem) {
+                PopulationMessage::Solution { point, .. } => {
+                    if let Some(point) = point.unpack_point(self.problem) {
                         self.fuse_solution(point.get_values());
                         population.add_donor(point.get_values());
                     }
@@ -136,10 +133,14 @@ impl Update<'_> {
     }
 
     /// Sends a candidate of this process to the head of a random group.
-    fn forward_candidate(&mut self, values: &[f64]) {
-        self.fuse_solution(values);
-        let (assignment, message) =
-            (self.job.get_assignment(), PopulationMessage::Candidate(PackedPoint::new(values)));
+    fn forward_candidate(&mut self, Solution { objective, values }: &Solution) {
+        // The incumbent reaches the main lineage without this, and as a move it would be large.
+        if self.job.get_incumbent().is_none_or(|best| best.objective != *objective) {
+            self.fuse_solution(values);
+        }
+        let assignment = self.job.get_assignment();
+        let message =
+            PopulationMessage::Candidate { objective: *objective, point: PackedPoint::new(values) };
         let head_index =
             assignment.get_head_index(self.random.random_range(0..assignment.process_count.max(1)));
         self.send_message(message, [Recipient::Process(head_index)]);
@@ -156,7 +157,31 @@ impl Update<'_> {
         message: PopulationMessage,
         recipients: impl IntoIterator<Item = Recipient>,
     ) {
-        let message = ImproveMessage::Population(message);
-        recipients.into_iter().for_each(|recipient| message.send_to(self.job, recipient));
+        ImproveMessage::Population(message).send_to_all(self.job, recipients);
     }
+}
+
+/// Keeps the latest challenger, and the best few solutions and candidates. Each takes a pass over the model or
+/// a fusion, so a process that fell behind would otherwise never catch up.
+fn retain_useful_messages(messages: &mut Vec<PopulationMessage>) {
+    let mut ranks =
+        Vec::from_iter(messages.iter().enumerate().filter_map(|(index, message)| match message {
+            PopulationMessage::Solution { objective, .. } => {
+                Some((0, MAX_BATCH_SIZE, OrderedFloat(*objective), index))
+            }
+            PopulationMessage::Candidate { objective, .. } => {
+                Some((1, MAX_BATCH_SIZE, OrderedFloat(*objective), index))
+            }
+            PopulationMessage::Challenger { .. } => {
+                Some((2, 1, OrderedFloat(-(index as f64)), index))
+            }
+            _ => None,
+        }));
+    ranks.sort_unstable();
+    let mut is_kept = vec![true; messages.len()];
+    for kind in ranks.chunk_by(|first, second| first.0 == second.0) {
+        kind.iter().skip(kind[0].1).for_each(|rank| is_kept[rank.3] = false);
+    }
+    let mut is_kept = is_kept.into_iter();
+    messages.retain(|_| is_kept.next() == Some(true));
 }

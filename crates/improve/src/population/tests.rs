@@ -7,7 +7,7 @@ use shunter_task::{Assignment, JobEvent, Message, PublishedState, TaskKind};
 use super::*;
 use crate::{
     message::take_messages,
-    strategy::{StrategyTable, Usage},
+    strategy::{AttemptTotals, StrategyTable, Usage},
     testing::*,
 };
 
@@ -126,7 +126,8 @@ fn members_keep_the_challenger_of_a_silent_head_as_a_donor() {
 fn restarted_group_continues_from_the_root_state() {
     let (mut previous, mut group) = (Group::with_challenger(), Group::new());
     let usage = Usage { attempt_count: 1, gain: 1.0, seconds: 7.0 };
-    previous.processes[0].1.submit_report(Vec::new(), vec![((0, 0), usage)]);
+    let totals = AttemptTotals { usage, ..Default::default() };
+    previous.processes[0].1.update_state(|state| state.strategies.record_attempts((0, 0), totals));
     previous.run_seconds(0..3, 20);
     for (job, ..) in &group.processes {
         job.set_state(TaskKind::Improve, previous.state.clone().unwrap());
