@@ -124,6 +124,9 @@ impl ProcessSearch {
                 .chain(candidates)
                 .map(|solution| WorkingPoint::new(&self.problem, solution.values.to_vec()));
             let Some(point) = points.find(WorkingPoint::is_feasible) else {
+                let violation = WorkingPoint::new(&self.problem, incumbent.values.to_vec())
+                    .compute_largest_violation();
+                tracing::debug!(violation, "the incumbent is infeasible in the presolved problem");
                 self.unusable_objective.store(incumbent.objective.to_bits(), Relaxed);
                 return None;
             };

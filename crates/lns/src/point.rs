@@ -201,7 +201,10 @@ impl WorkingPoint {
         for (&row, &change) in &row_changes {
             let before = self.measure_violation(row, self.activities[row]);
             let RowFit { violation: after, slack } = self.fit_row(row, change);
-            if after > TOLERANCE && after > before + 1e-9 {
+            // The margin keeps the recomputed activity of a satisfied row within the tolerance.
+            let limit =
+                if before > TOLERANCE { before + 1e-9 } else { before.max(0.98 * TOLERANCE) };
+            if after > limit {
                 return None;
             }
             is_repairing |= before > TOLERANCE && after < 0.99 * before;

@@ -17,6 +17,8 @@ const SMOOTHED_CHANGE_COUNT: f64 = 2.0;
 
 /// Widens a row with fractional numbers. A candidate that uses it needs a correction, so it is small.
 const SIDE_ERROR: f64 = 1e-9;
+/// The part of it that applies beyond a violation of the start. That adds up over the moves in one row.
+const START_ERROR_SHARE: f64 = 0.01;
 
 const MAX_PERTURBED_RANGE: f64 = 30.0;
 const GENERAL_INTEGER_NOISE_SHARE: f64 = 0.3;
@@ -126,9 +128,14 @@ impl Subproblem {
             let shortfall = activity.max(lower).min(upper) - activity;
             // Integer rows are checked exactly, so a side must not exclude the start by rounding.
             let shift_side = |side: f64| free_activity + (side - activity);
-            let (mut lower, mut upper) = (shift_side(lower), shift_side(upper));
+            // The search takes the sides as exact, and `activity` has accumulated rounding error.
+            let numbers = entries.iter().map(|entry| entry.1).chain([activity, free_activity]);
+            let error = if numbers.into_iter().all(is_integer) { 0.0 } else { SIDE_ERROR };
+            let (mut lower, mut upper) = (shift_side(lower) - error, shift_side(upper) + error);
             if shortfall.abs() <= TOLERANCE || violations.is_allowed(Violation::Row(row)) {
-                (lower, upper) = (lower.min(free_activity), upper.max(free_activity));
+                let error = START_ERROR_SHARE * error;
+                (lower, upper) =
+                    (lower.min(free_activity - error), upper.max(free_activity + error));
             } else if let Violations::Elastic { penalty } = violations {
                 let scale = entries.iter().fold(0.0, |largest, entry| entry.1.abs().max(largest));
                 // Even a tiny violation is worth a share of the penalty.
@@ -139,10 +146,7 @@ impl Subproblem {
                     shortfall.signum(),
                 ));
             }
-            // The search takes the sides as exact, and `activity` has accumulated rounding error.
-            let numbers = entries.iter().map(|entry| entry.1).chain([activity, free_activity]);
-            let error = if numbers.into_iter().all(is_integer) { 0.0 } else { SIDE_ERROR };
-            builder.add_row(lower - error, upper + error, entries.iter().copied());
+            builder.add_row(lower, upper, entries.iter().copied());
         }
         Self { problem: builder.build(), columns, rows: row_indices, start_values }
     }

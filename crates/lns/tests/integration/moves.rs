@@ -130,3 +130,15 @@ fn columns_behind_a_long_row_are_free_with_its_other_columns() {
         [0, 1, 50]
     );
 }
+
+#[test]
+fn small_violations_do_not_add_up_beyond_the_tolerance() {
+    let mut builder = ProblemBuilder::default();
+    let columns = [1.0, 0.0].map(|cost| builder.add_column(cost, 0.0, 1000.0, false));
+    builder.add_row(1000.0, 1000.0, columns.map(|column| (column, 1.0)));
+    builder.add_row(0.0, 2000.0, columns.map(|column| (column, 1.0)));
+    let mut point = WorkingPoint::new(&builder.build(), vec![1000.0, 0.0]);
+    let step = Move(vec![(0, -1.0), (1, 1.0 - 5e-10)]);
+    let applied_count = (0..500).filter_map(|_| point.apply_move(&step)).count();
+    assert!(applied_count > 100 && point.is_feasible(), "applied_count={applied_count}");
+}
