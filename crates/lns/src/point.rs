@@ -12,6 +12,8 @@ use crate::parts::split_move;
 pub(crate) const TOLERANCE: f64 = 1e-7;
 /// A longer row, such as the capacity of a fleet, rarely needs the changes in it to apply together.
 const MAX_LOCAL_ROW_LENGTH: usize = 300;
+/// A smaller gain stems from the noise of continuous columns, and its move can have thousands of entries.
+const MIN_RELATIVE_GAIN: f64 = 1e-11;
 const MIN_SIMILAR_SHARE: f64 = 0.92;
 
 /// A sparse change to a point, as `(column, change)`.
@@ -213,7 +215,7 @@ impl WorkingPoint {
         let gain: f64 = (new_values.iter())
             .map(|&(column, value)| problem.objective[column] * (self.values[column] - value))
             .sum();
-        if !is_repairing && gain <= 1e-6 {
+        if !is_repairing && gain <= 1e-6 + MIN_RELATIVE_GAIN * self.objective.abs() {
             return None;
         }
         new_values.into_iter().for_each(|(column, value)| self.values[column] = value);
