@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use shunter_clock::Instant;
-use shunter_lns::{Fusion, Guide, GuidedRelaxation, RowStructure, Subproblem, WorkingPoint};
+use shunter_lns::{
+    Fusion, Guide, GuidedRelaxation, RowStructure, Subproblem, WorkingPoint, snap_values,
+};
 use shunter_task::{SubMip, TaskContext};
 
 use crate::{
@@ -51,7 +53,8 @@ pub(crate) fn restart_region(
     let (Subproblem { problem, start_values, .. }, started_at) = (subproblem, Instant::now());
     let effort = effort * EFFORT_FACTORS.choose(context.get_random())?;
     let bias = *BIASES.choose(context.get_random())?;
-    let values = find_dive_point(context, subproblem, &relaxation, bias, effort)?;
+    let mut values = find_dive_point(context, subproblem, &relaxation, bias, effort)?;
+    snap_values(problem, &mut values);
     let (point, dive_time) = (WorkingPoint::new(problem, values), started_at.elapsed());
     let dive_objective = point.is_feasible().then(|| point.get_objective())?;
     let guide = Guide::new(&relaxation.problem, relaxation.values, &relaxation.duals);

@@ -14,7 +14,7 @@ use std::{
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use shunter_clock::Instant;
-use shunter_lns::{Guide, RowStructure, WorkingPoint, clear_cutoff_rows};
+use shunter_lns::{Guide, RowStructure, WorkingPoint, clear_cutoff_rows, snap_values};
 use shunter_model::Problem;
 use shunter_task::{Job, RootRelaxation, Solution, TaskContext, TaskKind, TaskSource};
 
@@ -120,9 +120,11 @@ impl ProcessSearch {
         if self.main.load().is_none() {
             let incumbent = self.job.get_incumbent().filter(|_| self.has_usable_incumbent())?;
             let candidates = std::iter::once_with(|| self.job.take_candidates()).flatten();
-            let mut points = std::iter::once(incumbent.clone())
-                .chain(candidates)
-                .map(|solution| WorkingPoint::new(&self.problem, solution.values.to_vec()));
+            let mut points = std::iter::once(incumbent.clone()).chain(candidates).map(|solution| {
+                let mut values = solution.values.to_vec();
+                snap_values(&self.problem, &mut values);
+                WorkingPoint::new(&self.problem, values)
+            });
             let Some(point) = points.find(WorkingPoint::is_feasible) else {
                 let violation = WorkingPoint::new(&self.problem, incumbent.values.to_vec())
                     .compute_largest_violation();

@@ -24,7 +24,7 @@ mod parts;
 mod point;
 mod relaxation;
 mod selection;
-
+mod snapping;
 mod structure;
 mod subproblem;
 mod trial;
@@ -41,6 +41,7 @@ pub use network::{ResidualArc, ResidualNetwork};
 pub use point::{Move, WorkingPoint};
 pub use relaxation::GuidedRelaxation;
 pub use selection::{Region, Shape, select_columns, select_columns_around, select_columns_from};
+pub use snapping::snap_values;
 pub use trial::{TrialPoint, Violation};
 
 pub use structure::{ClassSet, RowStructure};

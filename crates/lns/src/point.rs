@@ -184,19 +184,18 @@ impl WorkingPoint {
         let (mut row_changes, mut new_values) = (FxHashMap::<usize, f64>::default(), Vec::new());
         for &(column, change) in &part.0 {
             let (column, value) = (column as usize, self.values[column as usize] + change);
-            let is_slack = self.is_slack(column);
+            let (is_slack, projected) =
+                (self.is_slack(column), project_value(problem, column, value));
             if !is_slack {
-                let bounds =
-                    problem.column_lower[column] - 1e-9..=problem.column_upper[column] + 1e-9;
                 let is_fractional = problem.is_integer[column] && change.fract() != 0.0;
-                if !value.is_finite() || !bounds.contains(&value) || is_fractional {
+                if !value.is_finite() || (projected - value).abs() > TOLERANCE || is_fractional {
                     return None;
                 }
-                new_values.push((column, project_value(problem, column, value)));
+                new_values.push((column, projected));
             }
             for (row, coefficient) in problem.get_column(column).iter() {
                 *row_changes.entry(row).or_default() +=
-                    if is_slack { 0.0 } else { coefficient * change };
+                    if is_slack { 0.0 } else { coefficient * (projected - self.values[column]) };
             }
         }
         let mut is_repairing = false;

@@ -4,7 +4,7 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use shunter_model::{Problem, ProblemBuilder, is_integer};
 
-use crate::{Move, Violation, WorkingPoint, point::TOLERANCE};
+use crate::{Move, Violation, WorkingPoint, point::TOLERANCE, snap_values};
 
 /// The work of a sub-MIP for each matrix entry, at 1,000 entries.
 const WORK_PER_ENTRY: f64 = 40.0;
@@ -200,6 +200,8 @@ impl Subproblem {
 
     /// Returns the move that leads to `values`, a solution of [`Self::problem`].
     pub fn convert_to_move(&self, values: &[f64]) -> Move {
+        let mut values = values.to_vec();
+        snap_values(&self.problem, &mut values);
         let changes = values.iter().zip(&self.start_values).map(|(value, start)| value - start);
         Move(
             self.columns

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_clock::Instant;
-use shunter_lns::find_fusion_move;
+use shunter_lns::{find_fusion_move, snap_values};
 use shunter_model::Problem;
 use shunter_task::{Job, Recipient, Solution};
 
@@ -134,6 +134,8 @@ impl Update<'_> {
 
     /// Sends a candidate of this process to the head of a random group.
     fn forward_candidate(&mut self, Solution { objective, values }: &Solution) {
+        let values = &mut values.to_vec();
+        snap_values(self.problem, values);
         // The incumbent reaches the main lineage without this, and as a move it would be large.
         if self.job.get_incumbent().is_none_or(|best| best.objective != *objective) {
             self.fuse_solution(values);
