@@ -86,6 +86,11 @@ impl Factorization {
         &self.triangles
     }
 
+    /// Returns the entries of L and U, without the updates.
+    pub fn count_entries(&self) -> usize {
+        self.triangles.lower_rows.entries.len() + self.triangles.upper_columns.entries.len()
+    }
+
     /// Copies `source` without allocating.
     pub fn assign(&mut self, source: &Self) {
         self.triangles.clone_from(&source.triangles);
@@ -181,9 +186,8 @@ impl BasisSolver {
 
     /// Returns the estimated cycles for the solves of a pivot, at the recent densities.
     pub fn estimate_solve_cycles(&self) -> f64 {
-        let Factorization { triangles, spikes, row_etas, inverse_pivots, .. } = &self.factorization;
-        let entry_count =
-            triangles.lower_rows.entries.len() + triangles.upper_columns.entries.len();
+        let Factorization { spikes, row_etas, inverse_pivots, .. } = &self.factorization;
+        let entry_count = self.factorization.count_entries();
         let dense_share = (3.0 * (self.row_density + self.column_density)).min(1.0);
         let sparse_cycles =
             3000 + inverse_pivots.len() / 2 + 6 * (spikes.entries.len() + row_etas.entries.len());

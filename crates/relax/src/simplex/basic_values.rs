@@ -6,7 +6,7 @@ use crate::work_vector::WorkVector;
 /// The selection keeps the best key of each group of this many positions.
 const GROUP_SIZE: usize = 64;
 
-const MINIMUM_WEIGHT: f64 = 1e-4;
+pub const MINIMUM_WEIGHT: f64 = 1e-4;
 
 /// The merit of a position that is selected only when no other is infeasible.
 const POSTPONED_MERIT: u64 = 1 << 32;

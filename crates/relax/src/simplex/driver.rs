@@ -28,6 +28,8 @@ const STALL_LIMIT: usize = 500;
 /// unless the rows of the inverse are below this density.
 const REJECTION_RUN_LIMIT: usize = 30;
 const HYPERSPARSE_DENSITY: f64 = 0.01;
+/// An estimated weight stays low, so that the selection of its row makes it exact.
+const WEIGHT_ESTIMATE_SHARE: f64 = 0.5;
 
 /// A basic reduced cost above this calls for a fresh factorization.
 const DUAL_RESIDUAL_LIMIT: f64 = 1e-9;
@@ -302,7 +304,7 @@ impl Simplex {
                     if rejection_count == REJECTION_RUN_LIMIT
                         && self.solver.get_row_density() > HYPERSPARSE_DENSITY
                     {
-                        self.estimate_weights();
+                        self.estimate_weights(WEIGHT_ESTIMATE_SHARE);
                     }
                     self.cycle_count += self.estimate_pivot_cycles() / 5;
                 }

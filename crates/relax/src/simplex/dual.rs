@@ -1,7 +1,7 @@
 //! One iteration of the dual simplex, and the cost changes that keep it dual feasible.
 
-use super::basic_values::Step;
-use super::pricing::NO_VARIABLE;
+use super::basic_values::{MINIMUM_WEIGHT, Step};
+use super::blocked_columns::NO_VARIABLE;
 use super::{DUAL_TOLERANCE, Simplex};
 use crate::kernels::{compute_squared_norm, vectorized};
 
@@ -11,9 +11,9 @@ pub(super) const SMALL_PIVOT: f64 = 1e-6;
 /// A selected row is rejected if its updated weight is below this fraction of the exact one.
 const MIN_WEIGHT_RATIO: f64 = 0.7;
 
-const PROJECTION_COUNT: u32 = 16;
-/// An estimated weight stays low, so that the selection of its row makes it exact.
-const ESTIMATE_SHARE: f64 = 0.5;
+const PROJECTION_COUNT: usize = 16;
+/// An estimate from that many projections is rarely wrong by this factor.
+const MAX_WEIGHT_ERROR: f64 = 3.0;
 
 /// A cost is perturbed by `absolute + relative * |cost|`, times a random factor.
 #[derive(Clone, Copy)]
@@ -135,22 +135,21 @@ impl Simplex {
         !is_underestimated
     }
 
-    /// Raises the weights that are far too low to estimates from random projections of the inverse.
-    pub(super) fn estimate_weights(&mut self) {
-        let row_count = self.basic_variables.len();
-        let (mut estimates, mut projection) = (vec![0.0; row_count], vec![0.0; row_count]);
-        for _ in 0..PROJECTION_COUNT {
-            let signs = Vec::from_iter(
-                (0..row_count).map(|_| 1.0f64.copysign(self.draw_random_factor() - 1.5)),
-            );
-            self.solver.solve_dense_column(&signs, &mut projection);
-            for (estimate, value) in estimates.iter_mut().zip(&projection) {
-                *estimate += value * value / f64::from(PROJECTION_COUNT);
-            }
+    /// Estimates the weights from random projections of the inverse. Each one that is far from its
+    /// estimate becomes `share` of it.
+    pub(super) fn estimate_weights(&mut self, share: f64) {
+        let mut projections = vec![[0.0; PROJECTION_COUNT]; self.basic_variables.len()];
+        for signs in &mut projections {
+            self.random_state = advance_random_state(self.random_state);
+            let bits = self.random_state;
+            *signs = std::array::from_fn(|lane| 1.0f64.copysign(f64::from_bits(bits << lane)));
         }
-        for (weight, estimate) in self.basic.weights.iter_mut().zip(estimates) {
-            if *weight < MIN_WEIGHT_RATIO * ESTIMATE_SHARE * estimate {
-                *weight = ESTIMATE_SHARE * estimate;
+        self.solver.solve_column_batch(&mut projections);
+        for (weight, projection) in self.basic.weights.iter_mut().zip(projections) {
+            let estimate =
+                projection.iter().map(|value| value * value).sum::<f64>() / PROJECTION_COUNT as f64;
+            if !(estimate / MAX_WEIGHT_ERROR..estimate * MAX_WEIGHT_ERROR).contains(weight) {
+                *weight = (share * estimate).max(MINIMUM_WEIGHT);
             }
         }
         self.basic.refresh_all();

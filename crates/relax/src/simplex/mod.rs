@@ -5,6 +5,7 @@
 
 mod basic_values;
 mod basis;
+mod blocked_columns;
 mod certification;
 mod crossover;
 mod directions;

@@ -7,7 +7,7 @@
 use std::sync::{Arc, OnceLock};
 
 use super::Simplex;
-use super::pricing::{BLOCK_WIDTH, BlockedColumns};
+use super::blocked_columns::{BLOCK_WIDTH, BlockedColumns};
 use super::scaling::ScaledProblem;
 use super::working_set::NO_SLOT;
 

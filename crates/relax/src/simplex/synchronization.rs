@@ -3,7 +3,7 @@
 use super::Simplex;
 use super::basic_values::BasicValues;
 use super::basis::iterate_bits;
-use super::pricing::NO_VARIABLE;
+use super::blocked_columns::NO_VARIABLE;
 use super::working_set::NO_SLOT;
 use crate::work_vector::DROP_TOLERANCE;
 

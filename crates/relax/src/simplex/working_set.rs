@@ -6,7 +6,8 @@
 
 use std::sync::Arc;
 
-use super::pricing::{BLOCK_WIDTH, BlockedColumns, NO_VARIABLE, PivotRow, RowEntries};
+use super::blocked_columns::{BLOCK_WIDTH, BlockedColumns, NO_VARIABLE};
+use super::pricing::{PivotRow, RowEntries};
 use super::scaling::ScaledProblem;
 use crate::kernels::{INDEX_PADDING, subtract_scaled};
 use crate::work_vector::WorkVector;

@@ -15,11 +15,6 @@ pub(super) const GROUP_SIZE: usize = LockstepProber::BATCH_SIZE / 2;
 /// Fewer candidates leave too many lanes empty.
 const MIN_CANDIDATE_COUNT: usize = 4;
 
-/// The lanes are dense, so larger LPs leave the cache and lose to hypersparse solves.
-const MAX_ROW_COUNT: usize = 2500;
-const MAX_HYPERSPARSE_ROW_COUNT: usize = 600;
-const HYPERSPARSE_DENSITY: f64 = 0.08;
-
 const MAX_FALLBACK_RATE: f64 = 0.3;
 
 /// A warm start needs a factorization, so it has to save at least this many pivots.
@@ -73,11 +68,8 @@ impl GroupProber {
         (self.is_prepared, self.best_product) = (false, 0.0);
         // The decay lets a model that was too ill-conditioned try again.
         self.fallback_rate *= 0.999;
-        let row_count = relaxation.lp.get_problem().row_count();
         candidate_count >= MIN_CANDIDATE_COUNT
-            && row_count <= MAX_ROW_COUNT
-            && (row_count <= MAX_HYPERSPARSE_ROW_COUNT
-                || relaxation.lp.get_inverse_density() >= HYPERSPARSE_DENSITY)
+            && LockstepProber::is_worthwhile(&relaxation.lp)
             && self.fallback_rate < MAX_FALLBACK_RATE
     }
 

@@ -39,7 +39,7 @@ pub struct Base {
     column_operations: Vec<Operation>,
     upper_row_operations: Vec<Operation>,
     lower_row_operations: Vec<Operation>,
-    inverse_pivots: Vec<f32>,
+    pub inverse_pivots: Vec<f32>,
     pub row_to_pivot: Vec<u32>,
     pub candidates: Vec<Candidate>,
     pub entries: Vec<(u32, f32)>,
@@ -158,7 +158,8 @@ impl Base {
                 self.entries.push((self.row_to_pivot[row], value as f32))
             });
             // The perturbation is a hash, so that a probe does not change the random state.
-            let perturbation = 2e-6 + 3e-11 * f32::from((index as u16).wrapping_mul(40503));
+            // A certificate loses it for each column that reaches a reduced cost of 0.
+            let perturbation = 4e-8 + 6e-13 * f32::from((index as u16).wrapping_mul(40503));
             let slack = if direction == 0.0 {
                 f32::INFINITY
             } else {
@@ -196,13 +197,10 @@ impl Base {
         3 * self.column_operations.len()
     }
 
-    /// FTRAN of two vectors per lane.
+    /// FTRAN of two vectors per lane, without the final multiplication by `inverse_pivots`.
     #[inline(always)]
-    pub fn solve_columns(&self, values: &mut [[Lanes; 2]]) {
+    pub fn eliminate_columns(&self, values: &mut [[Lanes; 2]]) {
         apply_operations(&self.column_operations, values);
-        for (value, &inverse) in values.iter_mut().zip(&self.inverse_pivots) {
-            *value = [value[0] * Lanes::splat(inverse), value[1] * Lanes::splat(inverse)];
-        }
     }
 
     /// BTRAN of one vector per lane.

@@ -1,4 +1,6 @@
 //! The dual simplex iteration of all lanes: steepest-edge pricing and a one-pass ratio test.
+//!
+//! In a large LP, most basic variables move in no lane. A basis position gets a [`Row`] when it first moves.
 
 use super::base::{BLOCK_WIDTH, Base, NO_CANDIDATE};
 use super::etas::Etas;
@@ -6,11 +8,19 @@ use super::lanes::{LANE_COUNT, Lanes, Selection};
 use crate::simplex::{LpStatus, Simplex};
 
 pub const PRIMAL_TOLERANCE: f32 = 1e-4;
-const DUAL_TOLERANCE: f32 = 1e-6;
+const DUAL_TOLERANCE: f32 = 1e-8;
 const PIVOT_TOLERANCE: f32 = 2e-4;
 
 /// A lane fails when its two computations of a pivot differ by more than this share.
 const PIVOT_ERROR_LIMIT: f32 = 0.03;
+
+/// A smaller entry of a column moves no basic variable.
+const DROP_TOLERANCE: f32 = 1e-6;
+
+/// The product-form updates of a batch take about this many bytes at most, which limits its iterations.
+const UPDATE_BYTE_LIMIT: usize = 16 << 20;
+
+const NO_ROW: u32 = u32::MAX;
 
 /// A basis position in all lanes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -19,8 +29,6 @@ pub struct Row {
     pub lower: Lanes,
     pub upper: Lanes,
     pub weight: Lanes,
-    /// The change of the scaled dual since the parent.
-    pub dual_change: Lanes,
 }
 
 impl Row {
@@ -58,9 +66,16 @@ pub struct Lane {
 pub struct Batch {
     pub lanes: [Lane; LANE_COUNT],
     pub rows: Vec<Row>,
+    /// The basis position of each of `rows`, and the inverse of that map.
+    pub row_positions: Vec<u32>,
+    row_indices: Vec<u32>,
     pub columns: Vec<Column>,
-    /// The entering column and the steepest-edge products.
-    pub solutions: Vec<[Lanes; 2]>,
+    /// By position: the change of the scaled dual since the parent.
+    pub dual_changes: Vec<Lanes>,
+    /// By position: the entering column and the steepest-edge products in the parent's basis.
+    pub parent_solutions: Vec<[Lanes; 2]>,
+    /// The same for `rows`, in the basis of each lane.
+    solutions: Vec<[Lanes; 2]>,
     /// The leaving row of the inverse, times the sign of the infeasibility.
     inverse_rows: Vec<Lanes>,
     etas: Etas,
@@ -72,6 +87,7 @@ pub struct Batch {
 /// The pivots of one iteration. A lane that does not pivot has zeros.
 #[derive(Clone, Copy, Default)]
 struct Pivots {
+    /// Indices of [`Batch::rows`].
     positions: [usize; LANE_COUNT],
     signs: Lanes,
     candidates: [usize; LANE_COUNT],
@@ -80,27 +96,25 @@ struct Pivots {
     weights: Lanes,
 }
 
-/// Iterates until every lane has a status. `solutions[_][0]` holds the nonbasic changes.
+/// Iterates until every lane has a status. `parent_solutions[_][0]` holds the nonbasic changes.
 #[inline(always)]
 pub fn run_batch(batch: &mut Batch, base: &Base, simplex: &Simplex, iteration_limit: u64) {
-    batch.etas.reset(batch.rows.len());
-    batch.inverse_rows.resize(batch.rows.len(), Lanes::ZERO);
-    batch.dual_steps = Lanes::ZERO;
-    base.solve_columns(&mut batch.solutions);
+    batch.solve_columns(base, simplex);
     for (row, change) in batch.rows.iter_mut().zip(&batch.solutions) {
         row.value = row.value - change[0];
     }
     for iteration in 0.. {
-        let mut pivots = batch.select_leaving_rows(iteration >= iteration_limit);
+        let is_full = batch.etas.count_entries() * size_of::<Lanes>() > UPDATE_BYTE_LIMIT;
+        let mut pivots = batch.select_leaving_rows(iteration >= iteration_limit || is_full);
         if batch.lanes.iter().all(|lane| lane.status.is_some()) {
             return;
         }
-        batch.inverse_rows.fill(Lanes::ZERO);
-        batch.etas.start_update(pivots.positions, pivots.signs, &mut batch.inverse_rows);
+        let leaving = (pivots.positions, pivots.signs);
+        batch.etas.start_update(leaving, &batch.row_positions, &mut batch.inverse_rows);
         base.solve_rows(&mut batch.inverse_rows);
         let entering = batch.price_candidates(base);
         batch.take_dual_steps(base, &entering, &mut pivots);
-        base.solve_columns(&mut batch.solutions);
+        batch.solve_columns(base, simplex);
         batch.etas.apply(&mut batch.solutions);
         batch.check_pivots(&mut pivots);
         batch.take_primal_steps(&pivots);
@@ -109,6 +123,62 @@ pub fn run_batch(batch: &mut Batch, base: &Base, simplex: &Simplex, iteration_li
 }
 
 impl Batch {
+    /// Sets all lanes to the parent.
+    #[inline(always)]
+    pub fn reset(&mut self, base: &Base) {
+        let dimension = base.row_to_pivot.len();
+        self.rows.clear();
+        self.row_positions.clear();
+        refill(&mut self.row_indices, dimension, NO_ROW);
+        refill(&mut self.dual_changes, dimension, Lanes::ZERO);
+        refill(&mut self.inverse_rows, dimension, Lanes::ZERO);
+        refill(&mut self.parent_solutions, dimension, [Lanes::ZERO; 2]);
+        self.columns.clear();
+        for candidate in &base.candidates {
+            self.columns.push(Column { slack: Lanes::splat(candidate.slack), rate: Lanes::ZERO });
+        }
+        self.etas.reset();
+        self.dual_steps = Lanes::ZERO;
+    }
+
+    /// Returns the row of `position`, which starts with the values of the parent.
+    #[inline(always)]
+    pub fn load_row(&mut self, simplex: &Simplex, position: usize) -> &mut Row {
+        if self.row_indices[position] == NO_ROW {
+            let variable = &simplex.variables[simplex.basic_variables[position] as usize];
+            self.row_indices[position] = self.rows.len() as u32;
+            self.row_positions.push(position as u32);
+            self.rows.push(Row {
+                value: Lanes::splat(simplex.basic.values[position] as f32),
+                lower: Lanes::splat(variable.lower as f32),
+                upper: Lanes::splat(variable.upper as f32),
+                weight: Lanes::splat(simplex.basic.weights[position] as f32),
+            });
+        }
+        &mut self.rows[self.row_indices[position] as usize]
+    }
+
+    /// Solves for `parent_solutions`, and copies those of the moving rows to `solutions`.
+    #[inline(always)]
+    fn solve_columns(&mut self, base: &Base, simplex: &Simplex) {
+        base.eliminate_columns(&mut self.parent_solutions);
+        for position in 0..self.row_indices.len() {
+            let (column, inverse) =
+                (self.parent_solutions[position][0], base.inverse_pivots[position]);
+            if (self.row_indices[position] == NO_ROW)
+                & (column * Lanes::splat(inverse)).has_magnitude_above(DROP_TOLERANCE)
+            {
+                self.load_row(simplex, position);
+            }
+        }
+        self.solutions.clear();
+        for &position in &self.row_positions {
+            let [column, products] = self.parent_solutions[position as usize];
+            let inverse = Lanes::splat(base.inverse_pivots[position as usize]);
+            self.solutions.push([column * inverse, products * inverse]);
+        }
+    }
+
     #[inline(always)]
     fn select_leaving_rows(&mut self, is_at_limit: bool) -> Pivots {
         let mut selection = Selection::default();
@@ -189,17 +259,18 @@ impl Batch {
             }
         }
         let (mut weights, steps, signs) = (Lanes::ZERO, self.dual_steps, pivots.signs);
-        for ((row, solution), &inverse_row) in
-            self.rows.iter_mut().zip(&mut self.solutions).zip(&self.inverse_rows)
+        for ((change, solution), inverse_row) in
+            self.dual_changes.iter_mut().zip(&mut self.parent_solutions).zip(&mut self.inverse_rows)
         {
-            row.dual_change = row.dual_change + steps * inverse_row;
+            let inverse_row = std::mem::replace(inverse_row, Lanes::ZERO);
+            *change = *change + steps * inverse_row;
             weights = weights + inverse_row * inverse_row;
             *solution = [Lanes::ZERO, signs * inverse_row];
         }
         pivots.weights = weights;
         for lane in (0..LANE_COUNT).filter(|&lane| self.lanes[lane].status.is_none()) {
             for &(row, value) in base.get_entries(pivots.candidates[lane]) {
-                self.solutions[row as usize][0][lane] = value;
+                self.parent_solutions[row as usize][0][lane] = value;
             }
         }
     }
@@ -223,7 +294,7 @@ impl Batch {
 
     #[inline(always)]
     fn take_primal_steps(&mut self, pivots: &Pivots) {
-        let eta = self.etas.finish_update();
+        let eta = self.etas.finish_update(self.rows.len());
         let Pivots { inverse_values, lengths, weights, .. } = *pivots;
         for ((row, &[column, cross_product]), eta) in
             self.rows.iter_mut().zip(&self.solutions).zip(&mut *eta)
@@ -252,11 +323,12 @@ impl Batch {
         if lane.status.is_some() {
             return;
         }
-        let (position, candidate) = (pivots.positions[index], pivots.candidates[index]);
+        let (position, candidate) =
+            (self.row_positions[pivots.positions[index]] as usize, pivots.candidates[index]);
         let earlier_pivot = lane.pivots.iter().rfind(|pivot| pivot.0 == position);
         let leaving =
             earlier_pivot.map_or(simplex.basic_variables[position] as usize, |pivot| pivot.1);
-        let row = &mut self.rows[position];
+        let row = &mut self.rows[pivots.positions[index]];
         let leaving_candidate = base.candidate_indices[leaving];
         if leaving_candidate != NO_CANDIDATE && row.lower[index] < row.upper[index] {
             let column = &mut self.columns[leaving_candidate as usize];
@@ -273,6 +345,12 @@ impl Batch {
             (pivots.weights[index] * pivots.inverse_values[index].powi(2)).max(1e-4);
         lane.pivots.push((position, entering, pivots.signs[index] > 0.0));
     }
+}
+
+#[inline(always)]
+fn refill<T: Clone>(vector: &mut Vec<T>, length: usize, value: T) {
+    vector.clear();
+    vector.resize(length, value);
 }
 
 impl Lane {

@@ -3,6 +3,8 @@
 //! Update `j` multiplies the inverse by `I - u_j e_p^T` for its position `p`. The entries of each
 //! `u_j` at the positions of the later updates form a small triangular matrix, which gives the
 //! multipliers of a solve without a pass over the `u_j`.
+//!
+//! The positions are indices of the batch's rows. Those only grow, so `u_j` is 0 beyond its length.
 
 use super::lanes::{LANE_COUNT, Lanes};
 
@@ -10,10 +12,9 @@ pub type Positions = [usize; LANE_COUNT];
 
 #[derive(Clone, Debug, Default)]
 pub struct Etas {
-    dimension: usize,
     count: usize,
-    /// `u_j` at `j * dimension`. Storage beyond `count` vectors is stale.
-    vectors: Vec<Lanes>,
+    /// Those from `count` on are unused storage.
+    vectors: Vec<Vec<Lanes>>,
     /// Has one more element than `count` between the two solves of an iteration.
     positions: Vec<Positions>,
     /// Row `t` holds `u_j` at position `t` for each `j < t`.
@@ -36,17 +37,29 @@ fn get_triangle_row(triangle: &[Lanes], row: usize) -> &[Lanes] {
 }
 
 impl Etas {
-    pub fn reset(&mut self, dimension: usize) {
-        (self.dimension, self.count) = (dimension, 0);
+    pub fn count_entries(&self) -> usize {
+        self.vectors[..self.count].iter().map(Vec::len).sum()
+    }
+
+    pub fn reset(&mut self) {
+        self.count = 0;
         self.positions.clear();
         self.triangle.clear();
     }
 
-    /// Starts an update at `positions`. Adds `signs` times those rows of the updates' product to `result`.
+    /// Starts an update at `positions`. Adds `signs` times those rows of the updates' product to `result`,
+    /// in which a position has the index `targets[position]`.
     #[inline(always)]
-    pub fn start_update(&mut self, positions: Positions, signs: Lanes, result: &mut [Lanes]) {
-        for vector in self.vectors.chunks_exact(self.dimension).take(self.count) {
-            self.triangle.push(gather(&positions, |position, lane| vector[position][lane]));
+    pub fn start_update(
+        &mut self,
+        (positions, signs): (Positions, Lanes),
+        targets: &[u32],
+        result: &mut [Lanes],
+    ) {
+        for vector in &self.vectors[..self.count] {
+            let get_entry =
+                |position, lane| vector.get(position).map_or(0.0, |entry: &Lanes| entry[lane]);
+            self.triangle.push(gather(&positions, get_entry));
         }
         self.positions.push(positions);
         self.multipliers.clear();
@@ -60,7 +73,7 @@ impl Etas {
                 earlier[0] = earlier[0].subtract_product(multiplier, entry);
             }
             for (lane, &position) in self.positions[update].iter().enumerate() {
-                result[position][lane] += multiplier[lane];
+                result[targets[position] as usize][lane] += multiplier[lane];
             }
         }
     }
@@ -85,7 +98,7 @@ impl Etas {
             self.multipliers.push([first, second]);
         }
         let (groups, remainder) = self.multipliers.as_chunks::<6>();
-        let mut vectors = &self.vectors[..];
+        let mut vectors = &mut self.vectors[..];
         for &group in groups {
             vectors = subtract_vectors(values, group, vectors);
         }
@@ -94,13 +107,14 @@ impl Etas {
         }
     }
 
-    /// Finishes the update. Returns the storage for its `u`.
+    /// Finishes the update. Returns the storage for its `u`, which has `length` stale entries.
     #[inline(always)]
-    pub fn finish_update(&mut self) -> &mut [Lanes] {
+    pub fn finish_update(&mut self, length: usize) -> &mut [Lanes] {
         self.count += 1;
-        let end = self.count * self.dimension;
-        self.vectors.resize(self.vectors.len().max(end), Lanes::ZERO);
-        &mut self.vectors[end - self.dimension..end]
+        self.vectors.resize(self.vectors.len().max(self.count), Vec::new());
+        let vector = &mut self.vectors[self.count - 1];
+        vector.resize(length, Lanes::ZERO);
+        vector
     }
 }
 
@@ -109,11 +123,12 @@ impl Etas {
 fn subtract_vectors<'a, const N: usize>(
     values: &mut [[Lanes; 2]],
     multipliers: [[Lanes; 2]; N],
-    vectors: &'a [Lanes],
-) -> &'a [Lanes] {
-    let dimension = values.len();
-    let group: [&[Lanes]; N] =
-        std::array::from_fn(|index| &vectors[index * dimension..][..dimension]);
+    vectors: &'a mut [Vec<Lanes>],
+) -> &'a mut [Vec<Lanes>] {
+    let dimension = vectors[N - 1].len();
+    vectors[..N].iter_mut().for_each(|vector| vector.resize(dimension, Lanes::ZERO));
+    let group: [&[Lanes]; N] = std::array::from_fn(|index| &vectors[index][..dimension]);
+    let values = &mut values[..dimension];
     for position in 0..dimension {
         let [mut first, mut second] = values[position];
         for index in 0..N {
@@ -125,5 +140,5 @@ fn subtract_vectors<'a, const N: usize>(
         }
         values[position] = [first, second];
     }
-    &vectors[N * dimension..]
+    &mut vectors[N..]
 }

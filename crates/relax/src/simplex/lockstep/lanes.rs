@@ -91,6 +91,20 @@ impl Lanes {
         compute!(a = self, b = signs => _mm512_xor_ps(a, _mm512_and_ps(b, _mm512_set1_ps(-0.0))))
     }
 
+    /// Returns whether any lane has a magnitude above `limit`.
+    #[inline(always)]
+    pub fn has_magnitude_above(self, limit: f32) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        {
+            let [magnitudes, limits]: [__m512; 2] =
+                bytemuck::cast([self.abs(), Self::splat(limit)]);
+            // SAFETY: by the module's invariant the CPU has AVX-512. The intrinsic accesses no memory.
+            unsafe { _mm512_cmp_ps_mask::<_CMP_GT_OQ>(magnitudes, limits) != 0 }
+        }
+        #[cfg(not(target_arch = "x86_64"))]
+        self.0.iter().any(|value| value.abs() > limit)
+    }
+
     /// Returns `chosen` in the lanes where `self > other`, and `alternative` elsewhere.
     #[inline(always)]
     pub fn select_greater(self, other: Self, chosen: Self, alternative: Self) -> Self {

@@ -12,8 +12,8 @@ mod lanes;
 use std::sync::{Arc, Weak};
 
 use self::base::{Base, NO_CANDIDATE};
-use self::batch::{Batch, Column, Row, run_batch};
-use self::lanes::{LANE_COUNT, Lanes, is_supported, run_vectorized};
+use self::batch::{Batch, run_batch};
+use self::lanes::{LANE_COUNT, is_supported, run_vectorized};
 use super::scaling::ScaledProblem;
 use super::{LpStatus, Simplex, State};
 use crate::{CertifiedBound, Certifier, Tightening};
@@ -21,8 +21,12 @@ use crate::{CertifiedBound, Certifier, Tightening};
 /// A lane passes the objective limit by this share of the gap, to cover its rounding error.
 const LIMIT_OVERSHOOT: f64 = 0.01;
 
-/// The product-form updates of a batch take at most this many bytes, which limits its iterations.
-const UPDATE_BYTE_LIMIT: usize = 16 << 20;
+/// Up to this size, the setup of a sequential solve outweighs any hypersparsity.
+const SMALL_ROW_COUNT: usize = 600;
+/// The lanes take about 1 kB for each row.
+const MAX_ROW_COUNT: usize = 50_000;
+/// An iteration of all lanes may cost this many sequential pivots.
+const MAX_COST_RATIO: u64 = 6;
 
 /// The outcome of one child.
 #[derive(Clone, Copy, Debug)]
@@ -63,12 +67,25 @@ impl LockstepProber {
         })
     }
 
+    /// Returns whether a batch is expected to be much faster than its children one by one.
+    pub fn is_worthwhile(simplex: &Simplex) -> bool {
+        let row_count = simplex.basic_variables.len();
+        let iteration_cycles = 6 * simplex.solver.factorization.count_entries()
+            + 3 * simplex.working_set.estimate_pricing_cycles()
+            + 20 * row_count;
+        row_count <= MAX_ROW_COUNT
+            && (row_count <= SMALL_ROW_COUNT
+                || iteration_cycles as u64 <= MAX_COST_RATIO * simplex.estimate_pivot_cycles())
+    }
+
     /// Takes the basis of `simplex`, which should be optimal, as the parent. This refactorizes it.
     /// Call it again after any change to `simplex`.
     pub fn prepare(&mut self, simplex: &mut Simplex) {
         simplex.is_factorized &= !simplex.solver.has_updates();
         simplex.synchronize();
         simplex.compute_basic_values();
+        // A lane cannot reject a row whose weight turns out wrong.
+        simplex.estimate_weights(1.0);
         if !std::ptr::eq(self.scaled.as_ptr(), Arc::as_ptr(&simplex.scaled)) {
             (self.scaled, self.certifier) = (Arc::downgrade(&simplex.scaled), None);
         }
@@ -77,10 +94,10 @@ impl LockstepProber {
 
     /// Returns the estimated cycles of one iteration of a batch that runs for `iteration_limit`.
     pub fn estimate_iteration_cycles(&self, iteration_limit: u64) -> usize {
-        let per_row = 25 + iteration_limit as usize;
         2 * (self.base.count_operations() + self.base.entries.len())
             + 8 * self.base.candidates.len()
-            + per_row * self.base.row_to_pivot.len()
+            + 12 * self.base.row_to_pivot.len()
+            + (13 + iteration_limit as usize) * self.batch.rows.len()
     }
 
     /// Solves each of `children`: the parent with its bounds intersected with a list of tightenings.
@@ -94,23 +111,11 @@ impl LockstepProber {
         assert!(children.len() <= LANE_COUNT, "{} children exceed the batch size", children.len());
         run_vectorized(
             #[inline(always)]
-            || self.load_parent(simplex),
+            || self.load_children(simplex, children),
         );
-        for index in 0..LANE_COUNT {
-            let lane = &mut self.batch.lanes[index];
-            (lane.gain, lane.iteration_count) = (0.0, 0);
-            lane.status = (index >= children.len()).then_some(LpStatus::Optimal);
-            lane.bounds.clear();
-            lane.pivots.clear();
-            for tightening in children.get(index).copied().unwrap_or_default() {
-                self.apply_tightening(simplex, index, tightening);
-            }
-        }
         let (objective, scale) = (simplex.get_objective_value(), simplex.scaled.objective_scale);
         let gap = (objective_limit - objective).max(0.0) / scale;
         self.batch.gain_limit = (gap * (1.0 + LIMIT_OVERSHOOT) + 1e-3) as f32;
-        let iteration_limit = iteration_limit
-            .min((UPDATE_BYTE_LIMIT / size_of::<Lanes>() / self.batch.rows.len().max(1)) as u64);
         run_vectorized(
             #[inline(always)]
             || run_batch(&mut self.batch, &self.base, simplex, iteration_limit),
@@ -124,32 +129,21 @@ impl LockstepProber {
     }
 
     #[inline(always)]
-    fn load_parent(&mut self, simplex: &Simplex) {
-        let batch = &mut self.batch;
-        batch.rows.clear();
-        batch.rows.extend(simplex.basic_variables.iter().enumerate().map(|(position, &index)| {
-            let variable = &simplex.variables[index as usize];
-            let [value, lower, upper, weight] = [
-                simplex.basic.values[position],
-                variable.lower,
-                variable.upper,
-                simplex.basic.weights[position],
-            ]
-            .map(|value| Lanes::splat(value as f32));
-            Row { value, lower, upper, weight, dual_change: Lanes::ZERO }
-        }));
-        batch.solutions.clear();
-        batch.solutions.resize(batch.rows.len(), [Lanes::ZERO; 2]);
-        batch.columns.clear();
-        let candidates = self.base.candidates.iter();
-        batch.columns.extend(
-            candidates.map(|candidate| Column {
-                slack: Lanes::splat(candidate.slack),
-                rate: Lanes::ZERO,
-            }),
-        );
+    fn load_children(&mut self, simplex: &Simplex, children: &[&[Tightening]]) {
+        self.batch.reset(&self.base);
+        for index in 0..LANE_COUNT {
+            let lane = &mut self.batch.lanes[index];
+            (lane.gain, lane.iteration_count) = (0.0, 0);
+            lane.status = (index >= children.len()).then_some(LpStatus::Optimal);
+            lane.bounds.clear();
+            lane.pivots.clear();
+            for tightening in children.get(index).copied().unwrap_or_default() {
+                self.apply_tightening(simplex, index, tightening);
+            }
+        }
     }
 
+    #[inline(always)]
     fn apply_tightening(&mut self, simplex: &Simplex, index: usize, tightening: &Tightening) {
         let (column, batch) = (tightening.column, &mut self.batch);
         let lane = &mut batch.lanes[index];
@@ -170,11 +164,12 @@ impl LockstepProber {
             value.clamp(lower, upper) - value.clamp(old_lower, old_upper)
         };
         if is_basic {
-            let row = &mut batch.rows[self.base.positions[column] as usize];
+            let row = batch.load_row(simplex, self.base.positions[column] as usize);
             (row.lower[index], row.upper[index]) = (lower as f32, upper as f32);
         } else if candidate != NO_CANDIDATE && lower == upper {
             batch.columns[candidate as usize].slack[index] = f32::INFINITY;
         }
+        let lane = &mut batch.lanes[index];
         // Propagation fixes many columns at their value. They never enter, so they need no record.
         if is_basic || lower < upper || change != 0.0 {
             lane.bounds.push((column, lower, upper));
@@ -185,7 +180,7 @@ impl LockstepProber {
                 simplex.working_set.reduced_costs.get(slot).map_or(0.0, |cost| cost * change)
                     as f32;
             simplex.scaled.visit_column(column, |row, entry| {
-                batch.solutions[self.base.row_to_pivot[row] as usize][0][index] +=
+                batch.parent_solutions[self.base.row_to_pivot[row] as usize][0][index] +=
                     (change * entry) as f32;
             });
         }
@@ -193,8 +188,11 @@ impl LockstepProber {
 
     /// Returns the basis that child number `child` of the last probe reached, as a warm start.
     pub fn get_child_state(&self, simplex: &Simplex, child: usize) -> State {
-        let weights = self.batch.rows.iter().map(|row| f64::from(row.weight[child].min(1e12)));
-        simplex.derive_state(&self.batch.lanes[child].pivots, weights.collect())
+        let mut weights = simplex.basic.weights.clone();
+        for (&position, row) in self.batch.row_positions.iter().zip(&self.batch.rows) {
+            weights[position as usize] = f64::from(row.weight[child].min(1e12));
+        }
+        simplex.derive_state(&self.batch.lanes[child].pivots, weights)
     }
 
     /// Certifies the duals of child number `child` of the last probe, over the bounds of `simplex`
@@ -209,7 +207,7 @@ impl LockstepProber {
             .base
             .row_to_pivot
             .iter()
-            .map(|&pivot| self.batch.rows[pivot as usize].dual_change[child]);
+            .map(|&pivot| self.batch.dual_changes[pivot as usize][child]);
         let changes: Vec<f64> = changes.map(f64::from).collect();
         self.duals.resize(changes.len(), 0.0);
         simplex.scaled.unscale_multipliers(
