@@ -23,6 +23,7 @@ pub struct Point {
 pub struct Evaluation {
     pub primal_objective: f64,
     pub dual_objective: f64,
+    pub lagrangian: f64,
     pub primal_residual: f64,
     pub dual_residual: f64,
     /// The larger root mean square of the violations, each over 1 plus its own side or cost. A few
@@ -127,7 +128,7 @@ impl Point {
                     (violation / (1.0 + cost.abs())).powi(2),
                 ]
             });
-        let [row_terms, primal_violation, side_norm, relative_primal_violation] =
+        let [row_terms, row_prices, primal_violation, side_norm, relative_primal_violation] =
             sum_over(executor, &mut self.activities, |row, activity| {
                 *activity = compute_dot(problem.get_row(row), primal);
                 let (lower, upper) = (problem.row_lower[row], problem.row_upper[row]);
@@ -137,6 +138,7 @@ impl Point {
                 let magnitude = get_side_magnitude(problem, row);
                 [
                     term,
+                    term - duals[row] * *activity,
                     violation * violation,
                     magnitude * magnitude,
                     (violation / (1.0 + magnitude)).powi(2),
@@ -145,6 +147,7 @@ impl Point {
         Evaluation {
             primal_objective: primal_objective + problem.objective_offset,
             dual_objective: column_terms + row_terms + problem.objective_offset,
+            lagrangian: primal_objective + row_prices + problem.objective_offset,
             primal_residual: primal_violation.sqrt() / (1.0 + side_norm.sqrt()),
             dual_residual: dual_violation.sqrt() / (1.0 + cost_norm.sqrt()),
             componentwise_residual: (relative_primal_violation / duals.len().max(1) as f64)

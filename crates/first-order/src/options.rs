@@ -38,6 +38,8 @@ pub struct Progress<'a> {
     pub primal_objective: f64,
     /// An estimate that ignores the dual residual.
     pub dual_objective: f64,
+    /// The primal objective with the rows priced at their duals. It converges faster than either objective.
+    pub lagrangian: f64,
     /// The Euclidean norm of the row violations, over 1 plus that of the right-hand sides.
     pub primal_residual: f64,
     /// The Euclidean norm of the reduced costs that lack a bound, over 1 plus that of the costs.

@@ -20,6 +20,8 @@ const WEIGHT_CHANGE_LIMIT: f64 = 10.0;
 pub struct RestartPolicy {
     /// The dual step size over the primal one is its square.
     pub primal_weight: f64,
+    /// The part of the measured imbalance that a restart corrects, geometrically.
+    pub weight_exponent: f64,
     initial_error: f64,
     previous_error: f64,
     /// The iterations of the finished epochs that count toward the limit on the length of the next one.
@@ -28,7 +30,13 @@ pub struct RestartPolicy {
 
 impl RestartPolicy {
     pub fn new(primal_weight: f64) -> Self {
-        Self { primal_weight, initial_error: 0.0, previous_error: 0.0, finished_iteration_count: 0 }
+        Self {
+            primal_weight,
+            weight_exponent: 1.0,
+            initial_error: 0.0,
+            previous_error: 0.0,
+            finished_iteration_count: 0,
+        }
     }
 
     /// Returns the fixed-point error of the last measured step.
@@ -61,7 +69,9 @@ impl RestartPolicy {
             self.finished_iteration_count = total_count;
             let imbalance = measures.dual_distance / measures.primal_distance;
             if !imbalance.is_nan() {
-                let factor = imbalance.clamp(1.0 / WEIGHT_CHANGE_LIMIT, WEIGHT_CHANGE_LIMIT);
+                let factor = imbalance
+                    .clamp(1.0 / WEIGHT_CHANGE_LIMIT, WEIGHT_CHANGE_LIMIT)
+                    .powf(self.weight_exponent);
                 self.primal_weight = (self.primal_weight * factor).clamp(1e-12, 1e12);
             }
         }

@@ -1,5 +1,7 @@
 //! The resumable solver: batches of iterations, restarts, and certification.
 
+mod polishing;
+
 use std::sync::mpsc::Receiver;
 
 use shunter_model::{Problem, ProblemBuilder};
@@ -29,6 +31,9 @@ const WARM_ITERATION_LIMIT: u64 = 20_000;
 
 /// A warm start counts as having run for this long, so that its first epochs are not tiny.
 const WARM_RESTART_ITERATIONS: u64 = 1500;
+
+/// The part of its correction that a damped primal weight gets at a restart.
+const DAMPED_WEIGHT_EXPONENT: f64 = 0.2;
 
 const DIVERGENCE_FACTOR: f64 = 2.0;
 
@@ -97,6 +102,7 @@ impl FirstOrderSolver {
             evaluation: Evaluation {
                 primal_objective: f64::INFINITY,
                 dual_objective: f64::NEG_INFINITY,
+                lagrangian: f64::INFINITY,
                 primal_residual: f64::INFINITY,
                 dual_residual: f64::INFINITY,
                 componentwise_residual: f64::INFINITY,
@@ -141,6 +147,7 @@ impl FirstOrderSolver {
         self.has_periodic_certification = old.has_periodic_certification;
         (self.policy.primal_weight, self.iteration_count) =
             (old.policy.primal_weight, old.iteration_count);
+        self.policy.weight_exponent = old.policy.weight_exponent;
         self.set_iterate(&old.current.primal, &duals);
     }
 
@@ -211,6 +218,12 @@ impl FirstOrderSolver {
         (self.policy.primal_weight, self.is_modified) = (primal_weight, true);
     }
 
+    /// Damping suits an iterate near the optimum, whose weight is about right. Full corrections can resonate with
+    /// the slow modes of long paths, and raise it a thousandfold (`journal/dual-polishing.md`).
+    pub fn set_weight_damping(&mut self, is_damped: bool) {
+        self.policy.weight_exponent = if is_damped { DAMPED_WEIGHT_EXPONENT } else { 1.0 };
+    }
+
     /// Returns how far the step sizes have adapted, in one byte for each column and row. That takes
     /// thousands of iterations, so a warm start on the same problem should carry it over.
     pub fn export_step_adaptations(&self) -> Vec<i8> {
@@ -274,6 +287,7 @@ impl FirstOrderSolver {
             iteration_count: self.iteration_count,
             primal_objective,
             dual_objective,
+            lagrangian: self.evaluation.lagrangian,
             primal_residual,
             dual_residual,
             bound: self.certification.bound,

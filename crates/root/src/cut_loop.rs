@@ -30,6 +30,9 @@ const MAX_DIVISION_COUNT: usize = 3;
 /// Regions overlap only once each would get this many threads, because all their cuts slow the whole LP.
 const THREADS_PER_OVERLAPPING_REGION: f64 = 3.0;
 const DIVISION_ITERATION_LIMIT: u64 = 1000;
+const POLISHING_ITERATION_LIMIT: u64 = 600;
+/// The iterations between the first two polishings during a separation. The interval then doubles.
+const POLISHING_INTERVAL: u64 = 800;
 const MIN_LATE_VIOLATION: f64 = 1e-3;
 /// Cuts may assume that the objective is at most this many times the first bound above it.
 const OBJECTIVE_LIMIT_FACTOR: f64 = 100.0;
@@ -44,6 +47,8 @@ pub fn is_small(model: &Problem) -> bool {
 pub struct SeparationCapacity {
     pub thread_count: f64,
     pub process_count: usize,
+    /// Whether they are so many that the combiner iterates instead of separating.
+    pub is_overlapped: bool,
 }
 
 /// A resumable root solve. Every getter describes the relaxation of the last round.
@@ -63,6 +68,8 @@ pub struct FirstOrderRoot {
     pub removed_cuts: Vec<Arc<Cut>>,
     /// The rows of the last division. The others had no fractional column.
     pub divided_row_count: usize,
+    /// Whether the LP goes on iterating during the separation of this round, and certifies its bound there.
+    pub is_overlapped: bool,
 }
 
 impl FirstOrderRoot {
@@ -74,6 +81,7 @@ impl FirstOrderRoot {
         Self {
             removed_cuts: Vec::new(),
             divided_row_count: lp.model.row_count(),
+            is_overlapped: false,
             lp,
             bound: f64::NEG_INFINITY.into(),
             offered_bound: f64::NEG_INFINITY.into(),
@@ -96,14 +104,57 @@ impl FirstOrderRoot {
         should_stop: &dyn Fn() -> bool,
         on_offer: &mut dyn FnMut(BoundOffer),
     ) -> RunStatus {
-        let options = RunOptions {
-            thread_count,
-            iteration_limit,
-            tolerance: self.schedule.get_tolerance(),
-            should_stop: Some(should_stop),
-        };
+        let options = self.create_options(thread_count, iteration_limit, should_stop);
+        let status = self.iterate_solver(&options, on_offer);
+        self.certify_bound(&options, false, on_offer);
+        status
+    }
+
+    fn create_options<'a>(
+        &self,
+        thread_count: usize,
+        iteration_limit: u64,
+        should_stop: &'a dyn Fn() -> bool,
+    ) -> RunOptions<'a> {
+        let (tolerance, should_stop) = (self.schedule.get_tolerance(), Some(should_stop));
+        RunOptions { thread_count, iteration_limit, tolerance, should_stop }
+    }
+
+    fn iterate_solver(
+        &mut self,
+        options: &RunOptions,
+        on_offer: &mut dyn FnMut(BoundOffer),
+    ) -> RunStatus {
+        self.offer_bounds(on_offer, |solver, offer_bound| solver.run(options, offer_bound))
+    }
+
+    /// Offers the bound of the current duals, or that of polished ones.
+    pub fn certify_bound(
+        &mut self,
+        options: &RunOptions,
+        is_polished: bool,
+        on_offer: &mut dyn FnMut(BoundOffer),
+    ) {
+        self.offer_bounds(on_offer, |solver, offer_bound| {
+            if is_polished && !solver.is_diverging() {
+                solver.polish_bound(&RunOptions {
+                    iteration_limit: POLISHING_ITERATION_LIMIT,
+                    ..*options
+                });
+            }
+            solver.certify();
+            offer_bound(&solver.get_progress());
+        });
+    }
+
+    /// Calls `run` with the solver, and with a function that offers the bound of a progress if it is new.
+    fn offer_bounds<Output>(
+        &mut self,
+        on_offer: &mut dyn FnMut(BoundOffer),
+        run: impl FnOnce(&mut FirstOrderSolver, &mut dyn FnMut(&Progress)) -> Output,
+    ) -> Output {
         let CutLp { model, cuts, solver, .. } = &mut self.lp;
-        let mut offer_bound = |progress: &Progress| {
+        run(solver, &mut |progress| {
             let bound = progress.bound.min(CertifiedBound::from_remote_bound(self.objective_limit));
             if let Some(duals) = progress.certificate
                 && self.offered_bound.raise_value(bound.get_value())
@@ -116,11 +167,7 @@ impl FirstOrderRoot {
                     duals.clone(),
                 ));
             }
-        };
-        let status = solver.run(&options, &mut offer_bound);
-        solver.certify();
-        offer_bound(&solver.get_progress());
-        status
+        })
     }
 
     /// Runs the remaining iterations of the current round.
@@ -131,21 +178,52 @@ impl FirstOrderRoot {
         on_offer: &mut dyn FnMut(BoundOffer),
     ) -> RunStatus {
         let first_iteration = self.lp.solver.get_progress().iteration_count;
-        let iteration_limit = self.schedule.remaining_iteration_count;
-        let status = self.run_solver(thread_count, iteration_limit, should_stop, on_offer);
-        self.schedule.remaining_iteration_count -=
-            self.lp.solver.get_progress().iteration_count - first_iteration;
-        let (bound, objective) =
-            (self.bound.get_value(), self.lp.solver.get_progress().primal_objective);
-        if status == RunStatus::IterationLimit
-            && !self.lp.solver.is_diverging()
-            && self.schedule.try_extend_round(bound, objective)
+        let options =
+            self.create_options(thread_count, self.schedule.remaining_iteration_count, should_stop);
+        let status = self.iterate_solver(&options, on_offer);
+        let Progress { iteration_count, primal_objective, lagrangian, .. } =
+            self.lp.solver.get_progress();
+        self.schedule.remaining_iteration_count -= iteration_count - first_iteration;
+        let is_unconverged = status == RunStatus::IterationLimit && !self.lp.solver.is_diverging();
+        if is_unconverged
+            && self
+                .schedule
+                .try_extend_round((primal_objective - lagrangian).abs(), primal_objective)
         {
             return RunStatus::Interrupted;
-        } else if status != RunStatus::Interrupted {
-            self.schedule.finish_round(bound, objective);
+        }
+        if !(is_unconverged && self.is_overlapped) {
+            self.certify_bound(&options, is_unconverged, on_offer);
+            let lag = primal_objective.min(lagrangian) - self.bound.get_value();
+            if is_unconverged && self.schedule.try_extend_round(lag, primal_objective) {
+                return RunStatus::Interrupted;
+            }
+        }
+        if status != RunStatus::Interrupted {
+            self.schedule.finish_round(self.bound.get_value(), primal_objective);
         }
         status
+    }
+
+    /// Polishes the bound and converges the iterate in turn, until `should_stop` or the tolerance.
+    pub fn converge_bound(
+        &mut self,
+        thread_count: usize,
+        should_stop: &dyn Fn() -> bool,
+        on_offer: &mut dyn FnMut(BoundOffer),
+    ) {
+        let mut options = self.create_options(thread_count, POLISHING_INTERVAL, should_stop);
+        if self.is_overlapped {
+            self.certify_bound(&options, true, on_offer);
+        }
+        while !should_stop() {
+            match self.iterate_solver(&options, on_offer) {
+                RunStatus::IterationLimit => self.certify_bound(&options, true, on_offer),
+                RunStatus::Interrupted => {}
+                _ => return self.certify_bound(&options, false, on_offer),
+            }
+            options.iteration_limit *= 2;
+        }
     }
 
     /// Returns the best bound of all rounds.
@@ -211,7 +289,7 @@ impl FirstOrderRoot {
                 gains[origin.method] += f64::from(origin.violation) * self.lp.get_cut_dual(index);
             }
         }
-        tracing::trace!("gains {gains:.0?} in seconds {:.2?}", self.costs.seconds);
+        tracing::trace!("gains {gains:.2?} in seconds {:.2?}", self.costs.seconds);
         self.scores.record_round(gains, std::mem::take(&mut self.costs));
         let settings = RoundSettings {
             round_count: self.get_round_count(),
@@ -221,7 +299,9 @@ impl FirstOrderRoot {
             size_factor: self.schedule.get_size_factor(),
         };
         RegionBatch {
-            duration: self.schedule.compute_separation_duration(lp_duration),
+            duration: self
+                .schedule
+                .compute_separation_duration(lp_duration, capacity.is_overlapped),
             regions: pack_regions(&self.lp, &divisions),
             settings,
         }
@@ -230,7 +310,7 @@ impl FirstOrderRoot {
     /// Returns one or more divisions of the rows. That takes one thread, so any others go on iterating.
     fn divide_rows(
         &mut self,
-        SeparationCapacity { thread_count, process_count }: SeparationCapacity,
+        SeparationCapacity { thread_count, process_count, .. }: SeparationCapacity,
         mut random: Xoshiro256PlusPlus,
     ) -> Vec<Vec<Vec<u32>>> {
         let (row_count, size_factor) = (self.divided_row_count, self.schedule.get_size_factor());
@@ -307,6 +387,8 @@ impl FirstOrderRoot {
         self.lp.update_idle_weight();
         self.removed_cuts =
             self.lp.replace_cuts(0, parts.into_iter().flatten().chain(pooled_cuts).collect());
+        self.lp.solver.set_weight_damping(self.schedule.has_settled());
+        self.is_overlapped = is_overlapped;
         self.schedule.start_round(is_overlapped);
     }
 }

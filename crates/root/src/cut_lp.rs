@@ -14,6 +14,7 @@ use crate::{
 
 /// A cut with at most this share of the mean weight is inactive.
 const IDLE_WEIGHT_SHARE: f64 = 0.02;
+const IDLE_CUT_SHARE: f64 = 0.25;
 /// An inactive cut of up to this length stays while its slack is below this share of a coefficient.
 const MAX_SHORT_LENGTH: usize = 12;
 const MAX_RELATIVE_SLACK: f64 = 0.05;
@@ -24,7 +25,9 @@ fn compute_idle_weight(mut weights: Vec<f64>) -> f64 {
     let mean = weights.iter().sum::<f64>() / weights.len() as f64;
     weights.retain(|&weight| weight > 0.0);
     let Some(last_index) = weights.len().checked_sub(1) else { return 0.0 };
-    let quartile = weights.select_nth_unstable_by(last_index / 4, f64::total_cmp).1;
+    let quartile = weights
+        .select_nth_unstable_by((last_index as f64 * IDLE_CUT_SHARE) as usize, f64::total_cmp)
+        .1;
     quartile.next_down().min(IDLE_WEIGHT_SHARE * mean)
 }
 

@@ -4,14 +4,16 @@
 use std::time::Duration;
 
 use shunter_clock::Instant;
-use shunter_task::{Job, Recipient, TaskKind};
+use shunter_task::{Assignment, Job, Recipient, TaskKind};
 
 use crate::{packing::encode_payload, separate_source::RegionBatch};
 
 /// A process counts as having at least this many threads, so that it is tried again.
 const MIN_THREAD_COUNT: f64 = 0.25;
+/// The share of its threads that a process is expected to separate with, until it is measured.
+const EXPECTED_SHARE: f64 = 0.5;
 /// The first rounds guide the first dives, and are too short to wait for the threads of other processes.
-/// So the combiner separates all of their regions too.
+/// So a combiner that separates takes all of their regions too.
 const REDUNDANT_ROUND_COUNT: usize = 4;
 /// The weight of the last round in the thread count of a process.
 const SMOOTHING: f64 = 0.5;
@@ -26,25 +28,31 @@ struct ProcessLoad {
 pub struct Distributor {
     /// By process index.
     loads: Vec<ProcessLoad>,
-    thread_count: f64,
+    /// `None` until the first round has ended.
+    thread_count: Option<f64>,
     /// With the index of their process.
     unsent_shares: Vec<(usize, RegionBatch)>,
     divided_at: Instant,
+}
+
+fn estimate_process_thread_count(assignment: &Assignment) -> f64 {
+    EXPECTED_SHARE * assignment.cluster_thread_count as f64 / assignment.process_count.max(1) as f64
 }
 
 impl Distributor {
     pub fn new() -> Self {
         Self {
             loads: Vec::new(),
-            thread_count: 0.0,
+            thread_count: None,
             unsent_shares: Vec::new(),
             divided_at: Instant::now(),
         }
     }
 
-    /// Returns the mean number of threads that separated in the last round.
-    pub fn get_thread_count(&self) -> f64 {
-        self.thread_count
+    /// Returns the mean number of threads that separated in the last round, or a guess before the first.
+    pub fn estimate_thread_count(&self, assignment: &Assignment) -> f64 {
+        let other_count = assignment.process_count.saturating_sub(1) as f64;
+        self.thread_count.unwrap_or(other_count * estimate_process_thread_count(assignment))
     }
 
     /// Returns the share of this process, which has at least `thread_count` threads for it, or none.
@@ -55,8 +63,9 @@ impl Distributor {
         thread_count: usize,
     ) -> RegionBatch {
         let assignment = job.get_assignment();
-        self.loads
-            .resize(assignment.process_count, ProcessLoad { thread_count: 1.0, seconds: None });
+        let initial_load =
+            ProcessLoad { thread_count: estimate_process_thread_count(&assignment), seconds: None };
+        self.loads.resize(assignment.process_count, initial_load);
         let own_count = &mut self.loads[assignment.process_index].thread_count;
         *own_count = if thread_count == 0 { 0.0 } else { own_count.max(thread_count as f64) };
         let total_count: f64 = self.loads.iter().map(|load| load.thread_count).sum();
@@ -74,7 +83,7 @@ impl Distributor {
                 batch.regions.split_off(batch.regions.len().saturating_sub(quota as usize));
             load.seconds = (!regions.is_empty()).then_some(0.0);
             if !regions.is_empty() {
-                if batch.settings.round_count <= REDUNDANT_ROUND_COUNT {
+                if thread_count > 0 && batch.settings.round_count <= REDUNDANT_ROUND_COUNT {
                     copies.extend_from_slice(&regions);
                 }
                 let settings = batch.settings.clone();
@@ -104,11 +113,11 @@ impl Distributor {
 
     pub fn finish_round(&mut self, duration: Duration) {
         self.unsent_shares.clear();
-        self.thread_count = 0.0;
+        let total_count = self.thread_count.insert(0.0);
         for load in &mut self.loads {
             let Some(seconds) = load.seconds.take() else { continue };
             let thread_count = seconds / duration.as_secs_f64().max(1e-3);
-            self.thread_count += thread_count;
+            *total_count += thread_count;
             load.thread_count +=
                 SMOOTHING * (thread_count.max(MIN_THREAD_COUNT) - load.thread_count);
         }
@@ -117,8 +126,6 @@ impl Distributor {
 
 #[cfg(test)]
 mod tests {
-    use shunter_task::Assignment;
-
     use super::*;
     use crate::testing::RootFixture;
 
@@ -141,6 +148,6 @@ mod tests {
             distributor.finish_round(Duration::from_secs(1));
         }
         assert!(matches!(counts[..], [15..=17, 31..=33, 1..=3]), "{counts:?}");
-        assert_eq!(distributor.get_thread_count(), 6.0);
+        assert_eq!(distributor.estimate_thread_count(&job.get_assignment()), 6.0);
     }
 }

@@ -25,7 +25,7 @@ use crate::{
 const SLACK_TOLERANCE: f64 = 0.05;
 const ITERATIONS_PER_STEP: u64 = 500;
 /// A step starts further methods until they have taken this multiple of the time of its LP.
-const SEPARATION_FACTOR: f64 = 5.0;
+const SEPARATION_FACTOR: f64 = 3.0;
 const METHOD_TIMEOUT: Duration = Duration::from_millis(200);
 /// A repetition of a method on one solution is expected to gain this many times less.
 const REPETITION_PENALTY: f64 = 6.0;

@@ -161,16 +161,18 @@ impl RelaxSource {
     ) {
         let (thread_count, started_at) = (self.reserve_threads(context), Instant::now());
         let lp_duration = std::mem::take(&mut state.lp_duration);
-        let separating_thread_count = state.distributor.get_thread_count();
+        let assignment = self.job.get_assignment();
+        let separating_thread_count = state.distributor.estimate_thread_count(&assignment);
+        // In a large cluster, further iterations are worth more than a few more separating threads.
+        let is_overlapped = separating_thread_count >= MAX_SEPARATION_RATIO * thread_count as f64;
         let capacity = SeparationCapacity {
             thread_count: separating_thread_count,
-            process_count: self.job.get_assignment().process_count,
+            process_count: assignment.process_count,
+            is_overlapped,
         };
         let batch = root.create_batch(lp_duration, capacity, context.get_random());
         let (region_count, packing_duration) = (batch.regions.len(), started_at.elapsed());
-        // In a large cluster, further iterations are worth more than a few more separating threads.
-        let is_separating = separating_thread_count < MAX_SEPARATION_RATIO * thread_count as f64;
-        let own_thread_count = if is_separating { thread_count } else { 0 };
+        let own_thread_count = if is_overlapped { 0 } else { thread_count };
         let collection =
             Collection::new(&self.separation, &mut state.distributor, batch, own_thread_count);
         let (separator, mut pooled_cuts) =
@@ -180,26 +182,25 @@ impl RelaxSource {
         });
         let should_stop =
             || collection.is_complete() || context.should_stop() || !self.is_combiner();
-        if !should_stop() {
-            root.run_solver(thread_count, u64::MAX, &should_stop, &mut |offer| {
-                context.offer_bound(offer)
-            });
-        }
+        root.converge_bound(thread_count, &should_stop, &mut |offer| context.offer_bound(offer));
         while !should_stop() {
             std::thread::sleep(POLL_INTERVAL);
         }
         let (results, collected_at) = (collection.take_results(), Instant::now());
-        root.start_round(pooled_cuts, &results, !is_separating);
+        let pooled_count = pooled_cuts.len();
+        root.start_round(pooled_cuts, &results, is_overlapped);
         // The new cuts have not yet disturbed the iterate, which guides the other processes.
         self.publish_state_if_due(root, state);
         state.lp_duration = packing_duration + collected_at.elapsed();
         tracing::debug!(
-            "LP {lp_duration:.2?}, packing {packing_duration:.2?}, separation {:.2?}, rebuilding {:.2?}; {} of {region_count} regions, {} steps, {:.1} thread-seconds",
+            "LP {lp_duration:.2?}, packing {packing_duration:.2?}, separation {:.2?}, rebuilding {:.2?}; {} of {region_count} regions, {} steps, {:.1} thread-seconds, {} cuts, {pooled_count} from the pool, bound {}",
             collected_at - started_at - packing_duration,
             collected_at.elapsed(),
             results.len(),
             results.iter().map(|result| result.step_count).sum::<usize>(),
             results.iter().map(|result| result.seconds).sum::<f64>(),
+            results.iter().map(|result| result.cuts.len()).sum::<usize>(),
+            root.get_bound().get_value(),
         );
     }
 
@@ -273,7 +274,9 @@ impl RelaxSource {
             nonzero_count = root.get_problem().nonzero_count(),
             progress.iteration_count,
             progress.primal_objective,
+            progress.lagrangian,
             progress.dual_objective,
+            primal_weight = root.get_solver().get_primal_weight(),
             "first-order round"
         );
     }

@@ -12,11 +12,16 @@ const LONG_ITERATION_LIMIT: u64 = 3000;
 const OVERLAPPED_ITERATION_LIMIT: u64 = 800;
 const SLOW_GAIN: f64 = 1e-4;
 const GROWTH: f64 = 1.25;
-/// A round is extended by half, up to this often, while its bound lags the primal objective by more than
-/// `LAG_FACTOR` times what its cuts have added to that. The first round assumes a relative `FIRST_GAIN`.
+/// A round is extended by half, up to this often, while the error of its objectives is more than
+/// `LAG_FACTOR` times what its cuts have added to the primal one. The first round assumes a relative `FIRST_GAIN`.
 const EXTENSION_LIMIT: u32 = 3;
 const LAG_FACTOR: f64 = 2.0;
 const FIRST_GAIN: f64 = 0.005;
+/// Cuts for a point with this relative error are useless, so the first round is extended further.
+const USELESS_ERROR: f64 = 0.04;
+const USELESS_EXTENSION_LIMIT: u32 = 20;
+/// Below this relative change of a round, the primal weight is damped.
+const SETTLED_CHANGE: f64 = 0.015;
 /// The tolerance of a short round. One huge cost or side can make any fixed relative tolerance too
 /// loose, so it falls with the fourth power of the round length.
 const LP_TOLERANCE: f64 = 5e-8;
@@ -34,11 +39,16 @@ const MAX_SIZE_FACTOR: usize = 4;
 /// The separation time per unit of LP time, and its limit.
 const SEPARATION_FACTOR: f64 = 3.0;
 const MAX_SEPARATION_DURATION: Duration = Duration::from_secs(8);
+/// Where the LP is the only serial stage, even the first regions get this multiple.
+const MIN_OVERLAPPED_FACTOR: f64 = 1.2;
 /// On few threads, the limit is this multiple of the LP time instead.
 const SLOW_LP_FACTOR: f64 = 1.2;
 /// The early rounds move the duals too far for the LP of a region to predict the solution. So the steps
 /// of a region grow with this power of the completed rounds, and its time in proportion to them.
-const STEP_COUNT_EXPONENT: f64 = 1.6;
+const STEP_COUNT_EXPONENT: f64 = 1.2;
+const FIRST_STEP_COUNT: f64 = 4.0;
+/// With enough threads, a step gains little from more time.
+const MAX_OVERLAPPED_STEP_DURATION: Duration = Duration::from_millis(250);
 const MAX_STEP_COUNT: usize = 48;
 const ROUNDS_PER_LP_DURATION: f64 = 3.0;
 /// Another bound is out of reach if it leads by this multiple of what those rounds have gained.
@@ -81,18 +91,29 @@ impl RoundSchedule {
     }
 
     /// Returns the time for the regions, after a round whose iterations have taken `lp_duration`.
-    pub fn compute_separation_duration(&self, lp_duration: Duration) -> Duration {
+    pub fn compute_separation_duration(
+        &self,
+        lp_duration: Duration,
+        is_overlapped: bool,
+    ) -> Duration {
         let factor = SEPARATION_FACTOR
             .min((self.effort as usize * self.get_round_count()) as f64 / ROUNDS_PER_LP_DURATION);
+        let factor = factor.max(if is_overlapped { MIN_OVERLAPPED_FACTOR } else { 0.0 });
         let limit =
             (self.effort * MAX_SEPARATION_DURATION).max(lp_duration.mul_f64(SLOW_LP_FACTOR));
+        let limit = if is_overlapped {
+            limit.min(self.get_step_limit() as u32 * MAX_OVERLAPPED_STEP_DURATION)
+        } else {
+            limit
+        };
         lp_duration.mul_f64(factor).min(limit)
     }
 
     /// Returns the most steps of the loop of a region.
     pub fn get_step_limit(&self) -> usize {
         self.effort as usize
-            * ((self.get_round_count() as f64).powf(STEP_COUNT_EXPONENT) as usize)
+            * ((FIRST_STEP_COUNT * (self.get_round_count() as f64).powf(STEP_COUNT_EXPONENT))
+                as usize)
                 .clamp(1, MAX_STEP_COUNT)
     }
 
@@ -108,14 +129,15 @@ impl RoundSchedule {
     }
 
     /// Returns whether further iterations are worth more than new cuts, which would disturb the duals.
-    pub fn try_extend_round(&mut self, bound: f64, primal_objective: f64) -> bool {
+    pub fn try_extend_round(&mut self, error: f64, primal_objective: f64) -> bool {
         let gain = self
             .primal_objectives
             .last()
             .map_or(FIRST_GAIN * primal_objective.abs(), |old| primal_objective - old);
-        let is_extended = self.extension_count < EXTENSION_LIMIT
-            && primal_objective - bound
-                > (LAG_FACTOR * gain).max(SLOW_GAIN * primal_objective.abs());
+        let is_useless = self.history.is_empty() && error > USELESS_ERROR * primal_objective.abs();
+        let is_extended = self.extension_count
+            < if is_useless { USELESS_EXTENSION_LIMIT } else { EXTENSION_LIMIT }
+            && error > (LAG_FACTOR * gain).max(SLOW_GAIN * primal_objective.abs());
         if is_extended {
             self.extension_count += 1;
             self.remaining_iteration_count = self.iteration_limit / 2;
@@ -159,6 +181,15 @@ impl RoundSchedule {
                 )
     }
 
+    /// Returns whether the last round has moved the primal objective and the bound only a little.
+    pub fn has_settled(&self) -> bool {
+        let Some(&[old_objective, objective]) = self.primal_objectives.last_chunk() else {
+            return false;
+        };
+        let error = (objective - old_objective).abs().max(objective - self.get_last_bound());
+        error < SETTLED_CHANGE * objective.abs()
+    }
+
     fn get_last_bound(&self) -> f64 {
         *self.history.last().unwrap_or(&f64::NEG_INFINITY)
     }
@@ -184,6 +215,22 @@ mod tests {
             schedule.finish_round(bound, bound);
         }
         schedule
+    }
+
+    #[test]
+    fn weight_is_damped_only_after_a_small_change() {
+        assert!(!run_rounds(1, 0.0).has_settled() && !run_rounds(3, 0.05).has_settled());
+        assert!(run_rounds(3, 1e-3).has_settled());
+    }
+
+    #[test]
+    fn first_round_is_extended_further_while_its_point_is_useless() {
+        let count_extensions = |error: f64| {
+            let mut schedule = RoundSchedule::new();
+            (0..100).take_while(|_| schedule.try_extend_round(error, -100.0)).count() as u32
+        };
+        let expected = [0, EXTENSION_LIMIT, USELESS_EXTENSION_LIMIT];
+        assert_eq!([0.1, 2.0, 50.0].map(count_extensions), expected);
     }
 
     #[test]

@@ -209,3 +209,21 @@ fn one_huge_side_does_not_hide_a_violated_row() {
     assert_eq!(solver.run(&options, |_| {}), RunStatus::Converged);
     assert!((solver.certify().get_value() - 5.0).abs() < 1e-2);
 }
+
+#[test]
+fn polishing_closes_most_of_the_lag_of_the_bound_and_keeps_the_iterate() {
+    let problem = generate_problem("rail --variables 1500 --seed 3");
+    let (mut solver, optimum) =
+        (FirstOrderSolver::new(&problem), solve_by_simplex(&mut Simplex::new(&problem)));
+    let options = RunOptions { tolerance: 0.0, iteration_limit: 800, ..RunOptions::default() };
+    solver.run(&options, |_| {});
+    solver.set_primal_weight(30.0 * solver.get_primal_weight());
+    solver.run(&RunOptions { iteration_limit: 100, ..options }, |_| {});
+    let (values, duals) = (solver.get_primal_values().to_vec(), solver.get_row_duals().to_vec());
+    let (primal_weight, lag) = (solver.get_primal_weight(), optimum - solver.certify().get_value());
+    solver.polish_bound(&RunOptions { iteration_limit: 600, ..options });
+    let polished_lag = optimum - solver.get_progress().bound.get_value();
+    assert!((-1e-6..0.5 * lag).contains(&polished_lag), "lag={lag}, polished_lag={polished_lag}");
+    assert_eq!((solver.get_primal_values(), solver.get_row_duals()), (&*values, &*duals));
+    assert_eq!(solver.get_primal_weight(), primal_weight);
+}
