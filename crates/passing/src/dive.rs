@@ -11,18 +11,12 @@ use crate::{
 const WARM_UP_SHARE: f64 = 0.1;
 /// The sum of the reinforcement rates up to a progress of 1 is a third of this.
 const REINFORCEMENT: f64 = 2.0;
-const COUPLING: f32 = 1.0;
+
 /// From this progress on, the coupling rises at this rate, which removes the last conflicts.
 const GROWTH_PROGRESS: f64 = 1.0;
 const COUPLING_GROWTH: f64 = 0.1;
+/// At 0.85, the messages of crew duties diverge.
 const STEP: f32 = 0.65;
-const MAX_REINFORCED_BELIEF: f32 = 3.0;
-const DECAY: f64 = 0.0;
-const INTEGRAL_GAIN: f64 = 0.3;
-const PROPORTIONAL_GAIN: f64 = 1.4;
-const BOOST: f64 = 1.05;
-const MAX_BOOST: f64 = 5.0;
-const MARGIN: f64 = 0.1;
 /// Points are decoded from this progress on, at these intervals of progress and sweeps.
 const FIRST_DECODED_PROGRESS: f64 = 0.8;
 const DECODING_INTERVALS: (f64, usize) = (0.01, 10);
@@ -65,13 +59,9 @@ impl Dive {
         let sweep_count = self.settings.sweep_count as f64;
         Sweep {
             temperature: (self.settings.temperature * graph.cost_scale) as f32,
-            coupling: COUPLING + (COUPLING_GROWTH * (progress - GROWTH_PROGRESS)).max(0.0) as f32,
+            coupling: 1.0 + (COUPLING_GROWTH * (progress - GROWTH_PROGRESS)).max(0.0) as f32,
             step: STEP,
             reinforcement: (REINFORCEMENT * progress.powi(2) / sweep_count) as f32,
-            cap: MAX_REINFORCED_BELIEF,
-
-            decay: (DECAY / sweep_count) as f32,
-            gains: [INTEGRAL_GAIN, PROPORTIONAL_GAIN, MARGIN, BOOST, MAX_BOOST],
             selects_tuples: false,
         }
     }
@@ -79,7 +69,6 @@ impl Dive {
     pub async fn find_point(
         &mut self,
         problem: &Problem,
-
         graph: &FactorGraph,
         threads: &mut Threads,
     ) -> DivePoint {
@@ -116,5 +105,73 @@ impl Dive {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Coroutine, Relaxation, Stocks, testing::*};
+
+    /// Returns the point of a dive, and the objective of the relaxation.
+    fn run_dive(
+        problem: &Problem,
+        sweep_count: usize,
+        thread_count: usize,
+    ) -> Option<(DivePoint, f64)> {
+        let problem = problem.clone();
+        let mut work = Coroutine::new(|mut threads| async move {
+            let relaxation = Relaxation::solve_problem(&problem, &threads).await;
+            let graph = FactorGraph::new(
+                &problem,
+                Stocks::detect_chains(&problem),
+                &relaxation,
+                &mut threads,
+            )
+            .await?;
+            let mut dive = Dive::new(
+                &graph,
+                DiveSettings { temperature: 0.06, sweep_count },
+                &mut create_random(1),
+            );
+            Some((
+                dive.find_point(&problem, &graph, &mut threads).await,
+                problem.compute_objective(&relaxation.values),
+            ))
+        });
+        work.resume_work(|| Some(thread_count))?
+    }
+
+    #[test]
+    fn dives_are_feasible_and_reproducible_on_one_thread() {
+        for problem in (0..5).map(build_circulation) {
+            let (mut point, bound) = run_dive(&problem, 300, 1).unwrap();
+            assert_eq!(point.values, run_dive(&problem, 300, 1).unwrap().0.values);
+            let objective =
+                shunter_acceptance::accept_solution(&problem, &mut point.values).unwrap();
+            assert!(objective < 1.3 * bound, "objective {objective}, relaxation {bound}");
+        }
+    }
+
+    #[test]
+    fn damaged_structures_give_integral_points_within_the_bounds() {
+        let mut point_count = 0;
+        for seed in 0..120 {
+            let problem = damage_problem(
+                &build_circulation(seed),
+                [0.005, 0.03, 0.2][seed as usize % 3],
+                seed,
+            );
+            let Some((point, _)) = run_dive(&problem, 20, 1 + seed as usize % 2) else { continue };
+            for (column, value) in point.values.iter().enumerate() {
+                assert!(
+                    (problem.column_lower[column]..=problem.column_upper[column]).contains(value)
+                        && (!problem.is_integer[column] || value.fract() == 0.0),
+                    "seed {seed}: column {column} is {value}"
+                );
+            }
+            point_count += 1;
+        }
+        assert!(point_count > 60, "only {point_count} problems have a graph");
     }
 }

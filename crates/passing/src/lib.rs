@@ -1,4 +1,8 @@
 //! Builds solutions by belief propagation with reinforcement, on a factor graph of the matrix.
+//!
+//! Invariants:
+//! - A dive only proposes a point. The verifier of the task context accepts it, and no value here is a bound.
+//! - The work suspends at each request for threads, so a preempted task loses nothing.
 
 mod decoding;
 mod dive;

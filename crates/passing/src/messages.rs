@@ -52,7 +52,7 @@ impl Messages {
                     state.fields = table.costs.iter().map(draw_noise).collect();
                 }
                 Factor::Chain(chain) => state.best_index = chain.relaxed_first_lane,
-                Factor::Price(price) => state.price[0] = price.initial_price,
+                Factor::Price(price) => state.price = price.initial_price,
             }
             let tasks = &mut tasks[usize::from(index >= graph.decoder.scopes.list.len())];
             if tasks.is_empty() || work >= TASK_WORK {

@@ -82,3 +82,34 @@ fn shuffle_problem(problem: &Problem, random: &mut impl Rng) -> Problem {
     }
     builder.build()
 }
+
+/// Replaces each bound, type, side and coefficient by a random one with the probability `share`.
+pub fn damage_problem(problem: &Problem, share: f64, seed: u64) -> Problem {
+    let (mut random, mut builder) = (create_random(seed), ProblemBuilder::default());
+    let mut draw_value = |value: f64, others: &[f64]| match random.random_bool(share) {
+        true => others[random.random_range(0..others.len())],
+        false => value,
+    };
+    for column in 0..problem.column_count() {
+        let lower =
+            draw_value(problem.column_lower[column], &[f64::NEG_INFINITY, -300.0, -1.0, 1.0]);
+        let upper = draw_value(problem.column_upper[column], &[f64::INFINITY, 1.0, 2.0, 1e9]);
+        let is_integer = draw_value(problem.is_integer[column].into(), &[0.0, 1.0]) > 0.0;
+        builder.add_column(
+            draw_value(problem.objective[column], &[0.0, -5.0, 1e9]),
+            lower,
+            upper,
+            is_integer,
+        );
+    }
+    for row in 0..problem.row_count() {
+        let shift = draw_value(0.0, &[-1.0, 0.5, 2.0, 100.0]);
+        let upper = draw_value(problem.row_upper[row], &[f64::INFINITY]);
+        let entries = problem
+            .get_row(row)
+            .iter()
+            .map(|(column, value)| (column, value * draw_value(1.0, &[-1.0, 2.0, 0.3, 1e-8, 1e8])));
+        builder.add_row(problem.row_lower[row] + shift, upper + shift, entries);
+    }
+    builder.build()
+}

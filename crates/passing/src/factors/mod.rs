@@ -7,6 +7,8 @@ mod chain;
 mod chain_layout;
 mod price;
 mod table;
+#[cfg(test)]
+mod tests;
 
 use shunter_simd::{Block, LANE_COUNT, Simd};
 
@@ -56,10 +58,6 @@ pub struct Sweep {
     pub step: f32,
     /// The share of its belief that is added to the cost of a tuple.
     pub reinforcement: f32,
-    pub cap: f32,
-
-    pub decay: f32,
-    pub gains: [f64; 5],
     /// Whether the tables record their best tuples.
     pub selects_tuples: bool,
 }
@@ -73,8 +71,10 @@ pub struct FactorState {
     pub fields: Vec<Block>,
     /// The best tuple of a table, or the best first lane of a chain.
     pub best_index: usize,
-    /// The price of a row, and the proportional part of it.
-    pub price: [f64; 2],
+    /// The price of a row without its proportional part.
+    pub price: f64,
+    /// The factor on its gain, with the sign of the last error.
+    pub boost: f64,
 }
 
 /// The buffers of one thread.

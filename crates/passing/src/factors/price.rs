@@ -7,6 +7,14 @@ use crate::structure::{Lists, RowCost};
 
 /// Limits the error of the controller, in bits for a typical term.
 const MAX_ERROR: f64 = 0.25;
+const INTEGRAL_GAIN: f64 = 0.3;
+/// At 15, the fleets of a full-size model oscillate.
+const PROPORTIONAL_GAIN: f64 = 1.4;
+const BOOST_GROWTH: f64 = 1.05;
+const MAX_BOOST: f64 = 5.0;
+/// Both in multiples of [`Price::spread`].
+const MARGIN: f64 = 0.1;
+const MIN_VARIANCE: f64 = 2.2;
 
 pub struct Price {
     /// By term and slot.
@@ -59,10 +67,10 @@ impl Price {
             mean += f64::from(first_moment);
             variance += f64::from((second_moment - first_moment * first_moment).max(0.0));
         }
-        let (temperature, [integral, boost]) = (f64::from(sweep.temperature), state.price);
-        let step = temperature / (2.2 * self.spread * self.unit * self.unit).max(variance);
-        let margin = (sweep.gains[2] * self.spread * self.unit)
-            .min(0.5 * (self.cost.upper - self.cost.lower));
+        let (temperature, integral) = (f64::from(sweep.temperature), state.price);
+        let step = temperature / (MIN_VARIANCE * self.spread * self.unit * self.unit).max(variance);
+        let margin =
+            (MARGIN * self.spread * self.unit).min(0.5 * (self.cost.upper - self.cost.lower));
         let limit = MAX_ERROR * temperature / self.unit;
 
         // A margin keeps the activity away from the sides, which the last conflicts would exceed.
@@ -74,13 +82,13 @@ impl Price {
                 .max(-gain * limit)
                 .min(gain * limit)
         };
-        let error = compute_change(sweep.gains[1]);
+        let error = compute_change(PROPORTIONAL_GAIN);
         // The dual of a weak relaxation can be far off, so the gain grows while the error keeps its sign.
-        let boost = match error * boost > 0.0 {
-            true => (boost * sweep.gains[3]).clamp(-sweep.gains[4], sweep.gains[4]),
+        state.boost = match error * state.boost > 0.0 {
+            true => (state.boost * BOOST_GROWTH).clamp(-MAX_BOOST, MAX_BOOST),
             false => error.signum(),
         };
-        state.price = [integral + compute_change(sweep.gains[0] * boost.abs()), boost];
+        state.price = integral + compute_change(INTEGRAL_GAIN * state.boost.abs());
         let price = ((integral + error - self.initial_price) / temperature) as f32;
         for (cost, activity) in cast_slice_mut::<_, f32>(&mut workspace.marginals)
             .iter_mut()

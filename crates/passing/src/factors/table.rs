@@ -12,6 +12,8 @@ use crate::structure::Lists;
 /// Short tuples are padded with the slots from here on, whose multipliers stay 0. Each lane has its
 /// own, so that additions to them do not wait for each other.
 const FIRST_PADDING_SLOT: usize = SLOT_INDEX_COUNT - LANE_COUNT;
+/// All tuples this many bits above the best one get the same field, so that they keep their order.
+const MAX_REINFORCED_BELIEF: f32 = 3.0;
 const PADDING_COST: f32 = 1e25;
 
 /// Blocks of 16 tuples of about equal length.
@@ -131,9 +133,13 @@ impl Table {
         for ((energy, field), &length) in energies.iter().zip(&mut state.fields).zip(&self.lengths)
         {
             let log_weights = simd.sub(simd.splat(min_energy), simd.load(energy));
-            let belief = simd.max(log_weights, simd.splat(-sweep.cap));
-            let kept = simd.mul(simd.load(field), simd.splat(1.0 - sweep.decay));
-            *field = simd.store(simd.mul_add(belief, simd.splat(-sweep.reinforcement), kept));
+            let belief = simd.max(log_weights, simd.splat(-MAX_REINFORCED_BELIEF));
+
+            *field = simd.store(simd.mul_add(
+                belief,
+                simd.splat(-sweep.reinforcement),
+                simd.load(field),
+            ));
             let tuple_weights = estimate_double_exp2(simd, log_weights);
             totals = std::array::from_fn(|lane| totals[lane] + tuple_weights[lane]);
             for indices in slots.by_ref().take(length.into()) {
