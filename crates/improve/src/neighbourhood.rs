@@ -11,7 +11,7 @@ use crate::{
     alternation::alternate_sides,
     attempt_limits::AttemptLimits,
     lineage::{Attempt, Credit, Lineage, Proposal},
-    methods::{Method, TrialSearch, dive_near_start, search_choices, solve_sub_mip},
+    methods::{Method, TrialSearch, dive_near_start, pass_messages, search_choices, solve_sub_mip},
     population::Population,
     region_context::RegionContext,
     restart::restart_region,
@@ -162,6 +162,7 @@ impl NeighbourhoodSearch<'_> {
         match method {
             Method::Cycle => Some(create_search(context).cancel_cycles(&lineage.arc_failures)),
             Method::Annealing => create_search(context).anneal_region(),
+            Method::Passing => pass_messages(context, self.selector, point, size),
             _ => self.search_subproblem(context, lineage, point, strategy),
         }
     }
@@ -191,7 +192,9 @@ impl NeighbourhoodSearch<'_> {
         let effort = strategy.method.get_effort(strategy.size, subproblem.problem.nonzero_count());
         let create_relaxation = || GuidedRelaxation::new(subproblem, point, self.selector.guide);
         let values = match strategy.method {
-            Method::Cycle | Method::Annealing => unreachable!("find_move runs these methods"),
+            Method::Cycle | Method::Annealing | Method::Passing => {
+                unreachable!("find_move runs these methods")
+            }
             Method::SubMip => {
                 solve_sub_mip(context, subproblem, strategy.size, strategy.expected_seconds)?
             }

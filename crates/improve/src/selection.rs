@@ -19,6 +19,8 @@ pub(crate) enum Selection {
     RelaxationDifference,
     /// Connected columns in which it differs from other solutions of the population.
     PopulationDifference,
+    /// Neighbouring stations through the whole period.
+    Stations,
 }
 
 /// The immutable inputs of a selection.
@@ -63,6 +65,15 @@ impl Selector<'_> {
                         select_columns_from(point, guide, structure, region, owned_columns, random)
                     }
                 };
+            }
+            Selection::Stations => {
+                let (problem, stations) = (point.get_problem(), structure.stations.as_ref());
+                let rows =
+                    owned_columns.choose(random).map(|&column| problem.get_column(column as usize));
+                let rows = rows.map_or(&[][..], |rows| rows.indices);
+                return stations.map_or(Vec::new(), |stations| {
+                    stations.select_columns(problem, size, rows, random)
+                });
             }
             Selection::RelaxationDifference => vec![guide.get_values()],
             Selection::PopulationDifference => {

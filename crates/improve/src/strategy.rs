@@ -164,6 +164,7 @@ impl StrategyTable {
         for method in CHOICE_METHODS {
             add_series(Method::Choice(method), Vec::from_iter(structure.get_choice_classes()));
         }
+        series.extend(structure.stations.as_ref().map(|_| (Method::Passing, Selection::Stations)));
         Self {
             statistics: StrategyStatistics {
                 records: vec![Vec::new(); series.len()],

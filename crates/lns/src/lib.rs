@@ -25,6 +25,8 @@ mod point;
 mod relaxation;
 mod selection;
 mod snapping;
+mod stations;
+mod stocks;
 mod structure;
 mod subproblem;
 mod trial;
@@ -42,6 +44,8 @@ pub use point::{Move, WorkingPoint};
 pub use relaxation::GuidedRelaxation;
 pub use selection::{Region, Shape, select_columns, select_columns_around, select_columns_from};
 pub use snapping::snap_values;
+pub use stations::Stations;
+pub use stocks::{ColumnRole, StockChain, Stocks, is_binary};
 pub use trial::{TrialPoint, Violation};
 
 pub use structure::{ClassSet, RowStructure};

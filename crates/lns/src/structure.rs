@@ -9,7 +9,7 @@ use petgraph::unionfind::UnionFind;
 use rustc_hash::{FxHashMap, FxHashSet};
 use shunter_model::Problem;
 
-use crate::{WorkingPoint, point::is_slack_candidate};
+use crate::{Stations, WorkingPoint, point::is_slack_candidate};
 
 const CLASS_COUNT: u8 = 4;
 const CHOICE_ROWS: u8 = 1;
@@ -44,6 +44,8 @@ pub struct RowStructure {
     pub(crate) entry_count: usize,
     /// See [`find_auxiliary_columns`].
     pub(crate) auxiliary_columns: FxHashMap<usize, Vec<u32>>,
+    /// If the problem has stock chains.
+    pub stations: Option<Stations>,
 }
 
 impl RowStructure {
@@ -87,6 +89,7 @@ impl RowStructure {
             max_row_length,
             entry_count: problem.nonzero_count(),
             auxiliary_columns,
+            stations: Stations::detect_cells(problem),
         }
     }
 

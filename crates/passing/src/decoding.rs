@@ -71,9 +71,9 @@ fn set_stocks(problem: &Problem, chain: &StockChain, values: &mut [f64]) {
     sums.into_iter().for_each(|(column, sum)| values[column] = first_stock + sum);
 }
 
-/// Repairs the rows for which one column suffices, such as the capacity of a depot. Returns the number
-/// of rows that stay violated.
-pub fn fit_single_columns(problem: &Problem, values: &mut [f64]) -> usize {
+/// Repairs the rows for which one column suffices, such as the capacity of a depot. Returns the rows
+/// that stay violated, with their violations.
+pub fn fit_single_columns(problem: &Problem, values: &mut [f64]) -> Vec<(usize, f64)> {
     let mut activities = vec![0.0; problem.row_count()];
     let add_change = |activities: &mut [f64], column: usize, change: f64| {
         problem
@@ -116,5 +116,5 @@ pub fn fit_single_columns(problem: &Problem, values: &mut [f64]) -> usize {
             add_change(&mut activities, column, change);
         }
     }
-    rows.filter_map(|row| get_shortfall(row, activities[row])).count()
+    rows.filter_map(|row| Some((row, get_shortfall(row, activities[row])?.abs()))).collect()
 }

@@ -15,13 +15,21 @@ const REINFORCEMENT: f64 = 2.0;
 /// From this progress on, the coupling rises at this rate, which removes the last conflicts.
 const GROWTH_PROGRESS: f64 = 1.0;
 const COUPLING_GROWTH: f64 = 0.1;
-/// At 0.85, the messages of crew duties diverge.
-const STEP: f32 = 0.65;
+/// Without and with [`FactorGraph::has_choices`]. At 0.85, the messages of crew duties diverge.
+const STEPS: [f32; 2] = [0.85, 0.65];
+/// The cost of an infeasible state, in vehicles. With less, a conflict replaces a vehicle.
+const CONFLICT_COST: f64 = 1.5;
+/// The limits of that cost, in bits. Below, the last conflicts lose their direction, and above they spread.
+const CONFLICT_BITS: (f64, f64) = (150.0, 800.0);
+/// A fleet grows while the tables freeze, and then no longer follows its price. So this share of it is
+/// reserved at first, and none from this progress on.
+const RESERVE: f64 = 0.04;
+const RESERVE_PROGRESS: f64 = 1.4;
 /// Points are decoded from this progress on, at these intervals of progress and sweeps.
 const FIRST_DECODED_PROGRESS: f64 = 0.8;
 const DECODING_INTERVALS: (f64, usize) = (0.01, 10);
 /// A dive ends after this much progress without a better point.
-const STALL_PROGRESS: f64 = 0.4;
+const STALL_PROGRESS: f64 = 0.3;
 const MAX_PROGRESS: f64 = 2.5;
 /// What the repair of a violated row is expected to cost, in typical costs.
 const VIOLATION_COST: f64 = 4.0;
@@ -46,7 +54,7 @@ pub struct Dive {
     pub settings: DiveSettings,
     messages: Messages,
     sweep_index: usize,
-    /// With the progress at which it was found.
+    /// With the progress at which the dive ends unless it finds a better one.
     best: Option<(DivePoint, f64)>,
 }
 
@@ -57,10 +65,14 @@ impl Dive {
 
     fn plan_sweep(&self, graph: &FactorGraph, progress: f64) -> Sweep {
         let sweep_count = self.settings.sweep_count as f64;
+        let temperature = self.settings.temperature * graph.cost_scale;
+        let conflict_bits = CONFLICT_COST * graph.vehicle_cost / temperature;
         Sweep {
-            temperature: (self.settings.temperature * graph.cost_scale) as f32,
+            temperature: temperature as f32,
+            max_belief: conflict_bits.max(CONFLICT_BITS.0).min(CONFLICT_BITS.1) as f32,
+            reserve: RESERVE * (1.0 - (progress / RESERVE_PROGRESS).powi(2)).max(0.0),
             coupling: 1.0 + (COUPLING_GROWTH * (progress - GROWTH_PROGRESS)).max(0.0) as f32,
-            step: STEP,
+            step: STEPS[usize::from(graph.has_choices)],
             reinforcement: (REINFORCEMENT * progress.powi(2) / sweep_count) as f32,
             selects_tuples: false,
         }
@@ -77,11 +89,7 @@ impl Dive {
             DECODING_INTERVALS.1.max((DECODING_INTERVALS.0 * sweep_count) as usize);
         loop {
             let progress = (self.sweep_index as f64 / sweep_count - WARM_UP_SHARE).max(0.0);
-            let is_final = |(point, found_at): &mut (DivePoint, f64)| {
-                point.violation_count == 0
-                    || progress > MAX_PROGRESS.min(*found_at + STALL_PROGRESS)
-            };
-            if let Some((point, _)) = self.best.take_if(is_final) {
+            if let Some((point, _)) = self.best.take_if(|best| progress > best.1) {
                 return point;
             }
             let sweep = Sweep {
@@ -92,18 +100,31 @@ impl Dive {
             self.messages.run_sweep(graph, &sweep, threads.request_executor().await);
             self.sweep_index += 1;
             if sweep.selects_tuples {
-                let mut values =
-                    graph.decoder.decode_tuples(problem, &self.messages.list_best_tuples(graph));
-                let violation_count = fit_single_columns(problem, &mut values);
-                let objective = problem.compute_objective(&values);
-                let score = objective + VIOLATION_COST * graph.cost_scale * violation_count as f64;
-                tracing::trace!(self.sweep_index, objective, violation_count, "decoded");
-                if violation_count == 0
-                    || self.best.as_ref().is_none_or(|best| score < best.0.score)
-                {
-                    self.best = Some((DivePoint { values, violation_count, score }, progress));
-                }
+                self.decode_point(problem, graph, progress);
             }
+        }
+    }
+
+    fn decode_point(&mut self, problem: &Problem, graph: &FactorGraph, progress: f64) {
+        let tuples = self.messages.list_best_tuples(graph);
+        let mut values = graph.decoder.decode_tuples(problem, &tuples);
+        let violations = fit_single_columns(problem, &mut values);
+        let (objective, violation_count) = (problem.compute_objective(&values), violations.len());
+        // The total of an exceeded fleet stays at its bound, so the objective omits the further vehicles.
+        let excess_costs = Vec::from_iter(
+            violations
+                .iter()
+                .filter_map(|(row, violation)| Some(violation * graph.row_prices.get(row)?)),
+        );
+        let score = objective
+            + VIOLATION_COST * graph.cost_scale * violation_count as f64
+            + excess_costs.iter().sum::<f64>();
+        tracing::trace!(self.sweep_index, objective, violation_count, "decoded");
+        // Once the tables agree, they no longer follow the prices.
+        let is_frozen = excess_costs.len() == violation_count;
+        let end = if is_frozen { 0.0 } else { MAX_PROGRESS.min(progress + STALL_PROGRESS) };
+        if is_frozen || self.best.as_ref().is_none_or(|best| score < best.0.score) {
+            self.best = Some((DivePoint { values, violation_count, score }, end));
         }
     }
 }
@@ -121,11 +142,12 @@ mod tests {
     ) -> Option<(DivePoint, f64)> {
         let problem = problem.clone();
         let mut work = Coroutine::new(|mut threads| async move {
-            let relaxation = Relaxation::solve_problem(&problem, &threads).await;
+            let relaxation = Relaxation::solve_problem(&problem, None, &threads).await;
             let graph = FactorGraph::new(
                 &problem,
                 Stocks::detect_chains(&problem),
                 &relaxation,
+                None,
                 &mut threads,
             )
             .await?;

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use rustc_hash::FxHashMap;
 use shunter_model::Problem;
 use shunter_simd::{LANE_COUNT, Mask};
 
@@ -10,7 +11,7 @@ use crate::{
     decoding::Decoder,
     factors::{Chain, ChainEnd, ChainNode, Factor, Price, Table, Term},
     structure::{
-        ColumnRole, Groups, Lists, Peer, RowCost, Scopes, SlotTable, StockChain, Variables,
+        ColumnRole, Groups, Lists, Peer, RowCost, Scope, Scopes, SlotTable, StockChain, Variables,
     },
 };
 
@@ -24,6 +25,8 @@ const MAX_COUNTED_VALUE: f64 = 12.0;
 const MAX_SUMMED_TERM_COUNT: usize = 64;
 /// A row with fractional data is rounded to a grid if its mean term spans this many lanes.
 const MIN_LANES_PER_TERM: f64 = 4.0;
+/// Of the tables, for [`FactorGraph::has_choices`].
+const MIN_CHOICE_SHARE: f64 = 0.05;
 
 pub struct FactorGraph {
     /// Each with its blocks of slots. The tables of the scopes come first.
@@ -33,8 +36,22 @@ pub struct FactorGraph {
     /// By block, the slots that exchange a marginal for a price, and the padding.
     pub(crate) priced_masks: Vec<Mask>,
     pub(crate) decoder: Decoder,
+    /// The expected cost of one unit of violation, for each row with a [`Price`].
+    pub(crate) row_prices: FxHashMap<usize, f64>,
     /// The cost of a typical decision.
     pub cost_scale: f64,
+    /// The highest cost of one unit of a stock, with the prices of its fleet.
+    pub(crate) vehicle_cost: f64,
+    /// Whether a good part of the groups are binary columns in several tables of their own, such as duties.
+    pub(crate) has_choices: bool,
+}
+
+/// Makes a dive stay near a point.
+#[derive(Clone, Copy)]
+pub struct Bias<'a> {
+    pub values: &'a [f64],
+    /// The charge for each group that differs from `values`, in typical costs.
+    pub cost: f64,
 }
 
 struct GraphBuilder<'a> {
@@ -42,11 +59,14 @@ struct GraphBuilder<'a> {
     stocks: &'a Stocks,
     relaxation: &'a Relaxation,
     groups: &'a Groups,
+    bias: Option<Bias<'a>>,
+    cost_scale: f64,
     /// By row.
     terms: Vec<Vec<Term>>,
     factors: Vec<(Factor, Range<usize>)>,
     peers: Vec<u32>,
     priced_masks: Vec<Mask>,
+    row_prices: FxHashMap<usize, f64>,
 }
 
 impl FactorGraph {
@@ -55,6 +75,7 @@ impl FactorGraph {
         problem: &Problem,
         mut stocks: Stocks,
         relaxation: &Relaxation,
+        bias: Option<Bias<'_>>,
         threads: &mut Threads,
     ) -> Option<Self> {
         let cost_scale = shunter_first_order::estimate_cost_scale(problem, &relaxation.values);
@@ -74,10 +95,13 @@ impl FactorGraph {
             stocks,
             relaxation,
             groups,
+            bias,
+            cost_scale,
             terms: Vec::new(),
             factors: Vec::new(),
             peers: vec![0; LANE_COUNT],
             priced_masks: vec![Mask::MAX],
+            row_prices: FxHashMap::default(),
         };
         if variables.tables.iter().any(|table| table.slots.len() > Table::MAX_SLOT_COUNT) {
             return None;
@@ -90,16 +114,40 @@ impl FactorGraph {
         builder.add_tables(tables, variables);
         stocks.chains.iter().for_each(|chain| builder.add_stock_chain(chain));
         (0..problem.row_count()).for_each(|row| builder.add_row(row));
-        let GraphBuilder { factors, peers, priced_masks, .. } = builder;
+        let compute_unit_cost = |column: usize| {
+            let entries =
+                problem.get_column(column).iter().filter(|entry| !stocks.is_node[entry.0]);
+            let prices = entries.map(|(row, value)| relaxation.duals[row] * value);
+            (problem.objective[column] - prices.sum::<f64>()).abs()
+        };
+        let stock_columns = stocks.chains.iter().flatten().filter_map(|node| node.stock);
+        let vehicle_cost = stock_columns.map(compute_unit_cost).fold(0.0, f64::max);
+        let is_choice =
+            |scope: &&Scope| scope.groups.iter().all(|&group| groups.is_binary[group as usize]);
+        let choice_count =
+            scopes.list.iter().filter(is_choice).filter(|scope| scope.groups.len() > 1).count();
+        let has_choices = choice_count as f64 > MIN_CHOICE_SHARE * scopes.list.len() as f64;
+        let GraphBuilder { factors, peers, priced_masks, row_prices, .. } = builder;
         tracing::debug!(
             cost_scale,
+            vehicle_cost,
+            has_choices,
             factor_count = factors.len(),
             slot_count = peers.len(),
             work = factors.iter().map(|factor| factor.0.estimate_work()).sum::<usize>(),
             "factor graph"
         );
 
-        Some(Self { factors, peers, priced_masks, decoder, cost_scale })
+        Some(Self {
+            factors,
+            peers,
+            priced_masks,
+            decoder,
+            row_prices,
+            cost_scale,
+            vehicle_cost,
+            has_choices,
+        })
     }
 }
 
@@ -120,33 +168,42 @@ impl GraphBuilder<'_> {
             (&scopes.list[index], self.relaxation);
         let mut pattern_costs = Lists::default();
         for group in scope.groups.iter().map(|&group| group as usize) {
+            let scope_count = scopes.by_group.get_list(group).len() as f64;
             let compute_cost = |&column: &u32| {
                 let entries = self.problem.get_column(column as usize).iter();
                 let entries =
                     entries.filter(|entry| scope.rows.binary_search(&(entry.0 as u32)).is_ok());
                 let prices = entries
                     .map(|(row, value)| duals[row] * value / f64::from(scopes.row_counts[row]));
-                reduced_costs[column as usize] / scopes.by_group.get_list(group).len() as f64
-                    + prices.sum::<f64>()
+                reduced_costs[column as usize] / scope_count + prices.sum::<f64>()
             };
             let costs =
                 Vec::from_iter(self.groups.columns.get_list(group).iter().map(compute_cost));
             pattern_costs.push_list(self.groups.iterate_patterns(group).map(|changes| {
-                costs
-                    .iter()
-                    .zip(changes)
-                    .map(|(cost, &change)| cost * f64::from(change))
-                    .sum::<f64>()
+                let terms =
+                    costs.iter().zip(changes).map(|(cost, &change)| cost * f64::from(change));
+                terms.sum::<f64>() + self.compute_bias(group, changes) / scope_count
             }));
         }
         Table::new(&table.tuples, table.iterate_variables().map(<[_]>::len), |tuple| {
             let label = table.tuple_indices[tuple];
             let members = scope.tuples.get_list(label as usize).iter();
             let costs = members.map(|&(position, pattern)| {
-                pattern_costs.get_list(position.into())[usize::from(pattern)]
+                let costs = pattern_costs.get_list(position.into());
+                costs[usize::from(pattern)] - costs[0]
             });
             (label as u16, costs.sum())
         })
+    }
+
+    /// Returns the charge for the pattern of `group` that has `changes`.
+    fn compute_bias(&self, group: usize, changes: &[i8]) -> f64 {
+        let Some(Bias { values, cost }) = self.bias else { return 0.0 };
+        let columns = self.groups.columns.get_list(group).iter().map(|&column| column as usize);
+        let is_changed = columns.zip(changes).any(|(column, &change)| {
+            (self.groups.base_values[column] + f64::from(change) - values[column]).abs() > 0.5
+        });
+        f64::from(is_changed) * cost * self.cost_scale
     }
 
     /// Returns the first slot of `factor`.
@@ -272,6 +329,13 @@ impl GraphBuilder<'_> {
             };
             self.add_chain(&mut [node], ChainEnd::Cost(&|sum| compute_cost(sum * unit)));
         } else {
+            let largest = self
+                .problem
+                .get_row(row)
+                .values
+                .iter()
+                .fold(0.0, |max, value| value.abs().max(max));
+            self.row_prices.insert(row, dual.abs() + self.cost_scale / largest);
             self.add_factor(Factor::Price(Price::new(&terms, cost, dual)), peers);
         }
     }

@@ -17,9 +17,6 @@ use crate::{
 
 /// In units of [`Factor::estimate_work`], each of which takes about a nanosecond.
 const TASK_WORK: usize = 30_000;
-/// Stands for an infeasible state, in bits. With 50, the last conflicts lose their direction, and with
-/// 800 they can spread (`journal/message-passing.md`).
-const MAX_BELIEF: f32 = 150.0;
 /// Messages around a frozen cycle confirm each other, and would outgrow single precision.
 const MAX_CAVITY: f32 = 1500.0;
 /// Random fields up to this many bits break ties, and make dives differ.
@@ -159,7 +156,7 @@ fn update_factor<S: Simd>(
         Factor::Chain(chain) => chain.compute_marginals(simd, sweep, state, workspace),
         Factor::Price(price) => price.update_price(sweep, state, workspace),
     }
-    let (floor, max_cavity) = (simd.splat(-MAX_BELIEF), MAX_CAVITY);
+    let (floor, max_cavity) = (simd.splat(-sweep.max_belief), MAX_CAVITY);
     for (block, multipliers) in state.multipliers.iter().enumerate() {
         let marginals = simd.load(&workspace.marginals[block]);
         let default_logarithms =

@@ -5,14 +5,16 @@ use shunter_model::Problem;
 
 use crate::Threads;
 
-const MAX_ITERATION_COUNT: u64 = 1500;
+const ITERATION_COUNT: u64 = 1500;
+/// For a solve that starts from an iterate.
+const WARM_ITERATION_COUNT: u64 = 300;
 const ITERATIONS_PER_POLL: u64 = 100;
 
 /// The objective equals `reduced_costs * x + duals * A x`. The graph uses that form, so that zero
 /// messages stand for these duals, and a row without a factor keeps its dual as a price.
 pub struct Relaxation {
-    pub(crate) values: Vec<f64>,
-    pub(crate) duals: Vec<f64>,
+    pub values: Vec<f64>,
+    pub duals: Vec<f64>,
     pub(crate) reduced_costs: Vec<f64>,
 }
 
@@ -26,10 +28,18 @@ impl Relaxation {
         Self { values, duals, reduced_costs }
     }
 
-    pub async fn solve_problem(problem: &Problem, threads: &Threads) -> Self {
+    /// `iterate` has the values and the duals to start from.
+    pub async fn solve_problem(
+        problem: &Problem,
+        iterate: Option<(&[f64], &[f64])>,
+        threads: &Threads,
+    ) -> Self {
         let mut solver = FirstOrderSolver::new(problem);
+        iterate.inspect(|(values, duals)| solver.set_iterate(values, duals));
+        let iteration_count =
+            if iterate.is_some() { WARM_ITERATION_COUNT } else { ITERATION_COUNT };
         solver.disable_periodic_certification();
-        for _ in 0..MAX_ITERATION_COUNT / ITERATIONS_PER_POLL {
+        for _ in 0..iteration_count / ITERATIONS_PER_POLL {
             let thread_count = threads.request_count().await;
             let options = RunOptions {
                 thread_count,

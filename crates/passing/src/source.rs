@@ -12,17 +12,14 @@ use shunter_task::{Job, Solution, Submission, TaskContext, TaskKind, TaskSource}
 
 use crate::{Coroutine, Dive, DivePoint, DiveSettings, FactorGraph, Relaxation, Stocks};
 
-/// A problem has the structure if this share of its rows are nodes of stock chains,
-const MIN_NODE_SHARE: f64 = 0.03;
-/// and its chains have this many nodes on average.
-const MIN_MEAN_NODE_COUNT: usize = 8;
 /// The peak memory while the graph is built.
 const BYTES_PER_COLUMN: u64 = 1500;
 const COLUMNS_PER_THREAD: usize = 4000;
-const FIRST_SWEEP_COUNT: usize = 300;
-/// In typical costs. The best one depends on the formulation, so dives and processes take turns.
-const TEMPERATURES: [f64; 4] = [0.06, 0.03, 0.12, 0.04];
-const MAX_DOUBLING_COUNT: usize = 4;
+/// Of successive dives. The last conflicts of a short dive take as many sweeps again, so the second
+/// dive costs only twice as much as the first.
+const SWEEP_COUNTS: [usize; 4] = [300, 1200, 2400, 4800];
+/// In typical costs, without and with [`FactorGraph::has_choices`]. Dives and processes take turns.
+const TEMPERATURES: [[f64; 4]; 2] = [[0.08, 0.06, 0.1, 0.04], [0.04, 0.05, 0.03, 0.04]];
 /// The share of the threads for the first dive, and for the later ones.
 const SHARES: [f32; 2] = [0.75, 0.5];
 /// A point is offered if it is at most this share of the gap above the incumbent.
@@ -62,15 +59,12 @@ impl PassingSource {
 
     /// Returns `None` if `problem` lacks stock chains, or the process lacks the memory.
     pub fn new(problem: &Problem, job: Arc<Job>) -> Option<Self> {
-        let stocks = Arc::new(Stocks::detect_chains(problem));
-        let (chain_count, node_count) = (stocks.chains.len(), stocks.count_nodes());
-        tracing::debug!(chain_count, node_count, "stock chains");
-        let is_suitable = node_count as f64 > MIN_NODE_SHARE * problem.row_count() as f64
-            && node_count >= MIN_MEAN_NODE_COUNT * chain_count
-            && BYTES_PER_COLUMN * problem.column_count() as u64 <= job.get_spare_memory_bytes() / 2;
+        let has_memory =
+            BYTES_PER_COLUMN * problem.column_count() as u64 <= job.get_spare_memory_bytes() / 2;
+        let stocks = has_memory.then(|| Stocks::detect_common_chains(problem)).flatten();
         claim_share(&job, 0.0);
         let (problem, next_task) = (problem.clone(), Some((Instant::now(), SHARES[0])).into());
-        is_suitable.then(|| Self { problem, job, stocks, progress: Mutex::default(), next_task })
+        Some(Self { problem, job, stocks: stocks?.into(), progress: Mutex::default(), next_task })
     }
 
     fn continue_dive(
@@ -79,10 +73,6 @@ impl PassingSource {
         progress: &mut Progress,
     ) -> Option<DivePoint> {
         let (index, process_index) = (progress.dive_count, self.job.get_assignment().process_index);
-        let settings = DiveSettings {
-            temperature: TEMPERATURES[(index + process_index) % TEMPERATURES.len()],
-            sweep_count: FIRST_SWEEP_COUNT << (index + process_index % 3).min(MAX_DOUBLING_COUNT),
-        };
         let dive = progress.dive.get_or_insert_with(|| {
             let (problem, stocks, graph) =
                 (self.problem.clone(), self.stocks.clone(), progress.graph.clone());
@@ -91,16 +81,23 @@ impl PassingSource {
                 let graph = match graph {
                     Some(graph) => graph,
                     None => {
-                        let relaxation = Relaxation::solve_problem(&problem, &threads).await;
+                        let relaxation = Relaxation::solve_problem(&problem, None, &threads).await;
                         FactorGraph::new(
                             &problem,
                             Stocks::clone(&stocks),
                             &relaxation,
+                            None,
                             &mut threads,
                         )
                         .await?
                         .into()
                     }
+                };
+                let temperatures = TEMPERATURES[usize::from(graph.has_choices)];
+                let settings = DiveSettings {
+                    temperature: temperatures[(index + process_index) % temperatures.len()],
+                    sweep_count: SWEEP_COUNTS
+                        [(index + process_index % 3).min(SWEEP_COUNTS.len() - 1)],
                 };
                 let mut dive = Dive::new(&graph, settings, &mut random);
                 let point = dive.find_point(&problem, &graph, &mut threads).await;

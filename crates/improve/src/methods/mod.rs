@@ -4,6 +4,7 @@ mod annealing;
 mod choice;
 mod cycle;
 mod dive;
+mod passing;
 mod sub_mip;
 mod trial;
 
@@ -14,6 +15,7 @@ pub(crate) use self::{
     choice::search_choices,
     cycle::ArcFailures,
     dive::{dive_near_start, find_dive_point},
+    passing::pass_messages,
     sub_mip::solve_sub_mip,
     trial::TrialSearch,
 };
@@ -41,10 +43,12 @@ pub(crate) enum Method {
     Cycle,
     /// Sub-MIPs with random costs that fall to zero.
     Annealing,
+    /// Belief propagation over patterns and stocks.
+    Passing,
 }
 
 impl Method {
-    pub const FAMILY_COUNT: usize = 7;
+    pub const FAMILY_COUNT: usize = 8;
 
     pub fn get_family_index(self) -> usize {
         match self {
@@ -55,6 +59,7 @@ impl Method {
             Self::Alternation => 4,
             Self::Cycle => 5,
             Self::Annealing => 6,
+            Self::Passing => 7,
         }
     }
 
@@ -77,7 +82,7 @@ impl Method {
             * match self {
                 Self::SubMip | Self::Choice(_) => 1e-6,
                 Self::Cycle | Self::Annealing => 2e-4,
-                Self::Dive => 1e-5,
+                Self::Dive | Self::Passing => 1e-5,
                 Self::Restart => 2e-5,
                 Self::Alternation => 1e-4,
             }
@@ -87,7 +92,7 @@ impl Method {
         match self {
             Self::SubMip | Self::Choice(_) => 2,
             Self::Dive | Self::Restart | Self::Alternation => 4,
-            Self::Cycle | Self::Annealing => 2,
+            Self::Cycle | Self::Annealing | Self::Passing => 2,
         }
     }
 
@@ -103,6 +108,7 @@ impl Method {
             Self::Cycle => 800,
             Self::Annealing => 1200,
             Self::Dive => 12_000,
+            Self::Passing => 20_000,
             // A part of this difference holds few of its cycles.
             Self::Restart if selection == Selection::RelaxationDifference => entry_count / 2 + 1,
             Self::Restart | Self::Alternation => 48_000,

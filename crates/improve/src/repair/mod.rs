@@ -222,7 +222,14 @@ impl PlanRepair {
                 .choose_multiple(context.get_random(), count)
                 .for_each(|change| self.polishing_seeds.push(change.0));
         }
-        Some(self.create_first_stage(values.to_vec()))
+        let next_stage = self.create_first_stage(values.to_vec());
+        // The job need not wait for the polishing.
+        if progress.are_rows_repaired
+            && sum_excess(&next_stage, &next_stage.lineage.get_point()) == 0.0
+        {
+            context.submit_solution(values);
+        }
+        Some(next_stage)
     }
 
     fn repair_by_chains(

@@ -144,8 +144,9 @@ impl Chain {
             }
         }
         let marginals: &mut [f32] = cast_slice_mut(&mut workspace.marginals);
+        // Unlike a probability, a mean lane can exceed 1.
         for &(slot, offset) in &self.priced_slots {
-            marginals[slot] = offset + marginals[slot].exp2();
+            marginals[slot] = offset + cast_slice::<_, f32>(sums)[slot].exp2() / total_weight;
         }
     }
 

@@ -52,6 +52,10 @@ impl Term {
 pub struct Sweep {
     /// The cost of one bit.
     pub temperature: f32,
+    /// Stands for an infeasible state, in bits.
+    pub max_belief: f32,
+    /// The share of its usage that a priced row keeps free.
+    pub reserve: f64,
     /// The weight of the peer's message: 1 is belief propagation, and 0.5 ascends the smoothed dual.
     pub coupling: f32,
     /// The share of its distance to the target that a multiplier moves.
@@ -75,6 +79,8 @@ pub struct FactorState {
     pub price: f64,
     /// The factor on its gain, with the sign of the last error.
     pub boost: f64,
+    /// The moving average of the expected activity of that row.
+    pub activity: f64,
 }
 
 /// The buffers of one thread.

@@ -6,14 +6,16 @@ use super::{FactorState, Sweep, Term, Workspace};
 use crate::structure::{Lists, RowCost};
 
 /// Limits the error of the controller, in bits for a typical term.
-const MAX_ERROR: f64 = 0.25;
-const INTEGRAL_GAIN: f64 = 0.3;
+const MAX_ERROR: f64 = 1.0;
+const INTEGRAL_GAIN: f64 = 0.6;
 /// At 15, the fleets of a full-size model oscillate.
-const PROPORTIONAL_GAIN: f64 = 1.4;
+const PROPORTIONAL_GAIN: f64 = 4.0;
+/// Of the moving average. The stocks react within one sweep, so without it the price alternates.
+const ACTIVITY_WEIGHT: f64 = 0.3;
 const BOOST_GROWTH: f64 = 1.05;
 const MAX_BOOST: f64 = 5.0;
-/// Both in multiples of [`Price::spread`].
-const MARGIN: f64 = 0.1;
+/// Both in multiples of the square root of the number of typical terms in use.
+const MARGIN: f64 = 0.2;
 const MIN_VARIANCE: f64 = 2.2;
 
 pub struct Price {
@@ -22,10 +24,8 @@ pub struct Price {
     cost: RowCost,
     /// The price that the costs of the tuples include.
     pub initial_price: f64,
-    /// The activity of a typical term,
+    /// The activity of a typical term.
     unit: f64,
-    /// and the square root of the number of such terms in the relaxation.
-    spread: f64,
 }
 
 impl Price {
@@ -38,13 +38,7 @@ impl Price {
             let usage = term.relaxed_activity.abs() / unit + 1e-6;
             (total, count) = (total + usage * unit, count + usage);
         }
-        Self {
-            activities,
-            cost,
-            initial_price: -dual,
-            unit: total / count,
-            spread: count.max(1.0).sqrt(),
-        }
+        Self { activities, cost, initial_price: -dual, unit: total / count }
     }
 
     pub fn estimate_work(&self) -> usize {
@@ -55,7 +49,7 @@ impl Price {
     /// A fleet reacts through the whole week and so with a delay, which takes a proportional part.
     #[inline(always)]
     pub fn update_price(&self, sweep: &Sweep, state: &mut FactorState, workspace: &mut Workspace) {
-        let (mut mean, mut variance) = (0.0, 0.0);
+        let (mut mean, mut usage, mut variance) = (0.0, 0.0, 0.0);
         let mut marginals = cast_slice::<_, f32>(&state.multipliers).iter();
         for activities in self.activities.iterate_lists() {
             let (mut first_moment, mut second_moment) = (0.0, 0.0);
@@ -65,12 +59,17 @@ impl Price {
                 second_moment += marginal * activity * activity;
             }
             mean += f64::from(first_moment);
+            usage += f64::from(first_moment.abs());
             variance += f64::from((second_moment - first_moment * first_moment).max(0.0));
         }
+        let is_first_sweep = state.boost == 0.0;
+        state.activity +=
+            (mean - state.activity) * if is_first_sweep { 1.0 } else { ACTIVITY_WEIGHT };
+        let (mean, spread) = (state.activity, (usage / self.unit).max(1.0).sqrt());
         let (temperature, integral) = (f64::from(sweep.temperature), state.price);
-        let step = temperature / (MIN_VARIANCE * self.spread * self.unit * self.unit).max(variance);
-        let margin =
-            (MARGIN * self.spread * self.unit).min(0.5 * (self.cost.upper - self.cost.lower));
+        let step = temperature / (MIN_VARIANCE * spread * self.unit * self.unit).max(variance);
+        let margin = (MARGIN * spread * self.unit + sweep.reserve * usage)
+            .min(0.5 * (self.cost.upper - self.cost.lower));
         let limit = MAX_ERROR * temperature / self.unit;
 
         // A margin keeps the activity away from the sides, which the last conflicts would exceed.

@@ -8,8 +8,15 @@ use super::*;
 use crate::{structure::Lists, testing::create_random};
 
 const VARIABLE_COUNT: usize = 6;
-const SWEEP: Sweep =
-    Sweep { temperature: 1.0, coupling: 1.0, step: 1.0, reinforcement: 0.0, selects_tuples: false };
+const SWEEP: Sweep = Sweep {
+    temperature: 1.0,
+    coupling: 1.0,
+    step: 1.0,
+    reinforcement: 0.0,
+    selects_tuples: false,
+    max_belief: 800.0,
+    reserve: 0.0,
+};
 
 /// State 0 of each variable is its default, and the two others have slots.
 fn list_assignments() -> impl Iterator<Item = [usize; VARIABLE_COUNT]> {
@@ -124,4 +131,32 @@ fn cycle_marginals_match_enumeration() {
         &Factor::Chain(Chain::create_layout(&mut nodes, ChainEnd::Cycle).chain),
         &assignments,
     );
+}
+
+#[test]
+fn priced_stock_of_a_cycle_has_its_mean() {
+    // Three vehicles leave and return for certain, and a fourth one with a probability of one half.
+    let create_node = |sign: f64, priced_entries| ChainNode {
+        terms: vec![Term { first_slot: 0, activities: vec![sign], relaxed_activity: 0.0 }],
+        constant: 3.0 * sign,
+        bounds: [0.0, 9.0],
+        unit_cost: 20.0 * f64::from(sign > 0.0),
+        relaxed_sum: 0.0,
+        priced_entries,
+    };
+    let mut nodes = [create_node(-1.0, Vec::new()), create_node(1.0, vec![(0, 1.0)])];
+    let layout = Chain::create_layout(&mut nodes, ChainEnd::Cycle);
+    let multipliers = pack_blocks([-20.0], 0.0);
+    let state = &mut FactorState { multipliers, best_index: 3, ..Default::default() };
+    let blocks = vec![Block::default()];
+    let workspace = &mut Workspace {
+        marginals: blocks.clone(),
+        default_marginals: blocks,
+        ..Default::default()
+    };
+    dispatch!(InstructionSet::detect_fastest(), simd => {
+        layout.chain.compute_marginals(simd, &SWEEP, state, workspace)
+    });
+    let mean = workspace.marginals[0].0[layout.priced_terms[0].1.first_slot as usize];
+    assert!((mean - 3.5).abs() < 0.05, "mean stock {mean}, expected 3.5");
 }

@@ -5,9 +5,10 @@
 
 use petgraph::unionfind::UnionFind;
 use rustc_hash::FxHashMap;
+use shunter_lns::is_binary;
 use shunter_model::Problem;
 
-use super::{ColumnRole, Lists, Stocks, stocks::is_binary};
+use super::{ColumnRole, Lists, Stocks};
 use crate::{Relaxation, Threads};
 
 const MAX_COLUMN_COUNT: usize = 16;

@@ -4,10 +4,14 @@ use petgraph::unionfind::UnionFind;
 use shunter_model::Problem;
 
 /// A longer row limits a resource of the whole model.
-pub const MAX_LOCAL_LENGTH: usize = 64;
+const MAX_LOCAL_LENGTH: usize = 64;
 /// A row counts units of a column if its data are integers up to this multiple of that coefficient.
 const MAX_UNIT_COUNT: f64 = 12.0;
 const MIN_NODE_COUNT: usize = 3;
+/// Chains are typical of a problem if this share of its rows are their nodes,
+const MIN_NODE_SHARE: f64 = 0.03;
+/// and they have this many nodes on average.
+const MIN_MEAN_NODE_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ColumnRole {
@@ -32,10 +36,10 @@ pub type StockChain = Vec<StockNode>;
 
 #[derive(Clone)]
 pub struct Stocks {
-    pub(crate) chains: Vec<StockChain>,
-    pub(crate) roles: Vec<ColumnRole>,
+    pub chains: Vec<StockChain>,
+    pub roles: Vec<ColumnRole>,
     /// By row.
-    pub(crate) is_node: Vec<bool>,
+    pub is_node: Vec<bool>,
 }
 
 /// An equation of a stock column, and whether its coefficient there is positive.
@@ -76,6 +80,17 @@ impl PathCover {
 }
 
 impl Stocks {
+    /// Returns `None` unless long chains hold a good part of the rows.
+    pub fn detect_common_chains(problem: &Problem) -> Option<Self> {
+        let min_count = MIN_NODE_SHARE * problem.row_count() as f64;
+        let columns = (0..problem.column_count()).filter(|&column| !is_binary(problem, column));
+        let stocks =
+            (columns.count() as f64 > 0.5 * min_count).then(|| Self::detect_chains(problem))?;
+        let node_count: usize = stocks.chains.iter().map(Vec::len).sum();
+        (node_count as f64 > min_count && node_count >= MIN_MEAN_NODE_COUNT * stocks.chains.len())
+            .then_some(stocks)
+    }
+
     /// Takes a few passes over the matrix.
     pub fn detect_chains(problem: &Problem) -> Self {
         let columns = 0..problem.column_count();
@@ -103,11 +118,7 @@ impl Stocks {
     }
 
     /// `is_slack` gets each column outside the chains, and its longest row.
-    pub(crate) fn declare_slacks(
-        &mut self,
-        problem: &Problem,
-        is_slack: impl Fn(usize, usize) -> bool,
-    ) {
+    pub fn declare_slacks(&mut self, problem: &Problem, is_slack: impl Fn(usize, usize) -> bool) {
         for (column, role) in self.roles.iter_mut().enumerate() {
             let mut rows = problem.get_column(column).iter().map(|entry| entry.0);
             if let Some(row) = rows.clone().max_by_key(|&row| problem.get_row(row).len())
@@ -117,10 +128,6 @@ impl Stocks {
                 *role = ColumnRole::Slack(row as u32);
             }
         }
-    }
-
-    pub fn count_nodes(&self) -> usize {
-        self.chains.iter().map(Vec::len).sum()
     }
 }
 
@@ -221,22 +228,4 @@ fn find_chains(problem: &Problem, is_integral: &[bool]) -> Vec<StockChain> {
         }
     }
     chains
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::testing::*;
-
-    #[test]
-    fn finds_one_cycle_for_each_station_and_type_in_a_shuffled_problem() {
-        for problem in (0..10).map(build_circulation) {
-            let chains = Stocks::detect_chains(&problem).chains;
-            assert_eq!(
-                Vec::from_iter(chains.iter().map(Vec::len)),
-                [PERIOD_COUNT; STATION_COUNT * TYPE_COUNT]
-            );
-            assert!(chains.iter().flatten().all(|node| !problem.is_integer[node.stock.unwrap()]));
-        }
-    }
 }
