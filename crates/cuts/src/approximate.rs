@@ -39,6 +39,10 @@ pub enum SeparationMethod {
     /// Cliques, implied bounds, and the rounding of short paths of rows.
     Rows,
     ZeroHalf,
+    /// Zero-half cuts of blocks with this many rows, which find odd cycles of long paths.
+    WideZeroHalf {
+        row_count: usize,
+    },
     Elimination,
     /// Local search over row multipliers.
     Descent,
@@ -72,13 +76,13 @@ impl SeparationMethod {
         Self::Descent,
         Self::LocalHulls { is_choice_only: true, row_count: 20 },
         Self::Splits { row_count: 64 },
+        Self::WideZeroHalf { row_count: 2000 },
         Self::ProbingHulls { column_count: 18 },
         Self::LocalHulls { is_choice_only: false, row_count: 14 },
         Self::Splits { row_count: 160 },
         Self::ProbingHulls { column_count: 36 },
         Self::LocalHulls { is_choice_only: true, row_count: 36 },
-        Self::Splits { row_count: 400 },
-        Self::Splits { row_count: 800 },
+        Self::Splits { row_count: 480 },
     ];
 
     /// Multiplies the size of a window. Local hulls are at the limit of their diagrams.
@@ -95,6 +99,10 @@ impl SeparationMethod {
 const POINT_NANOSECONDS_PER_NONZERO: usize = 20;
 
 impl SeparationMethod {
+    fn get_work_factor(self) -> u64 {
+        if matches!(self, Self::WideZeroHalf { .. }) { 3 * WORK_FACTOR } else { WORK_FACTOR }
+    }
+
     /// Returns the work between two polls for a stop request.
     fn estimate_poll_nanoseconds(self) -> usize {
         match self {
@@ -120,8 +128,10 @@ impl Separator<'_> {
             should_stop()
         };
         shunter_clock::count_work(POINT_NANOSECONDS_PER_NONZERO * solution.problem.nonzero_count());
-        let (point, work_budget) =
-            (self.create_approximate_point(solution), WORK_FACTOR * self.get_work_budget());
+        let (point, work_budget) = (
+            self.create_approximate_point(solution),
+            method.get_work_factor() * self.get_work_budget(),
+        );
         let mut generator =
             Generator::new(&point, &self.variable_bounds, CutKinds::ALL, work_budget, should_stop);
         generator.length_limit = LENGTH_LIMIT;
@@ -133,6 +143,10 @@ impl Separator<'_> {
                 self.run_row_separators(&mut generator, &[], rotation);
             }
             SeparationMethod::ZeroHalf => generator.separate_zero_half(rotation),
+            SeparationMethod::WideZeroHalf { row_count } => {
+                generator.block_row_count = row_count;
+                generator.separate_zero_half(rotation);
+            }
             SeparationMethod::Elimination => generator.separate_eliminated_rows(rotation),
             SeparationMethod::Descent => {
                 generator.separate_by_descent(self.model_row_count, rotation)

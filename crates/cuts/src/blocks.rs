@@ -2,7 +2,7 @@
 
 use crate::{accumulator::Accumulator, generator::Generator, point::Point};
 
-const BLOCK_ROW_LIMIT: usize = 500;
+pub const BLOCK_ROW_LIMIT: usize = 500;
 const NEIGHBOR_LIMIT: usize = 12;
 
 impl Generator<'_> {
@@ -18,7 +18,7 @@ impl Generator<'_> {
 
         let is_pending = (0..point.problem.row_count())
             .map(|row| point.has_fractional_column[row] && is_candidate(row));
-        let blocks = partition_rows(point, is_pending.collect(), rotation);
+        let blocks = partition_rows(point, is_pending.collect(), rotation, self.block_row_count);
         let (total_budget, total_count) =
             (self.work_budget, blocks.iter().map(Vec::len).sum::<usize>());
         let mut aggregation = Accumulator::new(point);
@@ -35,7 +35,12 @@ impl Generator<'_> {
 /// Splits the rows for which `is_pending` holds into blocks of rows that are close to each other in
 /// the support of the point, because the elimination is cubic in the size of a block.
 /// `rotation` moves the block boundaries.
-fn partition_rows(point: &Point, mut is_pending: Vec<bool>, rotation: usize) -> Vec<Vec<usize>> {
+fn partition_rows(
+    point: &Point,
+    mut is_pending: Vec<bool>,
+    rotation: usize,
+    row_limit: usize,
+) -> Vec<Vec<usize>> {
     let (mut blocks, mut block, mut head) = (Vec::new(), Vec::new(), 0);
     let row_count = is_pending.len();
     let mut is_expanded = vec![false; point.problem.column_count()];
@@ -43,7 +48,7 @@ fn partition_rows(point: &Point, mut is_pending: Vec<bool>, rotation: usize) -> 
         (0..row_count).map(|index| (index + rotation * (row_count * 5 / 13 + 1)) % row_count)
     {
         block.extend(std::mem::take(&mut is_pending[start]).then_some(start));
-        while head < block.len() && block.len() < BLOCK_ROW_LIMIT {
+        while head < block.len() && block.len() < row_limit {
             let entries = point.problem.get_row(block[head]).iter();
             let support = entries.filter(|entry| {
                 point.is_fractional[entry.0] && !std::mem::replace(&mut is_expanded[entry.0], true)
@@ -57,7 +62,7 @@ fn partition_rows(point: &Point, mut is_pending: Vec<bool>, rotation: usize) -> 
             }
             head += 1;
         }
-        if block.len() >= BLOCK_ROW_LIMIT {
+        if block.len() >= row_limit {
             blocks.push(std::mem::take(&mut block));
             head = 0;
         }

@@ -37,6 +37,8 @@ pub struct Generator<'a> {
     /// The work that each phase of a separator may do.
     pub work_budget: u64,
     pub length_limit: usize,
+    /// For the separators that eliminate columns.
+    pub block_row_count: usize,
     sum: Accumulator,
     should_stop: &'a dyn Fn() -> bool,
 }
@@ -56,6 +58,7 @@ impl<'a> Generator<'a> {
             cuts: Vec::new(),
             work: 0,
             work_budget,
+            block_row_count: crate::blocks::BLOCK_ROW_LIMIT,
             length_limit: (500 + point.problem.column_count() / 10).min(3000),
             sum: Accumulator::new(point),
             should_stop,

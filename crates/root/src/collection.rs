@@ -19,6 +19,8 @@ use crate::{
 /// Results are awaited for this multiple of the duration of their batch, and for the relay delay.
 const TIMEOUT_FACTOR: f64 = 1.1;
 const RELAY_DELAY: Duration = Duration::from_millis(300);
+/// After the duration, a round does not wait for this share of its regions. The next one takes their cuts.
+const STRAGGLER_SHARE: f64 = 0.1;
 /// The combiner gives each of its own regions one step, up to this long after the duration.
 const MAX_OVERRUN: Duration = Duration::from_secs(4);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -29,6 +31,7 @@ pub struct Collection<'a> {
     round_count: usize,
     started_at: Instant,
     duration: Duration,
+    straggler_count: usize,
     state: RefCell<CollectionState<'a>>,
 }
 
@@ -57,7 +60,8 @@ impl<'a> Collection<'a> {
             missing_count,
             polled_at: started_at,
         };
-        Self { source, round_count, started_at, duration, state: state.into() }
+        let straggler_count = (STRAGGLER_SHARE * missing_count as f64) as usize;
+        Self { source, round_count, started_at, duration, straggler_count, state: state.into() }
     }
 
     /// Separates the regions of the combiner on `thread_count` threads, so the loop advances even if no
@@ -111,7 +115,8 @@ impl<'a> Collection<'a> {
     /// Returns whether all results have arrived, the others are overdue, or this process is about to exit.
     pub fn is_complete(&self) -> bool {
         self.poll_messages();
-        self.state.borrow().missing_count == 0
+        let is_due = self.started_at.elapsed() > self.duration;
+        self.state.borrow().missing_count <= if is_due { self.straggler_count } else { 0 }
             || self.source.job.is_state_requested(TaskKind::Relax)
             || self.started_at.elapsed() > self.duration.mul_f64(TIMEOUT_FACTOR) + RELAY_DELAY
     }

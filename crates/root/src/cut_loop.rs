@@ -1,11 +1,10 @@
 //! The cut loop for models whose LP is too large for the simplex method: rounds of a first-order
 //! method, each followed by separation at its approximate solution.
 
-use std::{cell::OnceCell, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use rand::{Rng, SeedableRng};
-use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_cuts::{ApproximateSolution, Cut, Separator, partition_rows};
+use rand::Rng;
+use shunter_cuts::{ApproximateSolution, Cut, Separator};
 use shunter_first_order::{FirstOrderSolver, Progress, RunOptions, RunStatus};
 use shunter_model::Problem;
 
@@ -16,6 +15,7 @@ use shunter_tree::GuardedBound;
 use crate::{
     certificate::create_offer,
     cut_lp::CutLp,
+    division::{Divider, SeparationCapacity, is_small},
     method_scores::{METHOD_COUNT, MethodCosts, MethodScores},
     region::pack_regions,
     region_loop::{RoundSettings, SeparationResult},
@@ -23,33 +23,12 @@ use crate::{
     separate_source::RegionBatch,
 };
 
-/// The rows of a region. More threads get smaller regions, and then overlapping ones.
-const MIN_REGION_SIZE: usize = 1500;
-const MAX_REGION_SIZE: usize = 4000;
-const MAX_DIVISION_COUNT: usize = 3;
-/// Regions overlap only once each would get this many threads, because all their cuts slow the whole LP.
-const THREADS_PER_OVERLAPPING_REGION: f64 = 3.0;
-const DIVISION_ITERATION_LIMIT: u64 = 1000;
 const POLISHING_ITERATION_LIMIT: u64 = 600;
 /// The iterations between the first two polishings during a separation. The interval then doubles.
 const POLISHING_INTERVAL: u64 = 800;
 const MIN_LATE_VIOLATION: f64 = 1e-3;
 /// Cuts may assume that the objective is at most this many times the first bound above it.
 const OBJECTIVE_LIMIT_FACTOR: f64 = 100.0;
-
-/// Returns whether `model` is a single region.
-pub fn is_small(model: &Problem) -> bool {
-    model.row_count() <= MAX_REGION_SIZE
-}
-
-/// The threads that are expected to separate, and the processes that they belong to.
-#[derive(Clone, Copy, Default)]
-pub struct SeparationCapacity {
-    pub thread_count: f64,
-    pub process_count: usize,
-    /// Whether they are so many that the combiner iterates instead of separating.
-    pub is_overlapped: bool,
-}
 
 /// A resumable root solve. Every getter describes the relaxation of the last round.
 pub struct FirstOrderRoot {
@@ -66,8 +45,7 @@ pub struct FirstOrderRoot {
     pub costs: MethodCosts,
     /// The cuts that the last change of the LP has removed, until they enter the pool.
     pub removed_cuts: Vec<Arc<Cut>>,
-    /// The rows of the last division. The others had no fractional column.
-    pub divided_row_count: usize,
+    pub divider: Divider,
     /// Whether the LP goes on iterating during the separation of this round, and certifies its bound there.
     pub is_overlapped: bool,
 }
@@ -80,7 +58,7 @@ impl FirstOrderRoot {
     pub fn from_lp(lp: CutLp) -> Self {
         Self {
             removed_cuts: Vec::new(),
-            divided_row_count: lp.model.row_count(),
+            divider: Divider::new(&lp.model),
             is_overlapped: false,
             lp,
             bound: f64::NEG_INFINITY.into(),
@@ -205,7 +183,19 @@ impl FirstOrderRoot {
         status
     }
 
-    /// Polishes the bound and converges the iterate in turn, until `should_stop` or the tolerance.
+    /// Certifies the bound of an overlapped round, once its regions have left.
+    pub fn certify_overlapped_round(
+        &mut self,
+        thread_count: usize,
+        should_stop: &dyn Fn() -> bool,
+        on_offer: &mut dyn FnMut(BoundOffer),
+    ) {
+        if self.is_overlapped {
+            self.certify_bound(&self.create_options(thread_count, 0, should_stop), true, on_offer);
+        }
+    }
+
+    /// Converges the iterate and polishes its bound in turn, until `should_stop` or the tolerance.
     pub fn converge_bound(
         &mut self,
         thread_count: usize,
@@ -213,9 +203,6 @@ impl FirstOrderRoot {
         on_offer: &mut dyn FnMut(BoundOffer),
     ) {
         let mut options = self.create_options(thread_count, POLISHING_INTERVAL, should_stop);
-        if self.is_overlapped {
-            self.certify_bound(&options, true, on_offer);
-        }
         while !should_stop() {
             match self.iterate_solver(&options, on_offer) {
                 RunStatus::IterationLimit => self.certify_bound(&options, true, on_offer),
@@ -281,7 +268,12 @@ impl FirstOrderRoot {
             let magnitude = (bound - self.lp.model.objective_offset).abs().max(1.0);
             self.objective_limit = bound + OBJECTIVE_LIMIT_FACTOR * magnitude;
         }
-        let divisions = self.divide_rows(capacity, Xoshiro256PlusPlus::from_rng(random));
+        let divisions = self.divider.divide_rows(
+            &mut self.lp,
+            capacity,
+            self.schedule.get_size_factor(),
+            random,
+        );
         self.lp.update_idle_weight();
         let mut gains = [0.0; METHOD_COUNT];
         for index in 0..self.lp.cuts.len() {
@@ -305,49 +297,6 @@ impl FirstOrderRoot {
             regions: pack_regions(&self.lp, &divisions),
             settings,
         }
-    }
-
-    /// Returns one or more divisions of the rows. That takes one thread, so any others go on iterating.
-    fn divide_rows(
-        &mut self,
-        SeparationCapacity { thread_count, process_count, .. }: SeparationCapacity,
-        mut random: Xoshiro256PlusPlus,
-    ) -> Vec<Vec<Vec<u32>>> {
-        let (row_count, size_factor) = (self.divided_row_count, self.schedule.get_size_factor());
-        // A process without a region is not measured, so there are more regions than measured threads.
-        let min_count = process_count.min((2.0 * thread_count) as usize).max(1);
-        let region_size = size_factor
-            * (row_count / min_count.max(thread_count as usize))
-                .clamp(MIN_REGION_SIZE, MAX_REGION_SIZE);
-        let threads_per_region =
-            if is_small(&self.lp.model) { 0.5 } else { THREADS_PER_OVERLAPPING_REGION };
-        let region_count = min_count.max((thread_count / threads_per_region) as usize);
-        let division_count = (region_count / row_count.div_ceil(region_size).max(1))
-            .clamp(1, MAX_DIVISION_COUNT * size_factor);
-        let CutLp { model, solver, .. } = &mut self.lp;
-        let (model, values) = (model.clone(), solver.get_primal_values().to_vec());
-        let receiver = solver.get_executor().spawn_task(move || {
-            let divide = |_| partition_rows(&model, &values, region_size, &mut random);
-            Vec::from_iter((0..division_count).map(divide))
-        });
-        let divisions = OnceCell::new();
-        let is_divided = || {
-            receiver.try_iter().for_each(|result| _ = divisions.set(result));
-            divisions.get().is_some()
-        };
-        if !is_divided() {
-            let options = RunOptions {
-                thread_count: solver.get_executor().get_thread_count(),
-                iteration_limit: DIVISION_ITERATION_LIMIT,
-                tolerance: 0.0,
-                should_stop: Some(&is_divided),
-            };
-            solver.run(&options, |_| {});
-        }
-        let divisions = divisions.into_inner().or_else(|| receiver.recv().ok());
-        let divisions = divisions.expect("the division does not panic");
-        self.divided_row_count = divisions[0].iter().map(Vec::len).sum();
-        divisions
     }
 
     /// Returns the earlier cuts that the current solution violates. It can run while regions are separated.
@@ -382,6 +331,7 @@ impl FirstOrderRoot {
                     || cut.compute_violation(solver.get_primal_values()) > MIN_LATE_VIOLATION
             }))
         });
+        self.divider.record_cuts(&self.lp.model, parts.iter().map(Vec::len).sum());
         results.for_each(|result| self.costs.add_multiple(&result.costs, 1.0));
         let pooled_cuts = pooled_cuts.into_iter().map(|cut| (cut, None));
         self.lp.update_idle_weight();

@@ -15,6 +15,7 @@ mod cut_loop;
 mod cut_lp;
 mod cut_rows;
 mod distribution;
+mod division;
 mod method_scores;
 mod packing;
 mod region;

@@ -46,6 +46,7 @@ fn get_prior_share(method: SeparationMethod) -> f64 {
     match method {
         SeparationMethod::Splits { row_count: ..=160 }
         | SeparationMethod::ProbingHulls { column_count: ..=18 } => 0.08,
+        SeparationMethod::WideZeroHalf { .. } => 0.03,
         _ => 0.005,
     }
 }

@@ -13,8 +13,9 @@ use shunter_task::{Job, PublishedState, TaskContext, TaskKind, TaskSource};
 use crate::{
     SeparateSource,
     collection::{Collection, POLL_INTERVAL},
-    cut_loop::{FirstOrderRoot, SeparationCapacity, is_small},
+    cut_loop::FirstOrderRoot,
     distribution::Distributor,
+    division::{SeparationCapacity, is_small},
     packing::{decode_payload, encode_payload},
     snapshot::RootSnapshot,
 };
@@ -175,6 +176,12 @@ impl RelaxSource {
         let own_thread_count = if is_overlapped { 0 } else { thread_count };
         let collection =
             Collection::new(&self.separation, &mut state.distributor, batch, own_thread_count);
+        let should_stop =
+            || collection.is_complete() || context.should_stop() || !self.is_combiner();
+        root.certify_overlapped_round(thread_count, &should_stop, &mut |offer| {
+            context.offer_bound(offer)
+        });
+        let polishing_duration = started_at.elapsed() - packing_duration;
         let (separator, mut pooled_cuts) =
             (self.separation.get_separator(root.objective_limit), Vec::new());
         collection.separate_regions(context, own_thread_count, || {
@@ -193,7 +200,7 @@ impl RelaxSource {
         self.publish_state_if_due(root, state);
         state.lp_duration = packing_duration + collected_at.elapsed();
         tracing::debug!(
-            "LP {lp_duration:.2?}, packing {packing_duration:.2?}, separation {:.2?}, rebuilding {:.2?}; {} of {region_count} regions, {} steps, {:.1} thread-seconds, {} cuts, {pooled_count} from the pool, bound {}",
+            "LP {lp_duration:.2?}, packing {packing_duration:.2?}, separation {:.2?} with polishing {polishing_duration:.2?}, rebuilding {:.2?}; {} of {region_count} regions, {} steps, {:.1} thread-seconds, {} cuts, {pooled_count} from the pool, bound {}",
             collected_at - started_at - packing_duration,
             collected_at.elapsed(),
             results.len(),

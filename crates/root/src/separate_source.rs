@@ -12,7 +12,7 @@ use shunter_presolve::Presolved;
 use shunter_task::{Job, Recipient, TaskContext, TaskKind, TaskSource};
 
 use crate::{
-    cut_loop::is_small,
+    division::is_small,
     packing::{decode_payload, encode_payload},
     region::{PackedRegion, Region},
     region_loop::{RegionLoop, RoundSettings, SharedSeparation},

@@ -3,13 +3,14 @@
 //! An LP only proposes multipliers. The cut is the mixed-integer rounding of their aggregation, so it
 //! is valid whatever the LP returns.
 
+mod contraction;
 mod lattice;
 mod membership;
 mod tableau;
 
 use rand::{Rng, seq::SliceRandom};
 
-use self::{lattice::list_thin_splits, membership::MembershipLp};
+use self::{contraction::Contraction, lattice::list_thin_splits, membership::MembershipLp};
 use crate::{
     CutKind, accumulator::Accumulator, clusters::Cluster, generator::Generator, point::Variable,
 };
@@ -32,12 +33,14 @@ impl Generator<'_> {
         let columns = &point.variables[..point.problem.column_count()];
         let values: Vec<f64> = columns.iter().map(|state| state.value).collect();
         let mut window = Cluster::new(point.problem, &values, model_row_count, random);
+        let contraction = Contraction::new(point, &mut window, model_row_count);
         let is_candidate = |state: &Variable| {
             state.is_integral && state.get_fractionality() > MIN_COLUMN_FRACTIONALITY
         };
         let mut is_pending: Vec<bool> = columns.iter().map(is_candidate).collect();
-        let mut seeds: Vec<usize> =
-            (0..columns.len()).filter(|&column| is_pending[column]).collect();
+        let mut seeds: Vec<usize> = (0..columns.len())
+            .filter(|&column| is_pending[column] && contraction.is_root(column))
+            .collect();
         seeds.shuffle(random);
         let mut aggregation = Accumulator::new(point);
         for seed in seeds {
@@ -51,9 +54,10 @@ impl Generator<'_> {
             let mut lp = None;
             for split in list_thin_splits(point, &window) {
                 let lp = lp.get_or_insert_with(|| MembershipLp::new(point, &window));
-                if let Some(multipliers) =
+                if let Some(mut multipliers) =
                     lp.find_multipliers(&split, &|| self.should_stop(u64::MAX))
                 {
+                    contraction.expand_multipliers(&mut multipliers);
                     self.separate_multipliers(&multipliers, CutKind::Gomory, &mut aggregation);
                 }
             }
