@@ -52,17 +52,11 @@ pub struct PassingSource {
 }
 
 impl PassingSource {
-    /// Gets the task that calls [`Self::new`] a thread at the start of `job`.
-    pub fn claim_first_share(job: &Job) {
-        claim_share(job, SHARES[0]);
-    }
-
     /// Returns `None` if `problem` lacks stock chains, or the process lacks the memory.
     pub fn new(problem: &Problem, job: Arc<Job>) -> Option<Self> {
         let has_memory =
             BYTES_PER_COLUMN * problem.column_count() as u64 <= job.get_spare_memory_bytes() / 2;
         let stocks = has_memory.then(|| Stocks::detect_common_chains(problem)).flatten();
-        claim_share(&job, 0.0);
         let (problem, next_task) = (problem.clone(), Some((Instant::now(), SHARES[0])).into());
         Some(Self { problem, job, stocks: stocks?.into(), progress: Mutex::default(), next_task })
     }

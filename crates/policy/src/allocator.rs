@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{ByKind, TaskKind};
+use crate::{ByKind, Share, Target, TaskKind, divide_threads};
 
 /// A kind makes up for missed or excess thread time within about this time.
 const CREDIT_SECONDS: f64 = 4.0;
@@ -12,6 +12,14 @@ const MAX_CREDIT: f64 = 20.0;
 /// that, within these limits.
 const PREEMPTION_DELAYS: (Duration, Duration) =
     (Duration::from_millis(400), Duration::from_secs(10));
+/// A kind that lacks only a fraction of a thread preempts once it has missed this share of the age of the
+/// search, within these limits in thread-seconds. So the time slices of long tasks grow.
+const SLICE_AGE_SHARE: f64 = 0.04;
+const SLICE_SECONDS: (f64, f64) = (0.5, 10.0);
+/// A kind that was asked for a thread does not take it back for this long.
+const YIELD_DURATION: Duration = Duration::from_millis(100);
+/// Covers the rounding errors of the targets.
+const TOLERANCE: f64 = 1e-6;
 /// Reserved threads wait this long for the next task of their kind.
 const RESERVATION_TIMEOUT: Duration = Duration::from_millis(50);
 
@@ -44,11 +52,13 @@ struct KindState {
     granted_count: usize,
     /// The request of the latest finished task, and when it expires.
     retained_request: (usize, Duration),
-    /// The threads that the weights and demands allot.
-    target: f64,
-    /// The integral of `target` minus the threads in use.
+    target: Target,
+    /// The integral of the target minus the threads in use.
     credit: f64,
     starved_since: Option<Duration>,
+    /// Until this time, the kind rounds its target down.
+    yields_until: Option<Duration>,
+    has_run: bool,
     unreported_seconds: f64,
 }
 
@@ -62,13 +72,35 @@ impl KindState {
     }
 
     fn get_deficit(&self) -> f64 {
-        self.target - self.count_threads() as f64
+        self.target.total - self.count_threads() as f64
     }
 
     /// Returns the reserved threads that fit into the target.
     fn count_reservable_threads(&self) -> usize {
-        (self.target.ceil() as usize).saturating_sub(self.task_count)
+        let rounding = if self.yields_until.is_some() { TOLERANCE } else { 1.0 - TOLERANCE };
+        ((self.target.total + rounding) as usize).saturating_sub(self.task_count)
     }
+
+    /// Returns the missing threads that go before all others. The first task of a kind creates its source,
+    /// which only then can claim a share.
+    fn count_urgent_threads(&self) -> usize {
+        let rounding = if self.yields_until.is_some() { TOLERANCE } else { 0.5 };
+        let due_count = (self.target.reserved + rounding) as usize;
+        due_count
+            .max(usize::from(!self.has_run && self.demand > 0))
+            .saturating_sub(self.count_threads())
+    }
+}
+
+/// Why a kind takes a thread from another one.
+#[derive(Clone, Copy)]
+struct Shortage {
+    since: Duration,
+    is_urgent: bool,
+    /// Whether the kind has a whole time slice of credit.
+    is_slice_due: bool,
+    /// The threads by which the other kind has to exceed its target, unless it is in debt.
+    min_excess: f64,
 }
 
 /// Threads are numbered from 0. Times count from any fixed instant.
@@ -84,7 +116,10 @@ impl ThreadAllocator {
         Self {
             tasks: vec![None; thread_count],
             usable_thread_count: thread_count,
-            kinds: ByKind::default(),
+            kinds: ByKind::from_fn(|kind| KindState {
+                has_run: kind == TaskKind::Tree,
+                ..KindState::default()
+            }),
             now: Duration::ZERO,
         }
     }
@@ -100,7 +135,7 @@ impl ThreadAllocator {
         self.now = self.now.max(now);
         for state in self.kinds.values_mut() {
             // No debt takes the last thread of a kind that is allotted a whole one.
-            let is_starved = state.target >= 1.0 && state.count_threads() == 0;
+            let is_starved = state.target.total >= 1.0 && state.count_threads() == 0;
             let min_credit = if is_starved { 0.0 } else { -MAX_CREDIT };
             state.credit =
                 (state.credit + seconds * state.get_deficit()).clamp(min_credit, MAX_CREDIT);
@@ -108,25 +143,20 @@ impl ThreadAllocator {
             if now >= state.retained_request.1 {
                 state.retained_request.0 = 0;
             }
+            state.yields_until.take_if(|time| now >= *time);
         }
     }
 
-    /// Divides the threads in proportion to `weights`, but gives no kind more than it can use.
-    pub fn set_demands(&mut self, demands: ByKind<usize>, weights: ByKind<f32>) {
+    /// Divides the threads by `shares`, but gives no kind more than it can use.
+    pub fn set_demands(&mut self, demands: ByKind<usize>, shares: ByKind<Share>) {
         let thread_count = self.usable_thread_count;
-        let mut limits = ByKind::from_fn(|kind| {
+        let limits = ByKind::from_fn(|kind| {
             let state = &mut self.kinds[kind];
             state.demand = demands[kind].min(thread_count);
-            let limit = state.demand.max(state.task_count) + state.count_requested_threads();
-            (kind, limit as f64, f64::from(weights[kind]).max(1e-6))
-        })
-        .into_array();
-        limits.sort_by(|first, second| (first.1 / first.2).total_cmp(&(second.1 / second.2)));
-        let mut free_count = thread_count as f64;
-        for (index, &(kind, limit, weight)) in limits.iter().enumerate() {
-            let total_weight: f64 = limits[index..].iter().map(|entry| entry.2).sum();
-            self.kinds[kind].target = limit.min(free_count * weight / total_weight);
-            free_count -= self.kinds[kind].target;
+            state.demand.max(state.task_count) + state.count_requested_threads()
+        });
+        for (kind, target) in divide_threads(thread_count, limits, shares) {
+            self.kinds[kind].target = target;
         }
     }
 
@@ -141,10 +171,12 @@ impl ThreadAllocator {
                 false => return None,
             };
             let priority = state.get_deficit() + state.credit / CREDIT_SECONDS;
-            is_allowed(kind).then_some((priority, slot))
+            is_allowed(kind).then_some((state.count_urgent_threads() > 0, priority, slot))
         };
         let slots = self.kinds.iter().filter_map(get_slot);
-        slots.max_by(|first, second| first.0.total_cmp(&second.0)).map(|(_, slot)| slot)
+        slots
+            .max_by(|first, second| first.0.cmp(&second.0).then(first.1.total_cmp(&second.1)))
+            .map(|(_, _, slot)| slot)
     }
 
     pub fn occupy_slot(&mut self, thread_index: usize, slot: Slot) {
@@ -152,6 +184,7 @@ impl ThreadAllocator {
             Slot::Reserved(kind) => self.kinds[kind].reserved_count += 1,
             Slot::Task(kind) => {
                 self.kinds[kind].task_count += 1;
+                self.kinds[kind].has_run = true;
                 self.tasks[thread_index] = Some(RunningTask {
                     kind,
                     started_at: self.now,
@@ -203,45 +236,80 @@ impl ThreadAllocator {
         (granted_count, granted_count < due_count)
     }
 
-    /// Marks the youngest tasks of the kinds above their targets, for the kinds below theirs.
+    /// Takes threads from the kinds above their targets, for the kinds below theirs.
     pub fn preempt_tasks(&mut self) {
         let mut marked_count = self.tasks.iter().flatten().filter(|task| task.is_preempted).count();
+        let slice_seconds =
+            (SLICE_AGE_SHARE * self.now.as_secs_f64()).clamp(SLICE_SECONDS.0, SLICE_SECONDS.1);
         for (kind, state) in self.kinds {
-            // Other processes wait for a queued leaf, even where the tree's share is under a thread.
-            let is_leaf_waiting = kind == TaskKind::Tree
-                && state.task_count == 0
-                && state.target >= 0.5
-                && state.credit > 1.0;
-            let missing_count = (state.get_deficit() as usize).max(is_leaf_waiting.into());
+            let (deficit, urgent_count) = (state.get_deficit(), state.count_urgent_threads());
+            let is_slice_due = deficit > TOLERANCE && state.credit >= slice_seconds;
+            let missing_count =
+                ((deficit + TOLERANCE) as usize).max(urgent_count).max(is_slice_due.into());
             let since = (missing_count > 0).then(|| state.starved_since.unwrap_or(self.now));
             self.kinds[kind].starved_since = since;
             let Some(since) = since else { continue };
-            // The jobs of the tree are not preemptible, and can hold all the whole threads in excess.
-            let min_excess =
-                if state.count_threads() == 0 && kind != TaskKind::Tree { 0.01 } else { 0.5 };
-            (marked_count..missing_count)
-                .for_each(|_| self.preempt_youngest_task(since, min_excess));
+            for index in marked_count..missing_count {
+                let is_urgent = index < urgent_count;
+                // The jobs of the tree are not preemptible, and can hold all the whole threads in excess.
+                let is_excluded =
+                    state.count_threads() == 0 && kind != TaskKind::Tree && deficit >= 1.0;
+                let min_excess = match is_urgent || is_excluded {
+                    true => TOLERANCE,
+                    false if deficit + TOLERANCE >= 1.0 => 0.5,
+                    false => 1.0,
+                };
+                self.take_thread(Shortage { since, is_urgent, is_slice_due, min_excess });
+            }
             marked_count = marked_count.saturating_sub(missing_count);
         }
     }
 
-    fn preempt_youngest_task(&mut self, starved_since: Duration, min_excess: f64) {
+    /// Shrinks a multithreaded task, which loses no work, or else preempts the youngest task.
+    fn take_thread(&mut self, shortage: Shortage) {
         let mut excess = self.kinds.map(|_, state| -state.get_deficit());
         let marked = self.tasks.iter().flatten().filter(|task| task.is_preempted);
         marked.for_each(|task| excess[task.kind] -= (1 + task.granted_count) as f64);
         // The work of the tree ends within a time slice.
+        let can_give = self.kinds.map(|kind, state| {
+            let is_in_debt = shortage.is_slice_due && state.credit < 0.0;
+            let min_excess = if is_in_debt { TOLERANCE } else { shortage.min_excess };
+            kind != TaskKind::Tree && excess[kind] >= min_excess
+        });
+        let yields_until = Some(self.now + YIELD_DURATION);
+        let is_shrinkable = |(kind, state): &(TaskKind, &mut KindState)| {
+            can_give[*kind] && state.reserved_count > 0 && excess[*kind] < 1.0
+        };
+        if let Some((_, state)) = self.kinds.iter_mut().find(is_shrinkable) {
+            state.yields_until = yields_until;
+            return;
+        }
         let candidates = self.tasks.iter_mut().flatten().filter(|task| {
             !task.is_preempted
-                && task.kind != TaskKind::Tree
-                && excess[task.kind] >= min_excess + task.granted_count as f64
+                && can_give[task.kind]
+                && excess[task.kind] > task.granted_count as f64
         });
-        if let Some(task) = candidates.max_by_key(|task| task.started_at) {
-            let (min_delay, max_delay) = PREEMPTION_DELAYS;
-            let delay = starved_since.saturating_sub(task.started_at).clamp(min_delay, max_delay);
-            // A task that started despite the shortage was paid for by its kind's credit.
-            task.is_preempted =
-                task.started_at <= starved_since && self.now >= starved_since + delay;
+        let Some(task) = candidates.max_by_key(|task| task.started_at) else { return };
+        let (state, (min_delay, max_delay)) = (&mut self.kinds[task.kind], PREEMPTION_DELAYS);
+        task.is_preempted = shortage.is_urgent
+            || match shortage.since.checked_sub(task.started_at) {
+                Some(age) => self.now >= shortage.since + age.clamp(min_delay, max_delay),
+                // A task that started despite the shortage runs on the credit of its kind.
+                None => {
+                    shortage.is_slice_due
+                        && state.credit < 0.0
+                        && self.now >= task.started_at + min_delay
+                }
+            };
+        if task.is_preempted {
+            state.yields_until = yields_until;
         }
+    }
+
+    /// Returns whether the reservations of other kinds leave the tree less than half a thread.
+    pub fn is_tree_displaced(&self) -> bool {
+        let reserved_count: f64 = self.kinds.values().map(|state| state.target.reserved).sum();
+        reserved_count > self.usable_thread_count as f64 - 0.5
     }
 
     pub fn is_preempted(&self, thread_index: usize) -> bool {

@@ -3,6 +3,8 @@
 use enum_map::{Enum, EnumMap};
 use serde::{Deserialize, Serialize};
 
+use crate::Share;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Enum, Serialize, Deserialize)]
 pub enum TaskKind {
     /// The simplex root, and the leaves of the tree with their heuristics.
@@ -38,9 +40,8 @@ pub struct Assignment {
     /// fault, no process or two can hold a role.
     #[serde(with = "crate::by_kind")]
     pub is_combiner: ByKind<bool>,
-    /// The relative share of the threads for each kind that has a demand.
     #[serde(with = "crate::by_kind")]
-    pub weights: ByKind<f32>,
+    pub shares: ByKind<Share>,
     /// Whether some process has finished its root, so that the others can expect to finish theirs.
     pub has_tree: bool,
     /// The bound of the whole job, for decisions that prove nothing.
@@ -85,7 +86,7 @@ impl Assignment {
             first_thread_index: 0,
             cluster_thread_count: thread_count,
             is_combiner: ByKind::from_fn(|_| is_combiner),
-            weights: crate::gains::get_initial_weights(),
+            shares: crate::gains::get_initial_weights().map(|_, weight| Share::from_weight(weight)),
             has_tree: false,
             job_bound: f64::NEG_INFINITY,
             tree_age_seconds: 0.0,

@@ -200,6 +200,12 @@ impl GainTracker {
         self.node_count / (self.thread_seconds[TaskKind::Tree] + 1.0)
     }
 
+    /// Returns whether no other kind is ahead of the relaxation in raising the bound.
+    pub fn is_relaxation_leading(&self) -> bool {
+        let is_known = self.relaxation_bound.is_some() && self.objective.is_some();
+        !self.is_tree_leading() && (!is_known || self.is_relaxation_bound_best())
+    }
+
     fn is_tree_leading(&self) -> bool {
         let rate = self.get_node_rate();
         let relaxation_gain = self.gains[TaskKind::Relax] + self.gains[TaskKind::Decompose];

@@ -11,12 +11,15 @@ mod assignment;
 pub mod by_kind;
 mod gains;
 mod memory;
+mod placement;
 mod policy;
 mod report;
 mod roles;
+mod shares;
 
 pub use allocator::{Slot, ThreadAllocator};
 pub use assignment::{Assignment, ByKind, Recipient, TaskKind};
 pub use memory::{MemoryController, MemoryUsage};
 pub use policy::Policy;
 pub use report::{Report, Usage, get_batch_interval, get_report_interval};
+pub use shares::{Share, Target, divide_threads};

@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
-    Assignment, Report, TaskKind,
+    Assignment, ByKind, Report, TaskKind,
     gains::GainTracker,
     get_report_interval,
+    placement::ClusterShares,
     roles::{Member, Roles},
 };
 
@@ -115,7 +116,14 @@ impl<Id: Copy + Ord> Policy<Id> {
         self.roles.elect_combiners(&self.members, now);
         let cluster_thread_count = self.members.iter().map(|member| member.thread_count).sum();
         self.gains.cluster_thread_count = cluster_thread_count;
-        let weights = self.gains.compute_weights();
+        let relax_index = self.get_combiner(TaskKind::Relax).and_then(|id| self.indices.get(&id));
+        let cluster_shares = ClusterShares {
+            weights: self.gains.compute_weights(),
+            relax_claim: relax_index
+                .map_or(0.0, |&index| self.members[index].claims[TaskKind::Relax]),
+            is_relaxation_leading: self.gains.is_relaxation_leading(),
+            heuristic_share: self.gains.get_exploration_factor(TaskKind::Improve) as f32,
+        };
         let mut first_thread_index = 0;
         let assign = |(process_index, member): (usize, &Member<Id>)| {
             let mut assignment = Assignment {
@@ -124,27 +132,13 @@ impl<Id: Copy + Ord> Policy<Id> {
                 first_thread_index,
                 cluster_thread_count,
                 is_combiner: self.roles.combiners.map(|_, holder| holder == Some(member.id)),
-                weights,
+                shares: ByKind::default(),
                 has_tree: self.has_tree,
                 job_bound: bound,
                 tree_age_seconds: 0.0,
                 job_age_seconds: 0.0,
             };
-            // One process spends the whole cluster's share for the relaxation.
-            let cluster_ratio = cluster_thread_count as f32 / member.thread_count.max(1) as f32;
-            if assignment.is_combiner[TaskKind::Relax] {
-                assignment.weights[TaskKind::Relax] *= cluster_ratio;
-            }
-            // Moves are merged only while an improvement runs. It gets one thread, within the cluster's share.
-            if assignment.merges_moves() {
-                let weight = weights[TaskKind::Improve];
-                let other_weight = assignment.weights.values().sum::<f32>() - weight;
-                let thread_weight = other_weight / member.thread_count.saturating_sub(1) as f32;
-                let cluster_weight = cluster_ratio * weight
-                    / self.gains.get_exploration_factor(TaskKind::Improve) as f32;
-                assignment.weights[TaskKind::Improve] =
-                    thread_weight.min(cluster_weight).max(weight);
-            }
+            assignment.shares = cluster_shares.place_stages(&assignment, member.thread_count);
             first_thread_index += member.thread_count;
             (member.id, assignment)
         };

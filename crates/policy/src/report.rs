@@ -49,6 +49,9 @@ pub struct Report {
     /// The roles that the process holds, which a new leader confirms.
     #[serde(with = "crate::by_kind")]
     pub is_combiner: ByKind<bool>,
+    /// The shares of its threads that its sources claim.
+    #[serde(with = "crate::by_kind")]
+    pub claims: ByKind<f32>,
     /// Whether its root has chosen an engine for the tree.
     pub has_tree: bool,
 }

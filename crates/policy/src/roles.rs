@@ -22,6 +22,7 @@ const OVERDUE_INTERVAL_COUNT: u32 = 4;
 pub(crate) struct Member<Id> {
     pub id: Id,
     pub thread_count: usize,
+    pub claims: ByKind<f32>,
     joined_at: Duration,
     reported_at: Duration,
     cpu_seconds: f64,
@@ -35,6 +36,7 @@ impl<Id> Member<Id> {
         Self {
             id,
             thread_count: 0,
+            claims: ByKind::default(),
             joined_at: now,
             reported_at: now,
             cpu_seconds,
@@ -52,7 +54,8 @@ impl<Id> Member<Id> {
         self.thread_seconds = SPEED_DECAY * self.thread_seconds + f64::from(thread_seconds);
         let speed = compute_speed(report.cpu_seconds.into(), thread_seconds.into());
         self.long_term_speed = speed + LONG_TERM_SPEED_DECAY * (self.long_term_speed - speed);
-        (self.thread_count, self.reported_at) = (report.thread_count, now);
+        (self.thread_count, self.claims, self.reported_at) =
+            (report.thread_count, report.claims, now);
     }
 
     /// Returns the cores that the process is worth.

@@ -119,7 +119,6 @@ pub(crate) fn create_sources(shared: &Shared, state: &State) -> Option<SourceTab
             && !state.cutoff_rule.is_counting
             && problem.is_integer.contains(&true)
     })?;
-    shunter_passing::PassingSource::claim_first_share(&job);
     let separation = Arc::new(OnceLock::new());
     let create_lazy_source = |kind| {
         let (problem, job, separation) = (problem.clone(), job.clone(), separation.clone());

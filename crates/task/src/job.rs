@@ -17,8 +17,6 @@ const MAX_UNSENT_BYTES: usize = 64 << 20;
 /// Beyond these limits the oldest unread entries are dropped.
 const MAX_UNREAD_BYTES: usize = 64 << 20;
 const MAX_CANDIDATE_COUNT: usize = 16;
-/// Minimum shares with a higher sum are scaled down.
-const MAX_CLAIMED_SHARE: f32 = 0.97;
 
 /// An immutable point that passed a verifier.
 #[derive(Clone, Debug)]
@@ -128,31 +126,12 @@ impl Job {
     pub const PLAN_SHARE: f32 = 0.7;
 
     pub fn get_assignment(&self) -> Assignment {
-        let JobState { mut assignment, minimum_shares, .. } = *self.state.lock();
-        let minimum_shares =
-            minimum_shares.map(|_, claims| claims.values().fold(0.0, |max, claim| claim.max(max)));
-        let excess = (minimum_shares.values().sum::<f32>() / MAX_CLAIMED_SHARE).max(1.0);
-        let minimum_shares = minimum_shares.map(|_, share| share / excess);
-        let mut total_weight: f32 = assignment.weights.values().sum();
-        // Each raised weight can push another kind below its share.
-        for _ in minimum_shares.values().filter(|&&share| share > 0.0) {
-            let (mut free_weight, mut free_share) = (0.0, 1.0);
-            for (kind, weight) in assignment.weights {
-                match weight < minimum_shares[kind] * total_weight {
-                    true => free_share -= minimum_shares[kind],
-                    false => free_weight += weight,
-                }
-            }
-            total_weight = free_weight / free_share;
-        }
-        for (kind, weight) in &mut assignment.weights {
-            *weight = weight.max(minimum_shares[kind] * total_weight);
-        }
-        assignment
+        self.state.lock().assignment
     }
 
-    /// Raises the weight of `kind` in this process to `share` of all weights, and replaces the earlier claim
-    /// of `claimant`. It is for work whose gain comes late or through another kind, so that the policy cannot rate it.
+    /// Requests `share` of the threads of this process for `kind`, and replaces the earlier claim of `claimant`.
+    /// It is for work whose gain comes late or through another kind, so that the policy cannot rate it.
+    /// The claims divide the threads that the policy has not reserved.
     pub fn set_minimum_share(&self, claimant: TaskKind, kind: TaskKind, share: f32) {
         self.state.lock().minimum_shares[kind][claimant] = share;
     }
@@ -354,6 +333,12 @@ impl Job {
         }
     }
 
+    /// Returns the highest claim for each kind. See [`Self::set_minimum_share`].
+    pub fn get_claims(&self) -> ByKind<f32> {
+        let minimum_shares = self.state.lock().minimum_shares;
+        minimum_shares.map(|_, claims| claims.values().fold(0.0, |max, claim| claim.max(max)))
+    }
+
     pub fn set_assignment(&self, assignment: Assignment) {
         self.state.lock().assignment = assignment;
     }
@@ -472,20 +457,5 @@ mod tests {
         assert!(job.is_congested(TaskKind::Relax) && !job.is_congested(TaskKind::Improve));
         assert_eq!(events.try_iter().count(), 1);
         assert!(!job.is_congested(TaskKind::Relax));
-    }
-
-    #[test]
-    fn each_kind_gets_its_minimum_share_of_the_weights() {
-        let job = Job::new(8, true, |_| {});
-        job.set_assignment(Assignment {
-            weights: ByKind::from_fn(|_| 1.0),
-            ..job.get_assignment()
-        });
-        let shares = [(TaskKind::Decompose, 0.8), (TaskKind::Relax, 0.1)];
-        shares.into_iter().for_each(|(kind, share)| job.set_minimum_share(kind, kind, share));
-        let weights = job.get_assignment().weights;
-        for (kind, expected) in shares {
-            assert!((weights[kind] / weights.values().sum::<f32>() - expected).abs() < 1e-6);
-        }
     }
 }

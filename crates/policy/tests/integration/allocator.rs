@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shunter_policy::{ByKind, Slot, TaskKind, TaskKind::*, ThreadAllocator};
+use shunter_policy::{ByKind, Share, Slot, TaskKind, TaskKind::*, ThreadAllocator};
 
 /// Each entry is a kind with its demand and its weight.
 fn set_demands(allocator: &mut ThreadAllocator, time_ms: u64, entries: &[(TaskKind, usize, f32)]) {
@@ -11,7 +11,7 @@ fn set_demands(allocator: &mut ThreadAllocator, time_ms: u64, entries: &[(TaskKi
         (demands[kind], weights[kind]) = (demand, weight);
     }
     allocator.advance_time(Duration::from_millis(time_ms));
-    allocator.set_demands(demands, weights);
+    allocator.set_demands(demands, weights.map(|_, weight| Share { weight, ..Share::default() }));
 }
 
 fn start_next_slot(allocator: &mut ThreadAllocator, thread_index: usize) -> Slot {
@@ -43,6 +43,8 @@ fn threads_that_a_kind_cannot_use_go_to_the_others() {
 #[test]
 fn only_the_youngest_task_is_preempted_and_only_after_a_delay() {
     let mut allocator = ThreadAllocator::new(4);
+    // The first task of a kind would preempt at once.
+    allocator.occupy_slot(0, Slot::Task(Relax));
     for index in 0..4 {
         set_demands(&mut allocator, 1000 * index as u64, &[(Construct, 4, 1.0)]);
         start_next_slot(&mut allocator, index);

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use shunter_policy::{Assignment, Policy, Report, TaskKind, TaskKind::*, Usage};
+use shunter_policy::{
+    Assignment, ByKind, Policy, Report, TaskKind, TaskKind::*, Usage, divide_threads,
+};
 
 const STEP: Duration = Duration::from_millis(600);
 
@@ -45,7 +47,7 @@ impl Fixture {
     }
 
     fn get_weight(&self, kind: TaskKind) -> f32 {
-        self.assignments[0].1.weights[kind]
+        self.assignments[0].1.shares[kind].weight
     }
 }
 
@@ -66,9 +68,10 @@ fn processes_that_merge_moves_keep_one_thread_for_the_improvement() {
     fixture.run_steps(31, &Vec::from_iter((0..300).map(create_entry)));
     let mergers = fixture.assignments.iter().filter(|(_, assignment)| assignment.merges_moves());
     assert_eq!(mergers.clone().count(), 6);
-    for (id, Assignment { weights, .. }) in mergers {
-        let share = weights[Improve] / weights.values().sum::<f32>();
-        assert!(share * create_entry(*id).1.thread_count as f32 > 0.9, "process {id} has {share}");
+    for (id, Assignment { shares, .. }) in mergers {
+        let thread_count = create_entry(*id).1.thread_count;
+        let targets = divide_threads(thread_count, ByKind::from_fn(|_| thread_count), *shares);
+        assert!(targets[Improve].reserved > 0.9, "process {id} has {targets:?}");
     }
 }
 
@@ -188,7 +191,10 @@ fn a_heuristic_without_gains_gives_back_the_threads_of_a_large_cluster() {
     let (mut fixture, mut report) = (Fixture::new(), create_report(8, 1.0));
     let run_cluster = |fixture: &mut Fixture, report| {
         fixture.run_steps(100, &Vec::from_iter((0..100).map(|id| (id, report))));
-        (fixture.policy.estimate_useful_thread_count(), fixture.assignments[99].1.weights[Improve])
+        (
+            fixture.policy.estimate_useful_thread_count(),
+            fixture.assignments[99].1.shares[Improve].weight,
+        )
     };
     report.usage[Improve].gain = 0.02;
     let (thread_count, weight) = run_cluster(&mut fixture, report);

@@ -83,13 +83,18 @@ impl ThreadContext<'_> {
             self.next_check_at.set(now + CHECK_INTERVAL);
             let mut state = self.shared.lock_state();
             self.shared.poll_own_policy(&mut state);
+            let mut is_tree_displaced = false;
             if let Some(allocator) = state.update_allocator() {
+                is_tree_displaced = allocator.is_tree_displaced();
                 allocator.preempt_tasks();
                 self.is_preempted.set(allocator.is_preempted(self.thread_index));
             }
             let (short, long) = EXCLUSIVE_JOB_DURATIONS;
             let thread_count = state.memory.get_usable_thread_count();
-            let limit = if thread_count < MIN_SPARING_THREAD_COUNT { short } else { long };
+            let limit = match thread_count < MIN_SPARING_THREAD_COUNT || is_tree_displaced {
+                true => short,
+                false => long,
+            };
             drop(state);
             if self.job_started_at.is_some_and(|time| now > time + limit) {
                 self.serve_due_slots(now);

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use shunter_clock::Instant;
-use shunter_policy::{ByKind, Slot, TaskKind, ThreadAllocator, Usage};
+use shunter_policy::{ByKind, Share, Slot, TaskKind, ThreadAllocator, Usage};
 use shunter_task::Job;
 
 use super::{Activity, State, ThreadContext};
@@ -25,7 +25,7 @@ pub(crate) struct SourceTable {
     sources: ByKind<Option<Arc<dyn PoolSource>>>,
     job: Arc<Job>,
     demands: ByKind<usize>,
-    weights: ByKind<f32>,
+    shares: ByKind<Share>,
     next_poll_at: Duration,
     usage: ByKind<Usage>,
     node_count: u64,
@@ -40,7 +40,7 @@ impl SourceTable {
             sources,
             job,
             demands: ByKind::default(),
-            weights: ByKind::default(),
+            shares: ByKind::default(),
             next_poll_at: Duration::ZERO,
             usage: ByKind::default(),
             node_count: 0,
@@ -86,6 +86,18 @@ impl SourceTable {
         let seconds = self.allocator.take_thread_seconds();
         let usage = std::mem::take(&mut self.usage)
             .map(|kind, usage| Usage { thread_seconds: seconds[kind] as f32, ..usage });
+        let describe_kinds = || {
+            let describe = |(kind, share): (TaskKind, &Share)| {
+                let Share { reserved, claim, weight } = share;
+                format!("{kind:?} {:.2} s ({reserved:.2}, {claim:.2}, {weight:.2})", seconds[kind])
+            };
+            let kinds = self
+                .shares
+                .iter()
+                .filter(|(kind, _)| seconds[*kind] > 0.0 || self.demands[*kind] > 0);
+            kinds.map(describe).collect::<Vec<_>>().join(", ")
+        };
+        tracing::debug!(target: "shunter_search::allocation", self.node_count, "{}", describe_kinds());
         (usage, std::mem::take(&mut self.node_count))
     }
 }
@@ -105,7 +117,8 @@ impl State {
         let table = self.sources.as_mut()?;
         if let Some(demands) = demands {
             (table.demands, table.next_poll_at) = (demands, now + DEMAND_INTERVAL);
-            table.weights = table.job.get_assignment().weights;
+            let (shares, claims) = (table.job.get_assignment().shares, table.job.get_claims());
+            table.shares = shares.map(|kind, share| share.apply_claim(claims[kind]));
         }
         table.demands[TaskKind::Tree] = match has_tree_work {
             true => usize::MAX,
@@ -113,7 +126,7 @@ impl State {
         };
         table.allocator.advance_time(now);
         table.allocator.set_usable_thread_count(self.memory.get_usable_thread_count());
-        table.allocator.set_demands(table.demands, table.weights);
+        table.allocator.set_demands(table.demands, table.shares);
         Some(&mut table.allocator)
     }
 

@@ -1,0 +1,177 @@
+//! The policy with the allocators of all its processes, whose tasks never end by themselves.
+
+use std::time::Duration;
+
+use shunter_policy::{
+    Assignment, ByKind, Policy, Report, Slot, TaskKind, TaskKind::*, ThreadAllocator,
+    get_report_interval,
+};
+
+const STEP: Duration = Duration::from_millis(20);
+/// These kinds run one task, on as many threads as they get.
+const MULTITHREADED_KINDS: [TaskKind; 3] = [Relax, Construct, PassMessages];
+
+struct Process {
+    allocator: ThreadAllocator,
+    slots: Vec<Option<Slot>>,
+    assignment: Assignment,
+    demands: ByKind<usize>,
+    claims: ByKind<f32>,
+    thread_seconds: ByKind<f64>,
+}
+
+impl Process {
+    fn run_step(&mut self, now: Duration) {
+        let allocator = &mut self.allocator;
+        allocator.advance_time(now);
+        let mut demands = self.demands;
+        demands[Relax] *= usize::from(self.assignment.is_combiner[Relax]);
+        let shares = self.assignment.shares.map(|kind, share| share.apply_claim(self.claims[kind]));
+        allocator.set_demands(demands, shares);
+        allocator.preempt_tasks();
+        let thread_count = self.slots.len();
+        for (index, slot) in self.slots.iter_mut().enumerate() {
+            match *slot {
+                Some(Slot::Task(kind)) if allocator.is_preempted(index) || demands[kind] == 0 => {
+                    allocator.finish_task(index);
+                    *slot = None;
+                }
+                Some(Slot::Task(kind)) if MULTITHREADED_KINDS.contains(&kind) => {
+                    allocator.reserve_threads(index, thread_count - 1);
+                }
+                Some(Slot::Reserved(kind)) if allocator.try_release_thread(kind) => *slot = None,
+                _ => {}
+            }
+            if slot.is_none() {
+                *slot = allocator.choose_slot(|_| true);
+                slot.inspect(|&slot| allocator.occupy_slot(index, slot));
+            }
+        }
+    }
+
+    fn count_threads(&self, kind: TaskKind) -> usize {
+        let slots = self.slots.iter().flatten();
+        slots.filter(|(Slot::Task(other) | Slot::Reserved(other))| *other == kind).count()
+    }
+}
+
+struct Cluster {
+    policy: Policy<usize>,
+    processes: Vec<Process>,
+    now: Duration,
+    report_at: Duration,
+}
+
+impl Cluster {
+    /// Two dives and a repair claim most threads of each process.
+    fn new(process_count: usize, thread_count: usize) -> Self {
+        let create_process = |_| {
+            let (mut demands, mut claims) = (ByKind::default(), ByKind::default());
+            (demands[Relax], demands[Construct], demands[PassMessages]) = (1, 1, 1);
+            (claims[Construct], claims[PassMessages], claims[Improve]) = (0.7, 0.75, 0.7);
+            demands[Improve] = thread_count;
+            Process {
+                allocator: ThreadAllocator::new(thread_count),
+                slots: vec![None; thread_count],
+                assignment: Assignment::for_single_process(thread_count, false),
+                demands,
+                claims,
+                thread_seconds: ByKind::default(),
+            }
+        };
+        Self {
+            policy: Policy::new(Duration::ZERO),
+            processes: (0..process_count).map(create_process).collect(),
+            now: Duration::ZERO,
+            report_at: Duration::ZERO,
+        }
+    }
+
+    fn run_steps(&mut self, seconds: f64) {
+        let end = self.now + Duration::from_secs_f64(seconds);
+        self.processes.iter_mut().for_each(|process| process.thread_seconds = ByKind::default());
+        while self.now < end {
+            self.now += STEP;
+            self.processes.iter_mut().for_each(|process| process.run_step(self.now));
+            if self.now >= self.report_at {
+                self.report_at = self.now + get_report_interval(self.processes.len());
+                self.exchange_reports();
+            }
+        }
+    }
+
+    fn exchange_reports(&mut self) {
+        for (id, process) in self.processes.iter_mut().enumerate() {
+            let (thread_count, claims) = (process.slots.len(), process.claims);
+            let mut report = Report { thread_count, claims, ..Report::default() };
+            for (kind, seconds) in process.allocator.take_thread_seconds() {
+                process.thread_seconds[kind] += seconds;
+                report.usage[kind].thread_seconds = seconds as f32;
+                report.cpu_seconds += seconds as f32;
+            }
+            report.usage[Relax].bound = 900.0;
+            self.policy.handle_report(id, &report, self.now);
+        }
+        for (id, assignment) in self.policy.poll_assignments(900.0, Some(1000.0), self.now) {
+            self.processes[id].assignment = assignment;
+        }
+    }
+
+    fn get_combiner(&self, kind: TaskKind) -> &Process {
+        &self.processes[self.policy.get_combiner(kind).unwrap()]
+    }
+}
+
+#[test]
+fn the_relaxation_has_its_worker_despite_all_claims() {
+    for process_count in [4, 125] {
+        let mut cluster = Cluster::new(process_count, 8);
+        cluster.run_steps(2.0);
+        cluster.run_steps(20.0);
+        let seconds = cluster.get_combiner(Relax).thread_seconds;
+        assert!(seconds[Relax] > 0.94 * seconds.values().sum::<f64>(), "{seconds:?}");
+    }
+}
+
+#[test]
+fn regions_get_most_of_a_large_cluster_at_once_but_leave_the_leading_dives() {
+    for (process_count, thread_count) in [(125, 8), (1000, 1)] {
+        let mut cluster = Cluster::new(process_count, thread_count);
+        cluster.run_steps(5.0);
+        cluster.processes.iter_mut().for_each(|process| process.demands[Separate] = 6);
+        cluster.run_steps(0.1);
+        let counts = cluster.processes.iter().map(|process| process.count_threads(Separate));
+        assert!(counts.clone().sum::<usize>() >= 650, "{:?}", Vec::from_iter(counts));
+        cluster.run_steps(5.0);
+        let seconds = cluster.processes[3].thread_seconds;
+        assert!(seconds[Separate] < 0.3 * seconds.values().sum::<f64>(), "{seconds:?}");
+    }
+}
+
+#[test]
+fn merging_always_has_a_thread() {
+    let mut cluster = Cluster::new(125, 8);
+    cluster.processes.iter_mut().for_each(|process| process.claims[Improve] = 0.0);
+    cluster.run_steps(2.0);
+    for step_index in 0..200 {
+        let demand = 8 * (step_index / 20 % 2);
+        cluster.processes.iter_mut().for_each(|process| process.demands[Separate] = demand);
+        cluster.run_steps(0.1);
+        let mergers = cluster.processes.iter().filter(|process| process.assignment.merges_moves());
+        let counts = Vec::from_iter(mergers.map(|process| process.count_threads(Improve)));
+        assert!(counts.len() == 3 && !counts.contains(&0), "{counts:?} in step {step_index}");
+    }
+}
+
+#[test]
+fn endless_tasks_share_fewer_threads_than_there_are_claims() {
+    for thread_count in [1, 2, 4] {
+        let mut cluster = Cluster::new(1, thread_count);
+        cluster.processes[0].claims[Relax] = 0.6;
+        cluster.run_steps(30.0);
+        let seconds = cluster.processes[0].thread_seconds;
+        for kind in [Relax, Construct, PassMessages, Improve] {
+            assert!(seconds[kind] > 0.15 * seconds.values().sum::<f64>(), "{seconds:?}");
+        }
+    }
+}
