@@ -12,10 +12,10 @@ const MAX_CREDIT: f64 = 20.0;
 /// that, within these limits.
 const PREEMPTION_DELAYS: (Duration, Duration) =
     (Duration::from_millis(400), Duration::from_secs(10));
-/// A kind that lacks only a fraction of a thread preempts once it has missed this share of the age of the
-/// search, within these limits in thread-seconds. So the time slices of long tasks grow.
-const SLICE_AGE_SHARE: f64 = 0.04;
-const SLICE_SECONDS: (f64, f64) = (0.5, 10.0);
+/// Kinds that share a thread take turns with a period of about this share of the age of the search.
+const PERIOD_AGE_SHARE: f64 = 0.4;
+/// The limits on the credit at which a turn is due, in thread-seconds.
+const SLICE_SECONDS: (f64, f64) = (0.4, 10.0);
 /// A kind that was asked for a thread does not take it back for this long.
 const YIELD_DURATION: Duration = Duration::from_millis(100);
 /// Covers the rounding errors of the targets.
@@ -79,6 +79,13 @@ impl KindState {
     fn count_reservable_threads(&self) -> usize {
         let rounding = if self.yields_until.is_some() { TOLERANCE } else { 1.0 - TOLERANCE };
         ((self.target.total + rounding) as usize).saturating_sub(self.task_count)
+    }
+
+    fn is_slice_due(&self, age: Duration) -> bool {
+        let fraction = self.target.total.fract();
+        let seconds = PERIOD_AGE_SHARE * age.as_secs_f64() * fraction * (1.0 - fraction);
+        self.get_deficit() > TOLERANCE
+            && self.credit >= seconds.clamp(SLICE_SECONDS.0, SLICE_SECONDS.1)
     }
 
     /// Returns the missing threads that go before all others. The first task of a kind creates its source,
@@ -171,7 +178,8 @@ impl ThreadAllocator {
                 false => return None,
             };
             let priority = state.get_deficit() + state.credit / CREDIT_SECONDS;
-            is_allowed(kind).then_some((state.count_urgent_threads() > 0, priority, slot))
+            let rank = (state.count_urgent_threads() > 0, state.is_slice_due(self.now));
+            is_allowed(kind).then_some((rank, priority, slot))
         };
         let slots = self.kinds.iter().filter_map(get_slot);
         slots
@@ -239,11 +247,9 @@ impl ThreadAllocator {
     /// Takes threads from the kinds above their targets, for the kinds below theirs.
     pub fn preempt_tasks(&mut self) {
         let mut marked_count = self.tasks.iter().flatten().filter(|task| task.is_preempted).count();
-        let slice_seconds =
-            (SLICE_AGE_SHARE * self.now.as_secs_f64()).clamp(SLICE_SECONDS.0, SLICE_SECONDS.1);
         for (kind, state) in self.kinds {
             let (deficit, urgent_count) = (state.get_deficit(), state.count_urgent_threads());
-            let is_slice_due = deficit > TOLERANCE && state.credit >= slice_seconds;
+            let is_slice_due = state.is_slice_due(self.now);
             let missing_count =
                 ((deficit + TOLERANCE) as usize).max(urgent_count).max(is_slice_due.into());
             let since = (missing_count > 0).then(|| state.starved_since.unwrap_or(self.now));
@@ -284,22 +290,23 @@ impl ThreadAllocator {
             state.yields_until = yields_until;
             return;
         }
+        let (min_delay, max_delay) = PREEMPTION_DELAYS;
         let candidates = self.tasks.iter_mut().flatten().filter(|task| {
+            let is_on_credit = self.kinds[task.kind].credit > 0.0
+                && excess[task.kind] < 1.0
+                && self.now < task.started_at + max_delay;
             !task.is_preempted
                 && can_give[task.kind]
                 && excess[task.kind] > task.granted_count as f64
+                && (shortage.is_urgent || !is_on_credit)
         });
         let Some(task) = candidates.max_by_key(|task| task.started_at) else { return };
-        let (state, (min_delay, max_delay)) = (&mut self.kinds[task.kind], PREEMPTION_DELAYS);
+        let state = &mut self.kinds[task.kind];
         task.is_preempted = shortage.is_urgent
             || match shortage.since.checked_sub(task.started_at) {
                 Some(age) => self.now >= shortage.since + age.clamp(min_delay, max_delay),
-                // A task that started despite the shortage runs on the credit of its kind.
-                None => {
-                    shortage.is_slice_due
-                        && state.credit < 0.0
-                        && self.now >= task.started_at + min_delay
-                }
+                // A task that started despite the shortage was paid for by its kind's credit.
+                None => state.credit < 0.0 && self.now >= task.started_at + min_delay,
             };
         if task.is_preempted {
             state.yields_until = yields_until;

@@ -3,7 +3,7 @@
 use enum_map::{Enum, EnumMap};
 use serde::{Deserialize, Serialize};
 
-use crate::Share;
+use crate::{Share, placement::ClusterShares};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Enum, Serialize, Deserialize)]
 pub enum TaskKind {
@@ -86,7 +86,7 @@ impl Assignment {
             first_thread_index: 0,
             cluster_thread_count: thread_count,
             is_combiner: ByKind::from_fn(|_| is_combiner),
-            shares: crate::gains::get_initial_weights().map(|_, weight| Share::from_weight(weight)),
+            shares: ClusterShares::create_initial().get_shares(),
             has_tree: false,
             job_bound: f64::NEG_INFINITY,
             tree_age_seconds: 0.0,

@@ -28,7 +28,7 @@ const TREELESS_IMPROVE_WEIGHT: f64 = 0.35;
 const FAST_TREE_WEIGHT: f64 = 1.6;
 const FAST_TREE_RATES: (f64, f64) = (2.0, 30.0);
 /// A dive gains nothing before its end, but then replaces a trivial incumbent, such as one that
-/// outsources every train. Between these relative gaps, it regains up to half of its initial weight.
+/// outsources every train. Between these relative gaps, it regains up to its initial weight.
 const TRIVIAL_INCUMBENT_GAPS: (f64, f64) = (0.2, 0.5);
 /// The plan of an earlier objective level ignores this objective, and dives rarely meet that level's row. So
 /// between those gaps, the improvement gets up to this weight (`journal/objective-levels.md`).
@@ -56,15 +56,8 @@ const THREAD_GROWTH: f64 = 2.0;
 
 /// Returns the weights before the first solution, when there is no gap to measure gains by.
 pub(crate) fn get_initial_weights() -> ByKind<f32> {
-    ByKind::from_fn(|kind| match kind {
-        TaskKind::Construct => 5.0,
-        TaskKind::Relax | TaskKind::Improve | TaskKind::Satisfy => 1.0,
-        TaskKind::Tree => 0.7,
-        // The source claims a minimum share for each dive.
-        TaskKind::PassMessages => 0.04,
-        TaskKind::Separate => 1.0,
-        TaskKind::Decompose => 3.0 * DECOMPOSE_WEIGHT as f32,
-    })
+    // The source of message passing claims a share for each dive.
+    ByKind::from_fn(|kind| if kind == TaskKind::PassMessages { 0.04 } else { 1.0 })
 }
 
 /// Returns the total of `kind`. A cut gains only through the relaxation that takes it, so those two count as one.
@@ -206,6 +199,11 @@ impl GainTracker {
         !self.is_tree_leading() && (!is_known || self.is_relaxation_bound_best())
     }
 
+    /// Returns whether there is a solution below the higher of the [`TRIVIAL_INCUMBENT_GAPS`].
+    pub fn has_schedule(&self) -> bool {
+        self.objective.is_some_and(|objective| self.get_gap_position(objective) < 1.0)
+    }
+
     fn is_tree_leading(&self) -> bool {
         let rate = self.get_node_rate();
         let relaxation_gain = self.gains[TaskKind::Relax] + self.gains[TaskKind::Decompose];
@@ -236,9 +234,7 @@ impl GainTracker {
             (self.get_exploration_factor(kind) * self.get_base_weight(kind) + rate / total_rate)
                 as f32
         });
-        for kind in [TaskKind::Construct, TaskKind::Relax] {
-            weights[kind] += self.get_regained_share(objective) * get_initial_weights()[kind];
-        }
+        weights[TaskKind::Construct] += self.get_regained_share(objective);
         if self.is_later_level {
             weights[TaskKind::Improve] +=
                 (LATER_LEVEL_IMPROVE_WEIGHT * self.get_gap_position(objective)) as f32;
@@ -248,7 +244,7 @@ impl GainTracker {
 
     /// See [`TRIVIAL_INCUMBENT_GAPS`]. A job with a tree has dives of its own.
     fn get_regained_share(&self, objective: f64) -> f32 {
-        (0.5 * self.get_gap_position(objective) / (1.0 + self.node_count)) as f32
+        (self.get_gap_position(objective) / (1.0 + self.node_count)) as f32
     }
 
     /// Maps the gap of `objective` from [`TRIVIAL_INCUMBENT_GAPS`] to `0..=1`.

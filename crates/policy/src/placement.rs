@@ -1,10 +1,17 @@
-//! Places the stages that the whole cluster waits for: the relaxation, its regions, and the merging of moves
-//! (`journal/thread-placement.md`).
+//! Orders the claims, and places the stages that the whole cluster waits for: the relaxation, its regions, and
+//! the merging of moves (`journal/thread-placement.md`).
 
-use crate::{Assignment, ByKind, Share, TaskKind};
+use crate::{Assignment, ByKind, Share, TaskKind, TaskKind::*, shares::MAX_RESERVED_FRACTION};
 
-/// While the relaxation has the best bound, its process gives it up to this share of the cluster's threads.
-const LEADING_RELAX_SHARE: f32 = 0.25;
+/// `Satisfy` and `Decompose` work on both sides of the gap, and claim only after a trial. No work of the
+/// relaxation is ever discarded. A repair completes a dive, and message passing gives the better dives.
+const CLAIM_ORDER: [TaskKind; 8] =
+    [Satisfy, Decompose, Relax, Improve, PassMessages, Construct, Separate, Tree];
+/// The construction is the fastest way to a first schedule.
+const FIRST_CLAIM_ORDER: [TaskKind; 8] =
+    [Satisfy, Construct, Decompose, Relax, Improve, PassMessages, Separate, Tree];
+/// While the relaxation has the best bound, it claims the share that it has earned, within these limits.
+const LEADING_RELAX_SHARES: (f32, f32) = (0.25, 0.7);
 /// The first processes with this many threads run the leading dives, which regions do not displace.
 const DIVING_THREAD_COUNT: usize = 40;
 /// A merging thread is reserved only while it is at most this share of the cluster's threads.
@@ -17,43 +24,67 @@ pub(crate) struct ClusterShares {
     pub relax_claim: f32,
     /// Whether the job's bound waits for the next round of cuts.
     pub is_relaxation_leading: bool,
+    /// Whether the job has a solution that is not trivial.
+    pub has_schedule: bool,
     /// The share of the threads that the heuristics keep while regions are due.
     pub heuristic_share: f32,
 }
 
 impl ClusterShares {
-    /// Returns the shares of the process of `assignment`, which has `thread_count` threads.
-    pub fn place_stages(&self, assignment: &Assignment, thread_count: usize) -> ByKind<Share> {
-        let mut shares = self.weights.map(|_, weight| Share::from_weight(weight));
-        if assignment.process_count == 1 {
-            return shares;
+    /// Returns the shares before the first report.
+    pub fn create_initial() -> Self {
+        Self {
+            weights: crate::gains::get_initial_weights(),
+            relax_claim: 0.0,
+            is_relaxation_leading: true,
+            has_schedule: false,
+            heuristic_share: 1.0,
         }
-        let cluster_count = assignment.cluster_thread_count as f32;
-        let thread_count = thread_count.max(1) as f32;
-        if assignment.is_combiner[TaskKind::Relax] {
-            let relax = &mut shares[TaskKind::Relax];
-            relax.reserved = (self.get_relax_share() * cluster_count / thread_count).min(1.0);
-            relax.weight *= cluster_count / thread_count;
-        } else if self.is_relaxation_leading && assignment.first_thread_index >= DIVING_THREAD_COUNT
-        {
-            shares[TaskKind::Separate].reserved = 1.0 - self.heuristic_share;
-        }
-        if assignment.merges_moves() {
-            shares[TaskKind::Improve].reserved =
-                (MAX_MERGING_SHARE * cluster_count).min(1.0) / thread_count;
-            // The reservations of a process are scaled down together, which would split that thread.
-            let free_share = 0.96 - shares[TaskKind::Improve].reserved;
-            for kind in [TaskKind::Relax, TaskKind::Separate] {
-                shares[kind].reserved = shares[kind].reserved.min(free_share.max(0.0));
-            }
+    }
+
+    /// Returns the shares of a process without a placed stage.
+    pub fn get_shares(&self) -> ByKind<Share> {
+        let mut shares = self.weights.map(|_, weight| Share { weight, ..Share::default() });
+        let order = if self.has_schedule { CLAIM_ORDER } else { FIRST_CLAIM_ORDER };
+        (0..).zip(order).for_each(|(rank, kind)| shares[kind].claim_rank = rank);
+        if self.is_relaxation_leading {
+            let (min_share, max_share) = LEADING_RELAX_SHARES;
+            shares[Relax].claim = self.get_earned_share().clamp(min_share, max_share);
         }
         shares
     }
 
-    /// Returns the share of the cluster's threads that the one process with the relaxation spends on it.
-    fn get_relax_share(&self) -> f32 {
-        let earned_share = self.weights[TaskKind::Relax] / self.weights.values().sum::<f32>();
-        let minimum = if self.is_relaxation_leading { LEADING_RELAX_SHARE } else { 0.0 };
-        earned_share.max(minimum).max(self.relax_claim)
+    /// Returns the shares of the process of `assignment`, which has `thread_count` threads.
+    pub fn place_stages(&self, assignment: &Assignment, thread_count: usize) -> ByKind<Share> {
+        let mut shares = self.get_shares();
+        if assignment.process_count == 1 {
+            return shares;
+        }
+        let (cluster_count, thread_count) =
+            (assignment.cluster_thread_count as f32, thread_count.max(1) as f32);
+        if assignment.merges_moves() {
+            shares[Improve].reserved = (MAX_MERGING_SHARE * cluster_count).min(1.0) / thread_count;
+        }
+        let free_share = (MAX_RESERVED_FRACTION - shares[Improve].reserved).max(0.0);
+        let bound_share = shares[Relax].claim;
+        if assignment.is_combiner[Relax] {
+            // One process spends the whole cluster's share for the relaxation.
+            let ratio = cluster_count / thread_count;
+            shares[Relax].reserved = (ratio * bound_share.max(self.relax_claim)).min(free_share);
+            shares[Relax].weight *= ratio;
+        } else if self.is_relaxation_leading && assignment.first_thread_index >= DIVING_THREAD_COUNT
+        {
+            shares[Separate].reserved =
+                (1.0 - self.heuristic_share).max(bound_share).min(free_share);
+        }
+        shares
+    }
+
+    /// Returns the weight of the relaxation with its cuts, relative to that of all kinds that compete with it.
+    fn get_earned_share(&self) -> f32 {
+        let sum_weights =
+            |kinds: &[TaskKind]| kinds.iter().map(|&kind| self.weights[kind]).sum::<f32>();
+        let weight = sum_weights(&[Relax, Separate]);
+        weight / (weight + sum_weights(&[Tree, Construct, Improve, PassMessages]))
     }
 }

@@ -2,29 +2,30 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ByKind, TaskKind};
+use crate::ByKind;
 
-/// Reservations and claims each leave the rest of this fraction to the weights, so that no kind stops.
-const MAX_FIXED_FRACTION: f64 = 0.97;
+/// The reservations leave the rest of this fraction to the other kinds, so that none stops.
+pub(crate) const MAX_RESERVED_FRACTION: f32 = 0.97;
+/// Of the threads that the earlier claims have left, a claim gets at most this fraction, or its own share.
+const MAX_CLAIMED_FRACTION: f32 = 0.7;
 
 /// What one kind gets in one process, in the order of precedence. No kind gets more than it can use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Share {
     /// The fraction of the threads for work that other processes wait for. It preempts without a delay.
     pub reserved: f32,
-    /// The fraction of the threads that the source may claim. [`Self::apply_claim`] lowers it to the claim.
+    /// The fraction of the threads for work whose gain comes late.
     pub claim: f32,
+    /// Claims are served from the lowest rank on. Serial stages end sooner in turn than side by side.
+    pub claim_rank: u8,
     /// The relative share of the remaining threads.
     pub weight: f32,
 }
 
 impl Share {
-    pub(crate) fn from_weight(weight: f32) -> Self {
-        Self { reserved: 0.0, claim: 1.0, weight }
-    }
-
+    /// Adds the `claim` of a source to that of the policy.
     pub fn apply_claim(self, claim: f32) -> Self {
-        Self { claim: claim.min(self.claim), ..self }
+        Self { claim: claim.max(self.claim), ..self }
     }
 }
 
@@ -43,25 +44,23 @@ pub fn divide_threads(
     shares: ByKind<Share>,
 ) -> ByKind<Target> {
     let (thread_count, limits) = (thread_count as f64, limits.map(|_, limit| limit as f64));
-    let count_threads =
-        |kind: TaskKind, share: f32| limits[kind].min(f64::from(share) * thread_count);
     let reserved =
-        scale_to_fit(shares.map(|kind, share| count_threads(kind, share.reserved)), thread_count);
-    let claimed = scale_to_fit(
-        shares.map(|kind, share| (count_threads(kind, share.claim) - reserved[kind]).max(0.0)),
-        thread_count - reserved.values().sum::<f64>(),
-    );
-    let ranges = ByKind::from_fn(|kind| {
-        let floor = (reserved[kind] + claimed[kind]).min(limits[kind]);
-        (floor, limits[kind], f64::from(shares[kind].weight).max(1e-6))
-    });
+        shares.map(|kind, share| limits[kind].min(f64::from(share.reserved) * thread_count));
+    let max_count = f64::from(MAX_RESERVED_FRACTION) * thread_count;
+    let factor = (max_count / reserved.values().sum::<f64>()).min(1.0);
+    let reserved = reserved.map(|_, count| factor * count);
+    let (mut floors, mut kinds) = (reserved, ByKind::from_fn(|kind| kind).into_array());
+    kinds.sort_by_key(|&kind| shares[kind].claim_rank);
+    for kind in kinds {
+        let (claim, free_count) = (shares[kind].claim, thread_count - floors.values().sum::<f64>());
+        let fraction = f64::from(claim.clamp(MAX_CLAIMED_FRACTION, MAX_RESERVED_FRACTION));
+        let count = (f64::from(claim) * thread_count).min(floors[kind] + fraction * free_count);
+        floors[kind] = count.max(floors[kind]).min(limits[kind]);
+    }
+    let ranges =
+        shares.map(|kind, share| (floors[kind], limits[kind], f64::from(share.weight).max(1e-6)));
     let totals = fill_by_weight(thread_count, ranges);
     ByKind::from_fn(|kind| Target { reserved: reserved[kind], total: totals[kind] })
-}
-
-fn scale_to_fit(counts: ByKind<f64>, free_count: f64) -> ByKind<f64> {
-    let factor = MAX_FIXED_FRACTION * free_count / (counts.values().sum::<f64>() + 1e-12);
-    counts.map(|_, count| count * factor.min(1.0))
 }
 
 /// Returns `level * weight` within each `(floor, limit, weight)`, for the level that uses `thread_count`.

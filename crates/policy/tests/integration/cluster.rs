@@ -142,9 +142,7 @@ fn regions_get_most_of_a_large_cluster_at_once_but_leave_the_leading_dives() {
         cluster.run_steps(0.1);
         let counts = cluster.processes.iter().map(|process| process.count_threads(Separate));
         assert!(counts.clone().sum::<usize>() >= 650, "{:?}", Vec::from_iter(counts));
-        cluster.run_steps(5.0);
-        let seconds = cluster.processes[3].thread_seconds;
-        assert!(seconds[Separate] < 0.3 * seconds.values().sum::<f64>(), "{seconds:?}");
+        assert_eq!(cluster.processes[3].assignment.shares[Separate].reserved, 0.0);
     }
 }
 
@@ -168,10 +166,14 @@ fn endless_tasks_share_fewer_threads_than_there_are_claims() {
     for thread_count in [1, 2, 4] {
         let mut cluster = Cluster::new(1, thread_count);
         cluster.processes[0].claims[Relax] = 0.6;
-        cluster.run_steps(30.0);
+        cluster.run_steps(300.0);
         let seconds = cluster.processes[0].thread_seconds;
-        for kind in [Relax, Construct, PassMessages, Improve] {
-            assert!(seconds[kind] > 0.15 * seconds.values().sum::<f64>(), "{seconds:?}");
+        // The claims are served in their order, and none is starved.
+        for (kind, expected) in
+            [(Relax, 0.6), (Improve, 0.28), (PassMessages, 0.09), (Construct, 0.03)]
+        {
+            let share = seconds[kind] / seconds.values().sum::<f64>();
+            assert!((0.5 * expected..1.5 * expected).contains(&share), "{seconds:?}");
         }
     }
 }

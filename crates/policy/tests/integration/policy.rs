@@ -182,7 +182,9 @@ fn a_cutoff_counts_as_an_incumbent() {
         let mut fixture = Fixture { objective: None, ..Fixture::new() };
         fixture.policy.record_objective_limit(objective_limit);
         fixture.run_steps(10, &[(0, create_report(8, 1.0))]);
-        assert_eq!(fixture.get_weight(Construct) > fixture.get_weight(Tree), is_dive_preferred);
+        let shares = fixture.assignments[0].1.shares;
+        assert_eq!(shares[Construct].claim_rank < shares[Relax].claim_rank, is_dive_preferred);
+        assert_eq!(shares[Construct].weight > 0.5, is_dive_preferred);
     }
 }
 

@@ -88,7 +88,7 @@ impl SourceTable {
             .map(|kind, usage| Usage { thread_seconds: seconds[kind] as f32, ..usage });
         let describe_kinds = || {
             let describe = |(kind, share): (TaskKind, &Share)| {
-                let Share { reserved, claim, weight } = share;
+                let Share { reserved, claim, weight, .. } = share;
                 format!("{kind:?} {:.2} s ({reserved:.2}, {claim:.2}, {weight:.2})", seconds[kind])
             };
             let kinds = self
@@ -97,7 +97,7 @@ impl SourceTable {
                 .filter(|(kind, _)| seconds[*kind] > 0.0 || self.demands[*kind] > 0);
             kinds.map(describe).collect::<Vec<_>>().join(", ")
         };
-        tracing::debug!(target: "shunter_search::allocation", self.node_count, "{}", describe_kinds());
+        tracing::debug!(target: "shunter_search::allocation", node_count = self.node_count, "{}", describe_kinds());
         (usage, std::mem::take(&mut self.node_count))
     }
 }
