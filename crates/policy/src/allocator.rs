@@ -14,8 +14,8 @@ const PREEMPTION_DELAYS: (Duration, Duration) =
     (Duration::from_millis(400), Duration::from_secs(10));
 /// Kinds that share a thread take turns with a period of about this share of the age of the search.
 const PERIOD_AGE_SHARE: f64 = 0.4;
-/// The limits on the credit at which a turn is due, in thread-seconds.
-const SLICE_SECONDS: (f64, f64) = (0.4, 10.0);
+/// Limits on the credit at which a turn begins, in thread-seconds.
+const SLICE_SECONDS: (f64, f64) = (0.4, 8.0);
 /// A kind that was asked for a thread does not take it back for this long.
 const YIELD_DURATION: Duration = Duration::from_millis(100);
 /// Covers the rounding errors of the targets.
@@ -81,11 +81,19 @@ impl KindState {
         ((self.target.total + rounding) as usize).saturating_sub(self.task_count)
     }
 
-    fn is_slice_due(&self, age: Duration) -> bool {
+    /// Returns the credit at which the turn of this kind begins, and the debt at which it ends.
+    fn get_slice_seconds(&self, age: Duration) -> f64 {
         let fraction = self.target.total.fract();
         let seconds = PERIOD_AGE_SHARE * age.as_secs_f64() * fraction * (1.0 - fraction);
-        self.get_deficit() > TOLERANCE
-            && self.credit >= seconds.clamp(SLICE_SECONDS.0, SLICE_SECONDS.1)
+        seconds.clamp(SLICE_SECONDS.0, SLICE_SECONDS.1)
+    }
+
+    fn is_slice_due(&self, age: Duration) -> bool {
+        self.get_deficit() > TOLERANCE && self.credit >= self.get_slice_seconds(age)
+    }
+
+    fn is_slice_over(&self, age: Duration) -> bool {
+        self.get_deficit() < -TOLERANCE && self.credit <= -self.get_slice_seconds(age)
     }
 
     /// Returns the missing threads that go before all others. The first task of a kind creates its source,
@@ -104,7 +112,7 @@ impl KindState {
 struct Shortage {
     since: Duration,
     is_urgent: bool,
-    /// Whether the kind has a whole time slice of credit.
+    /// Whether the kind's turn has come.
     is_slice_due: bool,
     /// The threads by which the other kind has to exceed its target, unless it is in debt.
     min_excess: f64,
@@ -178,7 +186,11 @@ impl ThreadAllocator {
                 false => return None,
             };
             let priority = state.get_deficit() + state.credit / CREDIT_SECONDS;
-            let rank = (state.count_urgent_threads() > 0, state.is_slice_due(self.now));
+            let rank = (
+                state.count_urgent_threads() > 0,
+                state.is_slice_due(self.now),
+                state.yields_until.is_none(),
+            );
             is_allowed(kind).then_some((rank, priority, slot))
         };
         let slots = self.kinds.iter().filter_map(get_slot);
@@ -247,9 +259,12 @@ impl ThreadAllocator {
     /// Takes threads from the kinds above their targets, for the kinds below theirs.
     pub fn preempt_tasks(&mut self) {
         let mut marked_count = self.tasks.iter().flatten().filter(|task| task.is_preempted).count();
+        let is_slice_over = (self.kinds.iter())
+            .any(|(kind, state)| kind != TaskKind::Tree && state.is_slice_over(self.now));
         for (kind, state) in self.kinds {
             let (deficit, urgent_count) = (state.get_deficit(), state.count_urgent_threads());
-            let is_slice_due = state.is_slice_due(self.now);
+            let is_slice_due = state.is_slice_due(self.now)
+                || (is_slice_over && deficit > TOLERANCE && state.credit > 0.0);
             let missing_count =
                 ((deficit + TOLERANCE) as usize).max(urgent_count).max(is_slice_due.into());
             let since = (missing_count > 0).then(|| state.starved_since.unwrap_or(self.now));
