@@ -58,6 +58,8 @@ struct KindState {
     starved_since: Option<Duration>,
     /// Until this time, the kind rounds its target down.
     yields_until: Option<Duration>,
+    /// Twice the duration of its longest preempted task. A task that cannot be resumed thus ends some time.
+    min_turn: Duration,
     has_run: bool,
     unreported_seconds: f64,
 }
@@ -112,6 +114,8 @@ impl KindState {
 struct Shortage {
     since: Duration,
     is_urgent: bool,
+    /// Whether the kind lacks a whole thread.
+    is_whole: bool,
     /// Whether the kind's turn has come.
     is_slice_due: bool,
     /// The threads by which the other kind has to exceed its target, unless it is in debt.
@@ -271,16 +275,15 @@ impl ThreadAllocator {
             self.kinds[kind].starved_since = since;
             let Some(since) = since else { continue };
             for index in marked_count..missing_count {
-                let is_urgent = index < urgent_count;
+                let (is_urgent, is_whole) = (index < urgent_count, deficit + TOLERANCE >= 1.0);
                 // The jobs of the tree are not preemptible, and can hold all the whole threads in excess.
-                let is_excluded =
-                    state.count_threads() == 0 && kind != TaskKind::Tree && deficit >= 1.0;
+                let is_excluded = state.count_threads() == 0 && kind != TaskKind::Tree && is_whole;
                 let min_excess = match is_urgent || is_excluded {
                     true => TOLERANCE,
-                    false if deficit + TOLERANCE >= 1.0 => 0.5,
+                    false if is_whole => 0.5,
                     false => 1.0,
                 };
-                self.take_thread(Shortage { since, is_urgent, is_slice_due, min_excess });
+                self.take_thread(Shortage { since, is_urgent, is_whole, is_slice_due, min_excess });
             }
             marked_count = marked_count.saturating_sub(missing_count);
         }
@@ -307,13 +310,17 @@ impl ThreadAllocator {
         }
         let (min_delay, max_delay) = PREEMPTION_DELAYS;
         let candidates = self.tasks.iter_mut().flatten().filter(|task| {
-            let is_on_credit = self.kinds[task.kind].credit > 0.0
-                && excess[task.kind] < 1.0
-                && self.now < task.started_at + max_delay;
+            let state = &self.kinds[task.kind];
+            let turn = match state.credit > 0.0 {
+                true => max_delay,
+                false if shortage.is_whole => Duration::ZERO,
+                false => state.min_turn,
+            };
+            let is_in_turn = excess[task.kind] < 1.0 && self.now < task.started_at + turn;
             !task.is_preempted
                 && can_give[task.kind]
                 && excess[task.kind] > task.granted_count as f64
-                && (shortage.is_urgent || !is_on_credit)
+                && (shortage.is_urgent || !is_in_turn)
         });
         let Some(task) = candidates.max_by_key(|task| task.started_at) else { return };
         let state = &mut self.kinds[task.kind];
@@ -325,6 +332,7 @@ impl ThreadAllocator {
             };
         if task.is_preempted {
             state.yields_until = yields_until;
+            state.min_turn = state.min_turn.max(2 * (self.now - task.started_at)).min(max_delay);
         }
     }
 

@@ -84,3 +84,19 @@ fn parked_threads_lose_their_tasks_and_their_share() {
     (0..2).for_each(|index| _ = start_next_slot(&mut allocator, index));
     assert_eq!([Construct, Improve].map(|kind| allocator.get_task_count(kind)), [1, 1]);
 }
+
+#[test]
+fn a_task_that_restarts_at_each_preemption_ends_beside_a_larger_share() {
+    let (mut allocator, entries) =
+        (ThreadAllocator::new(1), [(Decompose, 1, 1.0), (Improve, 1, 4.0)]);
+    let (mut slot, mut started_ms) = (None, 0);
+    let is_finished = (0..60_000).step_by(20).any(|time_ms| {
+        set_demands(&mut allocator, time_ms, &entries);
+        allocator.preempt_tasks();
+        if slot != Some(Slot::Task(Decompose)) || allocator.is_preempted(0) {
+            (slot, started_ms) = (Some(start_next_slot(&mut allocator, 0)), time_ms);
+        }
+        time_ms - started_ms > 6000
+    });
+    assert!(is_finished);
+}
