@@ -76,6 +76,7 @@ pub(crate) struct Combiner {
     /// That of the best bound.
     certificate: Option<Arc<CertificateTerms>>,
     is_certificate_offered: bool,
+    is_conflict_reported: bool,
     /// Those of the latest poll.
     shares: Option<Shares>,
 }
@@ -168,6 +169,7 @@ impl Combiner {
             published_at: None,
             certificate: None,
             is_certificate_offered: false,
+            is_conflict_reported: false,
             shares: None,
         }
     }

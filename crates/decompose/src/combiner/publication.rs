@@ -39,6 +39,12 @@ impl Combiner {
                 move || (terms.evaluation.compute_bound().get_value(), encode_certificate(&terms));
             context.offer_bound(BoundOffer::new(self.get_bound().get_value(), encode));
         }
+        // An empty block proves only the limit of the cuts, which may exceed every attainable objective.
+        if self.job.get_assignment().job_bound >= self.bundle.structure.cuts.objective_limit
+            && !std::mem::replace(&mut self.is_conflict_reported, true)
+        {
+            context.report_conflict(self.get_bound());
+        }
     }
 
     pub(super) fn publish_state_if_due(&mut self) {

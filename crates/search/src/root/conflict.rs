@@ -51,20 +51,18 @@ pub(crate) fn report_conflict_with_bound(context: &ThreadContext, bound: Certifi
     let problem = &shared.original;
     let is_finished = || shared.signals.is_finished.load(Relaxed);
     // The rational solve can take seconds, and a certified ray already has its result.
-    if problem.nonzero_count() <= SMALL_NONZERO_COUNT
+    let is_feasible = problem.nonzero_count() <= SMALL_NONZERO_COUNT
         && solve_for_ray(problem, &is_finished).is_none()
-    {
-        let result = solve_exactly(problem, &is_finished);
-        if matches!(result, ExactResult::Optimal(_) | ExactResult::Unbounded(_)) {
-            return;
-        }
-    }
+        && matches!(
+            solve_exactly(problem, &is_finished),
+            ExactResult::Optimal(_) | ExactResult::Unbounded(_)
+        );
     let thread_count = shared.thread_count.min(THREAD_LIMIT);
     let work = problem.nonzero_count() * THREAD_LIMIT / thread_count;
     let deadline = Instant::now() + BASE_DURATION + DURATION_PER_NONZERO.mul_f64(work as f64);
     // A preemption would close the root without the rows.
     let should_stop = || shared.signals.is_finished.load(Relaxed) || Instant::now() > deadline;
-    if let Some(rows) = find_conflict(problem, thread_count, &should_stop) {
+    if !is_feasible && let Some(rows) = find_conflict(problem, thread_count, &should_stop) {
         shared.emit_event(SearchEvent::Conflict { rows });
         return shared.raise_root_bound(CertifiedBound::INFEASIBLE);
     }
