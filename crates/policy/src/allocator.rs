@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use crate::{ByKind, Share, Target, TaskKind, divide_threads};
+use crate::{
+    ByKind, Share, TaskKind,
+    shares::{Target, divide_threads},
+};
 
 /// A kind makes up for missed or excess thread time within about this time.
 const CREDIT_SECONDS: f64 = 4.0;

@@ -72,12 +72,6 @@ impl Assignment {
         (group.start + GROUP_HEAD_POSITION).min(group.end - 1)
     }
 
-    /// Returns whether other processes send their improvements to this one.
-    pub fn merges_moves(&self) -> bool {
-        let is_head = self.get_head_index(self.process_index) == self.process_index;
-        self.process_count > 1 && (is_head || self.is_combiner[TaskKind::Improve])
-    }
-
     /// Returns the assignment of a process that knows of no other.
     pub fn for_single_process(thread_count: usize, is_combiner: bool) -> Self {
         Self {

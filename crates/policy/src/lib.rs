@@ -22,4 +22,4 @@ pub use assignment::{Assignment, ByKind, Recipient, TaskKind};
 pub use memory::{MemoryController, MemoryUsage};
 pub use policy::Policy;
 pub use report::{Report, Usage, get_batch_interval, get_report_interval};
-pub use shares::{Share, Target, divide_threads};
+pub use shares::Share;

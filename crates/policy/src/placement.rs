@@ -1,7 +1,7 @@
-//! Orders the claims, and places the stages that the whole cluster waits for: the relaxation, its regions, and
-//! the merging of moves (`journal/thread-placement.md`).
+//! Orders the claims, and places the stages that the whole cluster waits for: the relaxation and its regions
+//! (`journal/thread-placement.md`).
 
-use crate::{Assignment, ByKind, Share, TaskKind, TaskKind::*, shares::MAX_RESERVED_FRACTION};
+use crate::{Assignment, ByKind, Share, TaskKind, TaskKind::*};
 
 /// `Satisfy` and `Decompose` work on both sides of the gap, and claim only after a trial. No work of the
 /// relaxation is ever discarded. A repair completes a dive, and message passing gives the better dives.
@@ -14,8 +14,6 @@ const FIRST_CLAIM_ORDER: [TaskKind; 8] =
 const LEADING_RELAX_SHARES: (f32, f32) = (0.25, 0.7);
 /// The first processes with this many threads run the leading dives, which regions do not displace.
 const DIVING_THREAD_COUNT: usize = 40;
-/// A merging thread is reserved only while it is at most this share of the cluster's threads.
-const MAX_MERGING_SHARE: f32 = 0.125;
 
 /// What the policy has decided for the whole cluster.
 pub(crate) struct ClusterShares {
@@ -62,20 +60,15 @@ impl ClusterShares {
         }
         let (cluster_count, thread_count) =
             (assignment.cluster_thread_count as f32, thread_count.max(1) as f32);
-        if assignment.merges_moves() {
-            shares[Improve].reserved = (MAX_MERGING_SHARE * cluster_count).min(1.0) / thread_count;
-        }
-        let free_share = (MAX_RESERVED_FRACTION - shares[Improve].reserved).max(0.0);
         let bound_share = shares[Relax].claim;
         if assignment.is_combiner[Relax] {
             // One process spends the whole cluster's share for the relaxation.
             let ratio = cluster_count / thread_count;
-            shares[Relax].reserved = (ratio * bound_share.max(self.relax_claim)).min(free_share);
+            shares[Relax].reserved = (ratio * bound_share.max(self.relax_claim)).min(1.0);
             shares[Relax].weight *= ratio;
         } else if self.is_relaxation_leading && assignment.first_thread_index >= DIVING_THREAD_COUNT
         {
-            shares[Separate].reserved =
-                (1.0 - self.heuristic_share).max(bound_share).min(free_share);
+            shares[Separate].reserved = (1.0 - self.heuristic_share).max(bound_share);
         }
         shares
     }

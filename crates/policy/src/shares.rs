@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::ByKind;
 
 /// The reservations leave the rest of this fraction to the other kinds, so that none stops.
-pub(crate) const MAX_RESERVED_FRACTION: f32 = 0.97;
+const MAX_RESERVED_FRACTION: f32 = 0.97;
 /// Of the threads that the earlier claims have left, a claim gets at most this fraction, or its own share.
 const MAX_CLAIMED_FRACTION: f32 = 0.7;
 
@@ -31,14 +31,14 @@ impl Share {
 
 /// The threads of one kind. They can be fractional.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Target {
+pub(crate) struct Target {
     /// The part of `total` that is due at once.
     pub reserved: f64,
     pub total: f64,
 }
 
 /// Divides `thread_count` threads, of which each kind can use its entry of `limits`.
-pub fn divide_threads(
+pub(crate) fn divide_threads(
     thread_count: usize,
     limits: ByKind<usize>,
     shares: ByKind<Share>,

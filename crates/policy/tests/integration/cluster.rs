@@ -147,21 +147,6 @@ fn regions_get_most_of_a_large_cluster_at_once_but_leave_the_leading_dives() {
 }
 
 #[test]
-fn merging_always_has_a_thread() {
-    let mut cluster = Cluster::new(125, 8);
-    cluster.processes.iter_mut().for_each(|process| process.claims[Improve] = 0.0);
-    cluster.run_steps(2.0);
-    for step_index in 0..200 {
-        let demand = 8 * (step_index / 20 % 2);
-        cluster.processes.iter_mut().for_each(|process| process.demands[Separate] = demand);
-        cluster.run_steps(0.1);
-        let mergers = cluster.processes.iter().filter(|process| process.assignment.merges_moves());
-        let counts = Vec::from_iter(mergers.map(|process| process.count_threads(Improve)));
-        assert!(counts.len() == 3 && !counts.contains(&0), "{counts:?} in step {step_index}");
-    }
-}
-
-#[test]
 fn endless_tasks_share_fewer_threads_than_there_are_claims() {
     for thread_count in [1, 2, 4] {
         let mut cluster = Cluster::new(1, thread_count);

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use shunter_policy::{
-    Assignment, ByKind, Policy, Report, TaskKind, TaskKind::*, Usage, divide_threads,
-};
+use shunter_policy::{Assignment, Policy, Report, TaskKind, TaskKind::*, Usage};
 
 const STEP: Duration = Duration::from_millis(600);
 
@@ -59,20 +57,6 @@ fn the_strongest_process_solves_the_relaxation_and_the_other_roles_avoid_it() {
     assert_eq!(fixture.policy.get_combiner(Improve), Some(2));
     let indices = fixture.assignments.iter().map(|(_, assignment)| assignment.first_thread_index);
     assert!(indices.eq([0, 1, 9]));
-}
-
-#[test]
-fn processes_that_merge_moves_keep_one_thread_for_the_improvement() {
-    let mut fixture = Fixture::new();
-    let create_entry = |id| (id, create_report(if id == 0 { 8 } else { 1 }, 1.0));
-    fixture.run_steps(31, &Vec::from_iter((0..300).map(create_entry)));
-    let mergers = fixture.assignments.iter().filter(|(_, assignment)| assignment.merges_moves());
-    assert_eq!(mergers.clone().count(), 6);
-    for (id, Assignment { shares, .. }) in mergers {
-        let thread_count = create_entry(*id).1.thread_count;
-        let targets = divide_threads(thread_count, ByKind::from_fn(|_| thread_count), *shares);
-        assert!(targets[Improve].reserved > 0.9, "process {id} has {targets:?}");
-    }
 }
 
 #[test]
