@@ -439,9 +439,11 @@ impl Shared {
     fn publish_requests(&self, state: &State) {
         let demand = state.idle_count + usize::from(state.is_surplus_requested);
         let is_work_short = demand > state.frontier.queued_count();
+        // A closed root interrupts every LP, so a task would never reach the end of its slice.
+        let is_over = state.is_stopped || state.is_root_closed();
         for (thread, signal) in state.threads.iter().zip(&self.signals.requests) {
             let Some(task) = thread.task else { continue };
-            let request = if state.is_stopped || !state.frontier.is_running(task) {
+            let request = if is_over || !state.frontier.is_running(task) {
                 Request::Stop
             } else if thread.must_yield || state.is_suspended {
                 Request::Yield
