@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{ByKind, Report, TaskKind};
+use crate::{ByKind, Report, TaskKind, placement::Schedule};
 
 /// Gains and costs decay with this fraction of the job's age as their time constant.
 const WINDOW_FRACTION: f64 = 0.12;
@@ -199,9 +199,13 @@ impl GainTracker {
         !self.is_tree_leading() && (!is_known || self.is_relaxation_bound_best())
     }
 
-    /// Returns whether there is a solution below the higher of the [`TRIVIAL_INCUMBENT_GAPS`].
-    pub fn has_schedule(&self) -> bool {
-        self.objective.is_some_and(|objective| self.get_gap_position(objective) < 1.0)
+    /// Compares the gap with the [`TRIVIAL_INCUMBENT_GAPS`].
+    pub fn rate_schedule(&self) -> Schedule {
+        match self.objective.map_or(1.0, |objective| self.get_gap_position(objective)) {
+            1.0 => Schedule::MissingOrTrivial,
+            0.0 => Schedule::Good,
+            _ => Schedule::Poor,
+        }
     }
 
     fn is_tree_leading(&self) -> bool {

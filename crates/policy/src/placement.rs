@@ -3,13 +3,26 @@
 
 use crate::{Assignment, ByKind, Share, TaskKind, TaskKind::*};
 
-/// `Satisfy` and `Decompose` work on both sides of the gap, and claim only after a trial. No work of the
-/// relaxation is ever discarded. A repair completes a dive, and message passing gives the better dives.
-const CLAIM_ORDER: [TaskKind; 8] =
-    [Satisfy, Decompose, Relax, Improve, PassMessages, Construct, Separate, Tree];
-/// The construction is the fastest way to a first schedule.
-const FIRST_CLAIM_ORDER: [TaskKind; 8] =
-    [Satisfy, Construct, Decompose, Relax, Improve, PassMessages, Separate, Tree];
+/// How far the incumbent is from the bound. That tells which side of the gap has the most to gain.
+#[derive(Clone, Copy)]
+pub(crate) enum Schedule {
+    MissingOrTrivial,
+    Poor,
+    Good,
+}
+
+impl Schedule {
+    /// `Satisfy` and `Decompose` work on both sides, and claim much only after a trial. The construction is the
+    /// fastest way to a first schedule, message passing gives a better one, and a repair completes its dive.
+    fn get_claim_order(self) -> [TaskKind; 6] {
+        match self {
+            Self::MissingOrTrivial => [Satisfy, Construct, Decompose, Relax, Improve, PassMessages],
+            Self::Poor => [Satisfy, Decompose, Improve, PassMessages, Relax, Construct],
+            Self::Good => [Satisfy, Decompose, Relax, Improve, PassMessages, Construct],
+        }
+    }
+}
+
 /// While the relaxation has the best bound, it claims the share that it has earned, within these limits.
 const LEADING_RELAX_SHARES: (f32, f32) = (0.25, 0.7);
 /// The first processes with this many threads run the leading dives, which regions do not displace.
@@ -22,8 +35,7 @@ pub(crate) struct ClusterShares {
     pub relax_claim: f32,
     /// Whether the job's bound waits for the next round of cuts.
     pub is_relaxation_leading: bool,
-    /// Whether the job has a solution that is not trivial.
-    pub has_schedule: bool,
+    pub schedule: Schedule,
     /// The share of the threads that the heuristics keep while regions are due.
     pub heuristic_share: f32,
 }
@@ -35,7 +47,7 @@ impl ClusterShares {
             weights: crate::gains::get_initial_weights(),
             relax_claim: 0.0,
             is_relaxation_leading: true,
-            has_schedule: false,
+            schedule: Schedule::MissingOrTrivial,
             heuristic_share: 1.0,
         }
     }
@@ -43,7 +55,7 @@ impl ClusterShares {
     /// Returns the shares of a process without a placed stage.
     pub fn get_shares(&self) -> ByKind<Share> {
         let mut shares = self.weights.map(|_, weight| Share { weight, ..Share::default() });
-        let order = if self.has_schedule { CLAIM_ORDER } else { FIRST_CLAIM_ORDER };
+        let order = self.schedule.get_claim_order();
         (0..).zip(order).for_each(|(rank, kind)| shares[kind].claim_rank = rank);
         if self.is_relaxation_leading {
             let (min_share, max_share) = LEADING_RELAX_SHARES;

@@ -122,7 +122,7 @@ impl<Id: Copy + Ord> Policy<Id> {
             relax_claim: relax_index
                 .map_or(0.0, |&index| self.members[index].claims[TaskKind::Relax]),
             is_relaxation_leading: self.gains.is_relaxation_leading(),
-            has_schedule: self.gains.has_schedule(),
+            schedule: self.gains.rate_schedule(),
             heuristic_share: self.gains.get_exploration_factor(TaskKind::Improve) as f32,
         };
         let mut first_thread_index = 0;
