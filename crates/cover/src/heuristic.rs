@@ -187,7 +187,8 @@ impl CoverHeuristic {
         let base_work =
             (SEARCH_WORK_PER_NONZERO * part.column_sizes.iter().sum::<f32>()) as u64 * effort;
         let mut work_limit = search.work + base_work;
-        let mut found_cost = f64::INFINITY;
+        // A submission takes a pass over all columns, so only the last cover of a quick series gets one.
+        let (mut found_cost, mut unsubmitted_ids) = (f64::INFINITY, None);
         while search.work < work_limit && context.poll_request() != Request::Stop {
             // `found_cost` guarantees progress even if the context rejects a cover.
             let budget = self
@@ -195,16 +196,21 @@ impl CoverHeuristic {
                 .get_remaining_budget(context.get_threshold(), &fixings.chosen_ids)
                 .min(found_cost * (1.0 - 1e-9) - 1e-12);
             if budget < 0.0 {
-                return;
+                break;
             }
             let slice_limit = work_limit.min(search.work + POLL_WORK);
             if let Some(columns) = search.find_cover(budget, slice_limit, &mut self.random) {
                 let ids: Vec<_> =
                     columns.iter().map(|&column| part.column_ids[column as usize]).collect();
                 found_cost = ids.iter().map(|&id| self.cover.problem.objective[id as usize]).sum();
-                self.submit_cover([&ids[..], &fixings.chosen_ids].concat(), context);
+                unsubmitted_ids = Some([&ids[..], &fixings.chosen_ids].concat());
                 work_limit = search.work + base_work;
+            } else if let Some(ids) = unsubmitted_ids.take() {
+                self.submit_cover(ids, context);
             }
+        }
+        if let Some(ids) = unsubmitted_ids {
+            self.submit_cover(ids, context);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Crew pairing as pure set cover, in the shape of OR-Library's `rail` instances: few rows, very many
 //! columns, and costs of 1 or 2 days.
 
-use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand::{Rng, SeedableRng, distr::weighted::WeightedIndex, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::{Model, Sense};
 
@@ -30,6 +30,9 @@ pub struct PairingOptions {
     /// Number of candidate pairings (columns) for each trip; 4000 trips give the full size
     #[arg(long, value_name = "COUNT", default_value_t = 250)]
     pub pairings_per_trip: usize,
+    /// How unevenly the pairings use the trips. The default resembles real railways, and 0 is much harder
+    #[arg(long, default_value_t = 2.0)]
+    pub skew: f64,
 }
 
 struct Trip {
@@ -44,8 +47,12 @@ impl PairingOptions {
     pub fn generate_model(&self) -> Result<Model, GenerateError> {
         let trip_count = check_range("--trips", self.trip_count, 1..=1_000_000)?;
         check_range("--pairings-per-trip", self.pairings_per_trip, 1..=10_000_000 / trip_count)?;
+        check_range("--skew", self.skew, 0.0..=8.0)?;
         let rng = &mut Xoshiro256PlusPlus::seed_from_u64(self.seed);
         let (successors, mut builder) = (list_successors(trip_count, rng), ModelBuilder::default());
+        let draw_weight = |_| (-rng.random_range(1e-9..0.999_999_f64).ln()).powf(self.skew);
+        let weights: Vec<_> = (0..trip_count).map(draw_weight).collect();
+        let first_trips = WeightedIndex::new(&weights).expect("the weights are positive");
         for trip in 1..=trip_count {
             builder.add_row(format!("trip_{trip}"), 1.0, INFINITY);
         }
@@ -53,8 +60,9 @@ impl PairingOptions {
             let (cost, lengths) =
                 if rng.random_bool(ONE_DAY_PROBABILITY) { (1.0, 3..=6) } else { (2.0, 10..=12) };
             let length = rng.random_range(lengths);
-            let walk = std::iter::successors(Some(index % trip_count), |&trip| {
-                successors[trip].choose(rng).copied()
+            let first_trip = if index < trip_count { index } else { rng.sample(&first_trips) };
+            let walk = std::iter::successors(Some(first_trip), |&trip| {
+                successors[trip].choose_weighted(rng, |&next| weights[next]).ok().copied()
             });
             let mut trips: Vec<_> = walk.take(length).collect();
             trips.sort_unstable();

@@ -21,6 +21,9 @@ const NODE_WORK: f64 = 20.0;
 /// The steps of one attempt beside the simplex engine. The attempt is charged for fewer, because it
 /// competes there with ten general heuristics that rarely improve a cover.
 const SIMPLEX_STEP_COUNT: usize = 40;
+/// From this size on, the tree earns no time for heuristics, and only this one works on a core.
+const LARGE_NONZERO_COUNT: usize = 1_000_000;
+const LARGE_WEIGHT: f64 = 100.0;
 
 /// Registers the covering heuristic, and returns the covering engine if it suits the problem.
 pub(super) fn select_engine(context: &mut ThreadContext, input: &RootInput) -> Option<Formulation> {
@@ -32,6 +35,8 @@ pub(super) fn select_engine(context: &mut ThreadContext, input: &RootInput) -> O
             columns: input.columns.clone(),
             step_count: if cover.is_engine_preferred() { 1 } else { SIMPLEX_STEP_COUNT },
             attempt_work: 1000.0 + 0.05 * problem.nonzero_count() as f64,
+            is_large: !cover.is_engine_preferred()
+                && problem.nonzero_count() >= LARGE_NONZERO_COUNT,
             idle_searches: Mutex::default(),
         });
         context.shared.update_state(|state| state.heuristics.register_heuristic(search.clone()));
@@ -58,6 +63,7 @@ struct CoverSearch {
     columns: Arc<Restriction>,
     attempt_work: f64,
     step_count: usize,
+    is_large: bool,
     /// A search keeps its state between attempts, which may run on different threads.
     idle_searches: Mutex<Vec<CoverHeuristic>>,
 }
@@ -69,6 +75,14 @@ impl Heuristic for CoverSearch {
 
     fn is_applicable(&self, _has_solution: bool) -> bool {
         true
+    }
+
+    fn get_weight(&self, _has_solution: bool) -> f64 {
+        if self.is_urgent() { LARGE_WEIGHT } else { 1.0 }
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.is_large
     }
 
     fn run_attempt(&self, context: &mut ThreadContext, _call_index: u64) {
