@@ -1,24 +1,13 @@
-//! The first solution of a large model in which doing nothing is feasible. It does not wait for presolve.
+//! The first solution of a large model that a greedy pass satisfies. It does not wait for presolve.
 
+use shunter_heuristics::find_greedy_point;
 use shunter_ledger::{JobId, Ledger};
-use shunter_model::Problem;
 use shunter_transport::run_blocking;
 
 use crate::Coordinator;
 
 /// A smaller model has its first tasks within a second (`journal/serial-path.md`).
 pub const MIN_TRIVIAL_NONZERO_COUNT: usize = 1_000_000;
-
-/// Returns the point within the bounds that is nearest to 0, unless it violates a row.
-fn find_trivial_point(problem: &Problem) -> Option<Vec<f64>> {
-    let bounds = problem.column_lower.iter().zip(problem.column_upper.iter());
-    let values = Vec::from_iter(bounds.map(|(&lower, &upper)| lower.max(upper.min(0.0))));
-    let is_met = |row: usize| {
-        (problem.row_lower[row]..=problem.row_upper[row])
-            .contains(&problem.compute_activity(row, &values))
-    };
-    (0..problem.row_count()).all(is_met).then_some(values)
-}
 
 impl Coordinator {
     /// Runs after a submit, and again before a presolve commits, so that no search depends on its timing.
@@ -37,7 +26,7 @@ impl Coordinator {
         if let Some(model) = self.read_local(find_model)
             && let Ok((problem, _)) = self.load_problem(model).await
             && problem.nonzero_count() >= MIN_TRIVIAL_NONZERO_COUNT
-            && let Some(values) = run_blocking(move || find_trivial_point(&problem)).await
+            && let Some(values) = run_blocking(move || find_greedy_point(&problem)).await
             && let Err(error) = self.commit_solution(job_id, values).await
         {
             tracing::debug!(job = job_id.0, %error, "cannot commit the trivial solution");

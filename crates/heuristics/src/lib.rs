@@ -4,11 +4,13 @@
 
 mod choice;
 mod feasibility_jump;
+mod greedy;
 mod index_set;
 mod tabu_search;
 
 pub use choice::{ChoiceMethod, ChoiceSearch};
 pub use feasibility_jump::FeasibilityJump;
+pub use greedy::find_greedy_point;
 pub use index_set::IndexSet;
 use shunter_model::Problem;
 pub use tabu_search::TabuSearch;
