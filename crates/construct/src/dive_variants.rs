@@ -10,14 +10,14 @@ use crate::{
 };
 
 /// The variants of each dive take turns with these margins.
-const FEASIBILITY_MARGIN_SHARES: [f64; 3] = [0.06, 0.13, 0.0];
-const QUICK_MARGIN_SHARES: [f64; 3] = [0.05, 0.1, 0.0];
+const FEASIBILITY_MARGIN_SHARES: [f64; 4] = [0.13, 0.22, 0.06, 0.0];
+const QUICK_MARGIN_SHARES: [f64; 4] = [0.1, 0.05, 0.18, 0.0];
 /// By the number of failed dives. A margin costs about half its own share of the objective.
 const IMPROVING_MARGIN_SHARES: [f64; 4] = [0.005, 0.06, 0.11, 0.02];
 
 /// A dive that starts before the first round of the root solves the relaxation itself.
 const COLD_EPOCH_COUNT: usize = 8;
-const FEASIBILITY_COLD_EPOCH_COUNT: usize = 3;
+const FIRST_COLD_EPOCH_COUNT: usize = 4;
 
 #[derive(Clone, Copy)]
 pub struct DiveSettings {
@@ -44,6 +44,11 @@ pub const QUICK_DIVE: DiveSettings = DiveSettings {
     cold_epoch_count: 0,
     repairs_early: true,
     columns_per_unsettled: 200,
+};
+/// Reaches its first repair in half the iterations (`journal/first-schedule.md`).
+const FIRST_DIVE: DiveSettings = DiveSettings {
+    schedule: RoundingSchedule { warm_up_epoch_count: 0, first_level: 0.5, ..QUICK_DIVE.schedule },
+    ..QUICK_DIVE
 };
 pub const CAREFUL_DIVE: DiveSettings = DiveSettings {
     schedule: RoundingSchedule {
@@ -89,9 +94,11 @@ pub fn create_dive(
         Some(problem) => (problem, None),
         None => (attempt.problem, attempt.job.get_relaxation()),
     };
+    let is_first = plan.index == 0 && warm_up_factor == 1 && attempt.job.get_incumbent().is_none();
     let mut settings = match method {
         Method::CarefulDive if variant == 0 => MEDIUM_DIVE,
         Method::CarefulDive => CAREFUL_DIVE,
+        _ if is_first => FIRST_DIVE,
         _ => QUICK_DIVE,
     };
     let (shares, index) = match method {
@@ -118,13 +125,14 @@ pub fn create_dive(
     schedule.level_growth = schedule.level_growth.powf(factor.recip() as f32);
     let (values, duals) = (&vec![0.0; problem.column_count()], &vec![0.0; problem.row_count()]);
     if method == Method::FeasibilityDive {
-        settings.cold_epoch_count = FEASIBILITY_COLD_EPOCH_COUNT;
+        settings.cold_epoch_count = FIRST_COLD_EPOCH_COUNT;
         let relaxation = &Problem { objective: values.clone().into(), ..problem.clone() };
         let start = DiveStart { relaxation, values, duals };
         return RepairedDive::new(attempt, relaxation, start, settings);
     }
     if root.as_ref().is_none_or(|root| root.round_count == 0) {
-        settings.cold_epoch_count = COLD_EPOCH_COUNT;
+        settings.cold_epoch_count =
+            if is_first { FIRST_COLD_EPOCH_COUNT } else { COLD_EPOCH_COUNT };
     }
     let start = match &root {
         Some(root) => {

@@ -8,6 +8,8 @@ use crate::attempt::TRIVIAL_GAP;
 pub const QUICK_DIVE_GAP: f64 = 0.15;
 /// The share of the threads for the first dive of a method. Later ones get less and less.
 const FIRST_DIVE_SHARE: f32 = 0.7;
+/// The same before the job has any solution.
+const URGENT_DIVE_SHARE: f32 = 0.9;
 const SECOND_DIVE_SHARE: f32 = 0.4;
 const MAX_QUICK_DIVE_COUNT: usize = 3;
 /// The first rounds of cuts make a dive some percent better.
@@ -84,7 +86,7 @@ pub struct JobStatus {
     pub lane_count: usize,
     /// Whether the other kind of dive starts even without a free lane.
     pub is_second_dive_due: bool,
-    /// Whether the dives leave the threads to the first round of the relaxation.
+    /// Whether the dives wait for the index of the process.
     pub is_early: bool,
     pub are_cuts_expected: bool,
     pub age: Duration,
@@ -169,6 +171,7 @@ impl<State> Portfolio<State> {
                 {
                     0.0
                 }
+                0 if !status.has_incumbent => URGENT_DIVE_SHARE,
                 0 => FIRST_DIVE_SHARE,
                 count => SECOND_DIVE_SHARE / (count as f32).sqrt(),
             }

@@ -26,13 +26,11 @@ use crate::{
 
 /// For the second dive after [`RepairedDive::has_infeasible_start`].
 const LONG_WARM_UP_FACTOR: usize = 4;
-/// In the process that solves the relaxation, dives wait this long for its first round.
+/// The expected time of the first round of the relaxation.
 const RELAXATION_TIME_PER_NONZERO: Duration = Duration::from_nanos(800);
 const MIN_RELAXATION_TIME: Duration = Duration::from_millis(600);
-/// A process with more threads has enough for both, and does not wait.
-const MAX_WAITING_THREAD_COUNT: usize = 15;
 /// The other kind of dive waits this many times as long, in the only process and in one of several.
-const SECOND_DIVE_FACTORS: [u32; 2] = [4, 8];
+const SECOND_DIVE_FACTORS: [u32; 2] = [2, 4];
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The first careful dive waits this many times as long for its rounds of cuts.
 const CUT_TIMEOUT_FACTOR: u32 = 20;
@@ -129,8 +127,6 @@ impl ConstructionSource {
             MIN_RELAXATION_TIME + RELAXATION_TIME_PER_NONZERO * self.problem.nonzero_count() as u32;
         let round_count = self.job.get_relaxation().map(|root| root.round_count);
         let round_count = round_count.filter(|&count| count > 0 || age >= timeout);
-        let is_waiting = assignment.is_combiner[TaskKind::Relax]
-            && self.job.thread_count <= MAX_WAITING_THREAD_COUNT;
         // Without its index, each process would start with the same variant.
         let is_unassigned = assignment.process_count == 1
             && !assignment.is_combiner[TaskKind::Relax]
@@ -143,7 +139,7 @@ impl ConstructionSource {
             lane_count: self.job.thread_count.div_ceil(self.get_useful_thread_count()),
             is_second_dive_due: age
                 > timeout * SECOND_DIVE_FACTORS[usize::from(assignment.process_count > 1)],
-            is_early: is_unassigned || (is_waiting && age < timeout && round_count.is_none()),
+            is_early: is_unassigned,
             first_dive: [Method::QuickDive, Method::FeasibilityDive][assignment.process_index % 2],
             violation_count: self.nearest_points[usize::from(self.is_strict())]
                 .get_violation_count(),
