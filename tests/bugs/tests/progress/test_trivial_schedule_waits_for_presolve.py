@@ -1,4 +1,4 @@
-"""docs/presolve.md: a large model in which doing nothing is feasible has a solution before presolve."""
+"""docs/presolve.md: a large model that a greedy pass satisfies has a solution before presolve."""
 
 import pytest
 
@@ -34,11 +34,8 @@ def test_trivial_schedule_waits_for_presolve(directory, row_kind):
         def get_field(name):
             return cluster.run_command("status", 1)[name]
 
-        if row_kind == "L":
-            wait_until(
-                lambda: get_field("objective") is not None, 60, "a solution without a worker"
-            )
-        assert get_field("objective") == (0 if row_kind == "L" else None)
+        wait_until(lambda: get_field("objective") is not None, 60, "a solution without a worker")
+        assert get_field("objective") == (0 if row_kind == "L" else -COLUMN_COUNT)
         cluster.start_new_worker(thread_count=2)
         wait_until(lambda: get_field("status") != "running", 120, "the end of the job")
         assert (get_field("status"), get_field("objective")) == ("optimal", -COLUMN_COUNT)

@@ -1,0 +1,29 @@
+# The time to the first schedule
+
+## Problem
+
+A weekly model of 400,000 variables should have a schedule 5 s after its submit. With 8 threads on a loaded machine, six of nine formulations
+had none after 22 s. On 1,000 cores, `consist` reached its first repair 12.7 s after the start of its search.
+
+That is the time of a dive on one thread: 8 to 15 s for 2,200 to 2,600 iterations. Message passing, the relaxation and the dive all claimed threads, and
+the claims were scaled down together. The dive also waited up to 3 s for the first round of the relaxation.
+
+## Decisions
+
+- Before there is a solution, the dive claims 90% of its process, and does not wait for the relaxation.
+- The first dive of each method has no warm-up after its 320 cold iterations, and starts at five times the penalty. It reaches its first repair after 1,200 iterations.
+- The leader makes a greedy pass in place of its test of the origin. The cover of `generate pairings --trips 4000` has a solution 0.3 s after its submit, before 8 s of presolve.
+
+| Feasibility dive and repair, one loaded thread, single runs | Before | With 960 iterations |
+|---|---:|---:|
+| `rail` | 11.9 s | 6.4 s |
+| `consist` | 22.1 s | 14.0 s |
+| `roster`, `refueling` | Over 25 s | Over 20 s |
+
+## What failed
+
+- **Tuning.** 515 random settings at 50,000 variables, and 74 at full size, varied the epochs, the penalties, the primal weight, the margin and the weights of the repair.
+  Most values changed the time by under 10%. Margins of 13 to 25% suit `consist` and `refueling`, and anything above 10% harms `partition`, so the processes use several.
+- **Wrong guess:** that the dive was the long part. On `consist` it takes 4 s and the repair 10 s, of which 7 s remove an excess of 190 locomotives. The repair spends the whole margin on its
+  first, easy rows, because a fleet row costs nothing until it is violated. `roster` and `partition` end in the same way.
+- On a machine whose memory was saturated by other work, 8 threads made the dive 2.4 times and the repair 2 times faster than one.
