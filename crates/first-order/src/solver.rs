@@ -218,6 +218,21 @@ impl FirstOrderSolver {
         (self.policy.primal_weight, self.is_modified) = (primal_weight, true);
     }
 
+    /// Lowers the primal weight to the ratio of the norms of the duals and the primal values. A converged
+    /// solve can end far above that, and new rows would then make its duals overshoot.
+    pub fn limit_primal_weight(&mut self) {
+        let sum_squares = |values: &[f64], steps: &[f64]| -> f64 {
+            values.iter().zip(steps).map(|(value, step)| value * value / step).sum()
+        };
+        let Preconditioner { columns, rows, .. } = &self.preconditioner;
+        let ratio = (sum_squares(&self.current.duals, &rows.steps)
+            / sum_squares(&self.current.primal, &columns.steps))
+        .sqrt();
+        if ratio.is_normal() && ratio < self.policy.primal_weight {
+            self.set_primal_weight(ratio);
+        }
+    }
+
     /// Damping suits an iterate near the optimum, whose weight is about right. Full corrections can resonate with
     /// the slow modes of long paths, and raise it a thousandfold (`journal/dual-polishing.md`).
     pub fn set_weight_damping(&mut self, is_damped: bool) {

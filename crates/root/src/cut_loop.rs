@@ -203,13 +203,21 @@ impl FirstOrderRoot {
         on_offer: &mut dyn FnMut(BoundOffer),
     ) {
         let mut options = self.create_options(thread_count, POLISHING_INTERVAL, should_stop);
+        let primal_weight = self.lp.solver.get_primal_weight();
         while !should_stop() {
             match self.iterate_solver(&options, on_offer) {
                 RunStatus::IterationLimit => self.certify_bound(&options, true, on_offer),
                 RunStatus::Interrupted => {}
-                _ => return self.certify_bound(&options, false, on_offer),
+                _ => {
+                    self.certify_bound(&options, false, on_offer);
+                    break;
+                }
             }
             options.iteration_limit *= 2;
+        }
+        // The weight that suits the last digits is too high for the next cuts.
+        if self.lp.solver.get_primal_weight() > primal_weight {
+            self.lp.solver.set_primal_weight(primal_weight);
         }
     }
 
@@ -267,6 +275,9 @@ impl FirstOrderRoot {
         if self.objective_limit == f64::INFINITY && bound.is_finite() {
             let magnitude = (bound - self.lp.model.objective_offset).abs().max(1.0);
             self.objective_limit = bound + OBJECTIVE_LIMIT_FACTOR * magnitude;
+        }
+        if self.get_round_count() == 1 {
+            self.lp.solver.limit_primal_weight();
         }
         let divisions = self.divider.divide_rows(
             &mut self.lp,

@@ -30,6 +30,8 @@ pub struct Distributor {
     loads: Vec<ProcessLoad>,
     /// `None` until the first round has ended.
     thread_count: Option<f64>,
+    /// The estimate that the current round was divided for.
+    expected_thread_count: f64,
     /// With the index of their process.
     unsent_shares: Vec<(usize, RegionBatch)>,
     divided_at: Instant,
@@ -44,6 +46,7 @@ impl Distributor {
         Self {
             loads: Vec::new(),
             thread_count: None,
+            expected_thread_count: 0.0,
             unsent_shares: Vec::new(),
             divided_at: Instant::now(),
         }
@@ -63,6 +66,7 @@ impl Distributor {
         thread_count: usize,
     ) -> RegionBatch {
         let assignment = job.get_assignment();
+        self.expected_thread_count = self.estimate_thread_count(&assignment);
         let initial_load =
             ProcessLoad { thread_count: estimate_process_thread_count(&assignment), seconds: None };
         self.loads.resize(assignment.process_count, initial_load);
@@ -113,14 +117,17 @@ impl Distributor {
 
     pub fn finish_round(&mut self, duration: Duration) {
         self.unsent_shares.clear();
-        let total_count = self.thread_count.insert(0.0);
+        let mut total_count = 0.0;
         for load in &mut self.loads {
             let Some(seconds) = load.seconds.take() else { continue };
             let thread_count = seconds / duration.as_secs_f64().max(1e-3);
-            *total_count += thread_count;
+            total_count += thread_count;
             load.thread_count +=
                 SMOOTHING * (thread_count.max(MIN_THREAD_COUNT) - load.thread_count);
         }
+        // Fewer regions would be measured as fewer threads again, so a late round at most halves the estimate.
+        let floor = if total_count > 0.0 { SMOOTHING * self.expected_thread_count } else { 0.0 };
+        self.thread_count = Some(f64::max(total_count, floor));
     }
 }
 
