@@ -1,12 +1,25 @@
 //! Detects continuous columns that are integral in some optimal solution.
 
+use std::collections::BTreeSet;
+
 use petgraph::unionfind::UnionFind;
 
 use crate::{
+    Mode,
     activity::is_integer,
+    network_matrix::{Path, add_arc, is_network_matrix},
     number::is_multiple,
     working::{Kind, WorkingProblem},
 };
+
+/// The limits on the continuous entries of one block, and on the work for all blocks, in the test for a network matrix.
+const MAX_NETWORK_NONZERO_COUNT: usize = 100_000;
+const NETWORK_WORK_LIMIT: usize = 100_000_000;
+
+/// The bits that say which properties a block lacks.
+const NO_ROW_ARCS: u8 = 1;
+const NO_COLUMN_ARCS: u8 = 2;
+const NO_INTEGRAL_DATA: u8 = 4;
 
 impl WorkingProblem<'_> {
     pub fn detect_implied_integers(&mut self) {
@@ -68,55 +81,74 @@ impl WorkingProblem<'_> {
         }
     }
 
-    /// Returns the columns of each connected continuous block that has integral data and is the
-    /// incidence matrix of a digraph or its transpose, up to signs and singletons. Such a block is
-    /// totally unimodular, so its vertices are integral once the integer columns are fixed.
+    /// Returns the columns of each connected continuous block that has integral data and is a network matrix or
+    /// its transpose. Such a block is totally unimodular, so its vertices are integral once the integer columns
+    /// are fixed. One pass recognizes the usual case, the incidence matrix of a digraph up to signs and singletons.
     fn list_unimodular_columns(&self) -> Vec<usize> {
         let mut columns = self.list_active_columns();
         columns.retain(|&column| !self.columns[column].is_integral());
         let mut blocks = UnionFind::<usize>::new(self.columns.len());
         let mut column_signs = UnionFind::<usize>::new(2 * self.columns.len());
         let mut row_signs = UnionFind::<usize>::new(2 * self.rows.len());
-        // For each test, one column of every block that fails it.
-        let (mut row_failures, mut column_failures) = (Vec::new(), Vec::new());
+        // `(a column of a block, a property that the block lacks)`.
+        let mut failures = Vec::new();
         let mut is_linking_row = vec![false; self.rows.len()];
         for row in self.list_continuous_rows() {
             let entries = self.iterate_continuous_entries(row);
             let Some((first, _)) = entries.clone().next() else { continue };
             entries.clone().for_each(|(column, _)| _ = blocks.union(first, column));
             is_linking_row[row] = entries.clone().nth(1).is_some();
-            let is_integral = self.has_integral_scaling(row);
             let links = entries.filter(|entry| self.columns[entry.0].length > 1);
-            if !is_integral || !add_arc(&mut column_signs, links) {
-                row_failures.push(first);
+            if !self.has_integral_scaling(row) {
+                failures.push((first, NO_INTEGRAL_DATA));
+            } else if !add_arc(&mut column_signs, links) {
+                failures.push((first, NO_ROW_ARCS));
             }
-            column_failures.extend((!is_integral).then_some(first));
         }
         for &column in &columns {
             let bounds = [self.columns[column].lower, self.columns[column].upper];
             let is_integral =
                 bounds.into_iter().all(|bound| bound.is_infinite() || is_integer(bound));
             let links = self.iterate_column(column).filter(|entry| is_linking_row[entry.0]);
-            if !is_integral || !add_arc(&mut row_signs, links) {
-                column_failures.push(column);
+            if !is_integral {
+                failures.push((column, NO_INTEGRAL_DATA));
+            } else if !add_arc(&mut row_signs, links) {
+                failures.push((column, NO_COLUMN_ARCS));
             }
-            row_failures.extend((!is_integral).then_some(column));
         }
-        let mut failure_masks = vec![0u8; self.columns.len()];
-        for (mask, failures) in [(1, row_failures), (2, column_failures)] {
-            failures.into_iter().for_each(|column| failure_masks[blocks.find_mut(column)] |= mask);
+        let (blocks, mut failure_masks) = (blocks.into_labeling(), vec![0u8; self.columns.len()]);
+        failures.into_iter().for_each(|(column, mask)| failure_masks[blocks[column]] |= mask);
+        let is_undecided =
+            |column: &mut usize| failure_masks[blocks[*column]] == NO_ROW_ARCS | NO_COLUMN_ARCS;
+        let mut undecided = Vec::from_iter(columns.extract_if(.., is_undecided));
+        columns.retain(|&column| failure_masks[blocks[column]] & NO_INTEGRAL_DATA == 0);
+        undecided.sort_by_key(|&column| blocks[column]);
+        let mut remaining_work = NETWORK_WORK_LIMIT;
+        for block in undecided.chunk_by(|&first, &second| blocks[first] == blocks[second]) {
+            if self.mode == Mode::Full && self.is_network_block(block, &mut remaining_work) {
+                columns.extend(block);
+            }
         }
-        columns.retain(|&column| failure_masks[blocks.find_mut(column)] != 3);
         columns
     }
-}
 
-/// Requires the at most two `entries` to have opposite signs after each index is given a sign.
-/// Elements `2 * i` and `2 * i + 1` of `signs` are index `i` and its negation.
-fn add_arc(signs: &mut UnionFind<usize>, mut entries: impl Iterator<Item = (usize, f64)>) -> bool {
-    let (Some(first), Some(second)) = (entries.next(), entries.next()) else { return true };
-    let parity = usize::from(first.1 * second.1 > 0.0);
-    signs.union(2 * first.0, 2 * second.0 + parity);
-    signs.union(2 * first.0 + 1, 2 * second.0 + 1 - parity);
-    entries.next().is_none() && signs.find_mut(2 * first.0) != signs.find_mut(2 * first.0 + 1)
+    fn is_network_block(&self, columns: &[usize], remaining_work: &mut usize) -> bool {
+        if columns.iter().map(|&column| self.columns[column].length as usize).sum::<usize>()
+            > MAX_NETWORK_NONZERO_COUNT
+        {
+            return false;
+        }
+        let convert_entry = |(index, value): (usize, f64)| (index as u32, value > 0.0);
+        let column_paths = Vec::from_iter(
+            columns
+                .iter()
+                .map(|&column| Path::from_iter(self.iterate_column(column).map(convert_entry))),
+        );
+        let rows = BTreeSet::from_iter(column_paths.iter().flatten().map(|entry| entry.0 as usize));
+        let row_paths = rows
+            .into_iter()
+            .map(|row| self.iterate_continuous_entries(row).map(convert_entry).collect());
+        is_network_matrix(row_paths.collect(), remaining_work)
+            || is_network_matrix(column_paths, remaining_work)
+    }
 }

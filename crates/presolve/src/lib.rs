@@ -30,6 +30,7 @@ mod identical_parts;
 mod implied_integers;
 mod input;
 mod lattice;
+mod network_matrix;
 mod number;
 mod output;
 mod pair_cover;

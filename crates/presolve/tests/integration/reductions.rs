@@ -328,3 +328,26 @@ fn first_item_is_fixed_to_the_first_of_identical_bins() {
     let reduced = presolve(&builder.build(), &options, &AtomicBool::new(false)).unwrap().problem;
     assert_eq!(reduced.column_count(), 21 - 2 - 1);
 }
+
+#[test]
+fn durations_in_the_cycle_rows_of_a_periodic_timetable_are_implied_integers() {
+    // Without the middle duration of one cycle, the rows are no paths in a tree.
+    for is_network in [true, false] {
+        let mut builder = shunter_model::ProblemBuilder::default();
+        (0..6).for_each(|arc| _ = builder.add_column(f64::from(1 + arc % 3), 1.0, 40.0, false));
+        for (first, last) in (0..6).flat_map(|last| (0..last).map(move |first| (first, last))) {
+            let arcs = (first..=last).filter(|&arc| is_network || (first, arc, last) != (1, 2, 3));
+            let period_count = builder.add_column(0.0, 0.0, 4.0, true);
+            let lower = (3 * first + 7 * last) as f64;
+            builder.add_row(
+                lower,
+                lower + 45.0,
+                arcs.map(|arc| (arc, 1.0)).chain([(period_count, -60.0)]),
+            );
+        }
+        let presolved =
+            presolve(&builder.build(), &Options::new(Mode::Full), &false.into()).unwrap();
+        let implied_count = presolved.is_implied_integer.iter().filter(|flag| **flag).count();
+        assert_eq!(implied_count, if is_network { 6 } else { 0 });
+    }
+}
