@@ -15,6 +15,7 @@ use shunter_relax::{
     CertifiedBound, Certifier, ExactResult, ImpliedBounds, Precision, solve_exactly,
 };
 
+use super::conflict_systems::split_rows;
 use crate::{Prepared, SearchEvent, conflict_message::solve_for_ray, pool::ThreadContext};
 
 /// The search returns its best set after this long, plus `DURATION_PER_NONZERO` on `THREAD_LIMIT` threads.
@@ -123,7 +124,25 @@ fn find_conflict(
     thread_count: usize,
     should_stop: &dyn Fn() -> bool,
 ) -> Option<Vec<usize>> {
-    let rows = ConflictSearch { problem, thread_count, should_stop }.find_rows()?;
+    let search_system =
+        |problem: &Problem| ConflictSearch { problem, thread_count, should_stop }.find_rows();
+    let search_rows = |rows: Vec<usize>| {
+        // A copy of most rows would only cost memory.
+        if 2 * rows.len() > problem.row_count() {
+            return search_system(problem);
+        }
+        let subsystem =
+            problem.extract_subsystem(&rows, &problem.column_lower, &problem.column_upper);
+        Some(search_system(&subsystem)?.into_iter().map(|index| rows[index]).collect())
+    };
+    // A small system with large or nearly parallel numbers would keep the first-order method busy until the deadline.
+    let rows = match problem.nonzero_count() <= SMALL_NONZERO_COUNT {
+        true => search_system(problem),
+        false => split_rows(problem, SMALL_NONZERO_COUNT)
+            .into_iter()
+            .filter(|rows| !rows.is_empty())
+            .find_map(search_rows),
+    }?;
     tracing::debug!(row_count = rows.len(), "conflict");
     Some(rows)
 }

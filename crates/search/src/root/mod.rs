@@ -5,6 +5,7 @@
 
 mod abandoned;
 mod conflict;
+mod conflict_systems;
 mod core_search;
 mod counting;
 mod cover;
