@@ -5,7 +5,7 @@
 **Cause.** A regression of [the cost relaxation](retained_total_cost_ruins_large_bound.md), which omits each nonzero bound in the direction of a lower cost.
 Construction and improvement ignore the minimum.
 
-**Still open.** The test of this name is expected to fail.
+**Fix.** Presolve lists the totals whose bound is that of the original column or of a singleton row (`Presolved::floored_totals`). The relaxation keeps those as rows.
 
 **What failed.** Keeping that bound unless the total is the only cost. The test then passed in 8 s, but the bounds that presolve derives stayed too.
-`rail` with an integer total of two subtotals had a gap of 98.5% instead of 12.7% after 25 s on 2 threads (single runs). A fix has to distinguish stated bounds from derived ones.
+`rail` with an integer total of two subtotals had a gap of 98.5% instead of 12.7% after 25 s on 2 threads (single runs).

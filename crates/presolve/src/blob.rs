@@ -35,7 +35,12 @@ impl PresolveOutcome {
                 writer.write_value(&presolved.implications);
                 writer.write_value(&presolved.is_implied_integer);
                 writer.write_value(&presolved.cardinality_column);
-                writer.write_optional_list(&presolved.row_blocks);
+                if presolved.floored_totals.is_empty() {
+                    writer.write_optional_list(&presolved.row_blocks);
+                } else {
+                    writer.write_value(&presolved.row_blocks);
+                    writer.write_value(&presolved.floored_totals);
+                }
             }
         }
         writer.into_bytes()
@@ -56,6 +61,7 @@ impl PresolveOutcome {
                 is_implied_integer: reader.read_value()?,
                 cardinality_column: reader.read_value()?,
                 row_blocks: reader.read_optional_list()?,
+                floored_totals: reader.read_optional_list()?,
             })),
         })
     }

@@ -28,9 +28,11 @@ pub struct CostRelaxation {
 
 impl CostRelaxation {
     /// Returns `None` unless most costs of `problem` are terms of totals.
-    pub fn from_problem(problem: &Problem) -> Option<Self> {
+    /// The `floored_totals` keep their bound in the direction of a lower cost.
+    pub fn from_problem(problem: &Problem, floored_totals: &[u32]) -> Option<Self> {
         let mut draft = Draft {
             problem,
+            floored_totals,
             costs: problem.objective.to_vec(),
             offset: problem.objective_offset,
             changed_rows: BTreeMap::new(),
@@ -51,6 +53,31 @@ impl CostRelaxation {
     pub fn is_total(&self, column: usize) -> bool {
         self.totals.iter().any(|total| total.0 == column)
     }
+}
+
+/// Returns the totals of `reduced` whose bound in the direction of a lower cost is the modeller's, such as a
+/// minimum spend. `original_columns` maps its columns to those of `original`.
+pub(crate) fn list_floored_totals(
+    reduced: &Problem,
+    original: &Problem,
+    original_columns: impl Fn(usize) -> Option<usize>,
+) -> Vec<u32> {
+    let is_floored = |&column: &usize| {
+        let Some(source) = original_columns(column) else { return false };
+        let (bound, stated_bound) = match reduced.objective[column] < 0.0 {
+            true => (reduced.column_upper[column], original.column_upper[source]),
+            false => (reduced.column_lower[column], original.column_lower[source]),
+        };
+        let singleton_rows =
+            original.get_column(source).iter().filter(|entry| original.get_row(entry.0).len() == 1);
+        let row_bounds = singleton_rows.flat_map(|(row, value)| {
+            [original.row_lower[row] / value, original.row_upper[row] / value]
+        });
+        // An integer total has its bound rounded.
+        bound != 0.0 && row_bounds.chain([stated_bound]).any(|stated| (stated - bound).abs() < 1.0)
+    };
+    let totals = list_candidates(reduced).into_iter().map(|total| total.0);
+    totals.filter(is_floored).map(|column| column as u32).collect()
 }
 
 /// Returns `(column, defining row)` for each column that sums a long row, or sums such subtotals.
@@ -101,6 +128,7 @@ struct Row {
 /// `problem` after the substitutions so far.
 struct Draft<'a> {
     problem: &'a Problem,
+    floored_totals: &'a [u32],
     costs: Vec<f64>,
     offset: f64,
     changed_rows: BTreeMap<usize, Row>,
@@ -157,7 +185,9 @@ impl Draft<'_> {
         // Most bounds in the direction of a lower cost are derived ones. A bound of 0 can define an excess,
         // as in `max(0, c x - budget)`, which has the minimizers of `c x` only if it is the only cost.
         let is_only_cost = self.costs.iter().filter(|&&cost| cost != 0.0).count() == 1;
-        let is_omitted = |bound: f64, cost: f64| cost > 0.0 && (is_only_cost || bound != 0.0);
+        let is_stated = self.floored_totals.contains(&(column as u32));
+        let is_omitted =
+            |bound: f64, cost: f64| cost > 0.0 && (is_only_cost || (bound != 0.0 && !is_stated));
         let (mut lower, mut upper) = (column_lower[column], column_upper[column]);
         if lower - margin <= range[0] || is_omitted(lower, self.costs[column]) {
             lower = f64::NEG_INFINITY;

@@ -110,6 +110,8 @@ pub struct Presolved {
     pub cardinality_column: Option<usize>,
     /// The modeller's block for each row, from [`presolve_with_blocks`]. Otherwise it is empty.
     pub row_blocks: RowBlocks,
+    /// The cost totals with a stated minimum, which a [`CostRelaxation`] has to keep.
+    pub floored_totals: Vec<u32>,
 }
 
 /// The problem has no feasible point.

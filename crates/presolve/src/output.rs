@@ -4,9 +4,10 @@ use shunter_model::{Problem, SparseMatrix};
 use shunter_parallel::update_elements;
 
 use crate::{
-    CliqueTable, Implication, Literal, Postsolve, Presolved,
+    CliqueTable, Implication, Literal, Mode, Postsolve, Presolved,
     activity::EXACT_LIMIT,
     cliques::extract_cliques,
+    cost_totals::list_floored_totals,
     lattice::{find_integer_lattice, find_objective_lattice},
     number::Number,
     postsolve::Step,
@@ -57,7 +58,14 @@ impl WorkingProblem<'_> {
         );
         let lattice =
             is_offset_inexact.then(|| find_integer_lattice(original)).flatten().or(lattice);
+        let get_original_column =
+            |column: usize| Some(self.original_columns[*columns.get(column)?] as usize);
+        let floored_totals = match self.mode {
+            Mode::Full => list_floored_totals(&problem, original, get_original_column),
+            _ => Vec::new(),
+        };
         Presolved {
+            floored_totals,
             row_blocks: reduced_blocks,
             lattice,
             cliques: CliqueTable::new(problem.column_count(), &cliques),

@@ -91,7 +91,7 @@ impl Prepared {
 
     /// Returns the relaxation that the task sources use, if a large problem has retained cost totals.
     pub(crate) fn get_cost_relaxation(&self) -> Option<&CostRelaxation> {
-        self.cost_relaxation.get_or_init(|| relax_cost_totals(self.get_problem())).as_ref()
+        self.cost_relaxation.get_or_init(|| relax_cost_totals(self.get_presolved()?)).as_ref()
     }
 
     /// Returns the continuous columns that some optimal solution has integral values in.

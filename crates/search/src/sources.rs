@@ -103,8 +103,11 @@ pub(crate) fn is_large(problem: &Problem) -> bool {
 }
 
 /// Returns `None` for a small `problem`, whose cost totals are no obstacle to the simplex method.
-pub(crate) fn relax_cost_totals(problem: &Problem) -> Option<CostRelaxation> {
-    let relaxation = is_large(problem).then(|| CostRelaxation::from_problem(problem)).flatten();
+pub(crate) fn relax_cost_totals(
+    Presolved { problem, floored_totals, .. }: &Presolved,
+) -> Option<CostRelaxation> {
+    let relaxation =
+        is_large(problem).then(|| CostRelaxation::from_problem(problem, floored_totals)).flatten();
     relaxation.inspect(|_| tracing::debug!("relaxed the cost totals"))
 }
 

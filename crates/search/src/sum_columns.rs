@@ -48,14 +48,14 @@ pub(crate) fn append_sum_columns(presolved: &mut Presolved, sums: &[SparseVector
 /// for each such sum that several rows imply. Wide columns count too in [`find_balance_sum`].
 /// A branch on one of them can leave the LP's objective unchanged for ever, and one on the sum cannot.
 pub(crate) fn append_unbounded_sums(presolved: &mut Presolved) {
+    // The objective bounds a cost total, and a sum would hide its terms from the relaxation.
+    let relaxation = relax_cost_totals(presolved);
     let Presolved { problem, is_implied_integer, row_blocks, cardinality_column, .. } = presolved;
     let mut wide_counts = vec![0u32; problem.row_count()];
     for column in (0..problem.column_count()).filter(|&column| is_wide(problem, column)) {
         problem.get_column(column).iter().for_each(|(row, _)| wide_counts[row] += 1);
     }
     let find_sum = |row| Some((row, find_unbounded_sum(problem, is_implied_integer, row)?));
-    // The objective bounds a cost total, and a sum would hide its terms from the relaxation.
-    let relaxation = relax_cost_totals(problem);
     let is_total = |(column, _): (usize, f64)| {
         relaxation.as_ref().is_some_and(|relaxation| relaxation.is_total(column))
     };

@@ -61,7 +61,7 @@ fn relaxation_keeps_feasible_points_and_completion_restores_their_totals() {
     for seed in 0..400 {
         let (problem, mut values) = generate_problem(&mut Xoshiro256PlusPlus::seed_from_u64(seed));
         let expected_objective = accept_solution(&problem, &mut values).unwrap();
-        let relaxation = CostRelaxation::from_problem(&problem).unwrap();
+        let relaxation = CostRelaxation::from_problem(&problem, &[]).unwrap();
         let verdict = accept_solution(&relaxation.problem, &mut values);
         assert_eq!(verdict, Ok(expected_objective), "seed={seed}");
 
@@ -89,7 +89,7 @@ fn vehicle_counts_and_excess_columns_are_no_totals() {
             entries.push((builder.add_column(1.0, 0.0, INFINITY, is_integer), -capacity));
             builder.add_row(-INFINITY, side, entries);
         }
-        assert_eq!(CostRelaxation::from_problem(&builder.build()), None);
+        assert_eq!(CostRelaxation::from_problem(&builder.build(), &[]), None);
     }
 }
 

@@ -41,11 +41,15 @@ CHAINS = {
 }
 
 
-def solve_chains(directory, is_control, copy_count=1, binary_count=0, cpu_seconds=300):
+def solve_chains(
+    directory, is_control, copy_count=1, binary_count=0, cpu_seconds=300, is_connected=False
+):
     """Returns the status of `copy_count` copies of `CHAINS`, beside a cover with `binary_count` columns."""
     rows, bounds, integers = [], [], []
     for copy in range(copy_count):
         integers += [f"x{copy}_{index}" for index in range(4)]
+        if is_connected and copy > 0:
+            rows.append(f" link{copy}: x{copy}_0 - x{copy - 1}_1 <= 5")
         for chain, links in CHAINS.items():
             name = f"{chain}{copy}_"
             bounds += [f" {name}{index} free" for index in range(3)]
@@ -76,3 +80,9 @@ def test_contradicting_sums_of_unbounded_integers_never_end(directory, is_contro
 def test_many_contradicting_sums_never_end(directory, is_control):
     copy_count = 1 if is_control else 300
     assert solve_chains(directory, is_control, copy_count, cpu_seconds=20) == "infeasible"
+
+
+@pytest.mark.xfail(reason="A connected system of over 5,000 nonzeros gets no sums and no search")
+def test_large_connected_system_of_unbounded_integers_never_ends(directory, is_control):
+    status = solve_chains(directory, is_control, 300, cpu_seconds=8, is_connected=True)
+    assert status == "infeasible"

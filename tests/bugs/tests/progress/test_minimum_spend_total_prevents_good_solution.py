@@ -5,15 +5,12 @@
 
 from pathlib import Path
 
-import pytest
-
 from support.cpu_time import solve_within_cpu_limit
 
 CPU_SECONDS = 60
 DATA_DIRECTORY = Path(__file__).parent / "data" / "minimum_spend_total_prevents_good_solution"
 
 
-@pytest.mark.xfail(reason="The cost relaxation omits the minimum of a total")
 def test_minimum_spend_total_prevents_good_solution(directory, is_control):
     path = DATA_DIRECTORY / ("control.lp.gz" if is_control else "assignment.lp.gz")
     status, _ = solve_within_cpu_limit(directory, CPU_SECONDS, path, "--threads", 1, "--gap", 0.01)
