@@ -46,3 +46,31 @@ and bounds far below that of the LP. The share follows these two signals; its co
 
 The trial share is claimed only once the source exists, and creating it competes at the base weight. 30n20b8 takes 1.9 s on 8 threads. On 2 threads the
 search had not started after 6 s, and one job took 103 s.
+
+## Cycles of difference rows
+
+CMS750_4 has times up to 1e6. A positive cycle raised them in steps of a few minutes until the trail was full, and the search stalled after 22 decisions.
+Now a bound that moves twice in one level follows its reasons back, and a repeated view gives a conflict over the binaries of those rows. The checker needs no new rule,
+because a positive cycle has no fixpoint. CMS750_4 takes 0.8 s and 802 conflicts; the whole job on 4 threads went from open at 25 s to 2.7 s.
+
+neos-5107597-kakapo has unbounded times without a cost, so it had no bound. Propagating a limit on the objective bounds them. It is still open after 8 s, at 3,000 conflicts a second.
+Excluding variables wider than 20 from the activities found the optimum of neos-3046615-murg in 1.8 s instead of 1,811 after 5 s, and lost on traininstance6 and kakapo. One variant in six does it.
+
+## Short-staffed weeks
+
+The week without 64 drivers reached 605 trains in the crate alone, and **235 in a whole job** (60 s, 4 threads). The job has a trivial first schedule, which
+guided the first ejection move and so replaced phase saving. CP-SAT 9.15 had 500 against a bound of 610 after 180 s on 4 threads. Trains covered by ejection alone:
+
+| Change, each with those above | 12 s | 20 to 25 s |
+|---|--:|--:|
+| No guide in the first move, which drops a growing number of goals | 588 | |
+| 30 conflicts for each goal instead of 100 | 594 | |
+| Relaxing the cores that it meets | 590 | 602, 603 |
+| Not kept: phases instead of the guide; new activities for each move | 581; 566 | |
+
+Relaxing every core delayed the solutions of weighted models (neos-1456979: 274 against 195; rococoB10-011000: 29,105 against 22,364), so only cores of equal weights are relaxed.
+
+The greedy cover of the cost terms by cliques took large cliques of one driver before the small cliques of trains. With 70% of the drivers removed, its bound was 16 trains above
+their count, which cores had to recover. Repeating the greedy pass in reverse order removes those cliques.
+
+Symmetry is no way out: only 21 of the 215 drivers share their set of several trains with another, so presolve still skips it from a million nonzeros on.

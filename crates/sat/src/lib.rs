@@ -25,3 +25,4 @@ pub use portfolio::{Portfolio, Searcher};
 pub use proof::ProofStore;
 pub use source::SatisfySource;
 pub use strategy::StrategyKind;
+pub use suitability::is_search_complete;

@@ -4,6 +4,8 @@
 use shunter_model::Problem;
 use shunter_presolve::Presolved;
 
+use crate::literal::MAX_BOUND;
+
 /// A larger problem needs mostly logical rows, since even a trial would delay its first schedule.
 const MAX_TRIAL_NONZERO_COUNT: usize = 600_000;
 const MIN_LOGICAL_ROW_FRACTION: f64 = 0.9;
@@ -27,17 +29,30 @@ pub(crate) enum Suitability {
     Preferred,
 }
 
-pub(crate) fn classify_problem(
-    Presolved { problem, is_implied_integer, .. }: &Presolved,
-) -> Option<Suitability> {
+/// Returns whether `presolved` gets a search that covers all its points.
+pub fn is_search_complete(presolved: &Presolved) -> bool {
+    let Problem { column_lower, column_upper, .. } = &presolved.problem;
+    column_lower
+        .iter()
+        .zip(column_upper.iter())
+        .all(|(lower, upper)| upper - lower <= MAX_BOUND.into())
+        && is_integral(presolved)
+        && classify_problem(presolved).is_some()
+}
+
+fn is_integral(Presolved { problem, is_implied_integer, .. }: &Presolved) -> bool {
+    (0..problem.column_count())
+        .all(|column| problem.is_integer[column] || is_implied_integer.get(column) == Some(&true))
+}
+
+pub(crate) fn classify_problem(presolved: &Presolved) -> Option<Suitability> {
+    let problem = &presolved.problem;
     let rows = (0..problem.row_count()).step_by(1 + problem.row_count() / SAMPLED_ROW_COUNT);
     let min_logical_count = (MIN_LOGICAL_ROW_FRACTION * rows.len() as f64) as usize;
     let is_logical = problem.row_count() >= problem.column_count()
         && rows.filter(|&row| is_logical_row(problem, row)).count() >= min_logical_count;
-    let is_integral = (0..problem.column_count())
-        .all(|column| problem.is_integer[column] || is_implied_integer.get(column) == Some(&true));
     match problem.nonzero_count() <= MAX_TRIAL_NONZERO_COUNT {
-        true => (is_logical || is_integral).then_some(Suitability::Trial),
+        true => (is_logical || is_integral(presolved)).then_some(Suitability::Trial),
         false => is_logical.then_some(Suitability::Preferred),
     }
 }

@@ -9,6 +9,8 @@ use shunter_relax::CertifiedBound;
 use super::{Builder, Definition, Formula, INFINITE_LIMIT, columns::ScaledSum};
 use crate::literal::{Term, View};
 
+const MAX_REVERSAL_COUNT: usize = 4;
+
 pub(super) struct ObjectiveScale {
     sum: ScaledSum,
     offset: f64,
@@ -85,10 +87,19 @@ impl Builder {
             (costs[view.get_index()], costs[(-view).get_index()]) = (weight, -weight);
         }
         let candidates = [false, true]
-            .map(|prefers_disjoint| self.select_cliques(costs.clone(), prefers_disjoint));
-        let (_, cliques) = candidates.into_iter().max().unwrap_or_default();
+            .map(|prefers_disjoint| self.select_cliques(costs.clone(), &[], prefers_disjoint));
+        let mut best = candidates.into_iter().max().unwrap_or_default();
+        // An early clique that only took members from later ones vanishes in the reverse order.
+        for _ in 0..MAX_REVERSAL_COUNT {
+            let reversed = Vec::from_iter(best.1.iter().rev().copied());
+            let selection = self.select_cliques(costs.clone(), &reversed, true);
+            if selection.0 <= best.0 {
+                break;
+            }
+            best = selection;
+        }
         let (mut group_terms, mut constant) = (Vec::new(), 0);
-        for clique in cliques {
+        for clique in best.1 {
             let mut members = Vec::new();
             for &view in self.cliques.get_list(clique) {
                 let cost = std::mem::take(&mut costs[view.get_index()]);
@@ -105,28 +116,44 @@ impl Builder {
 
     /// Selects cliques greedily by what they add to the bound, and returns that total too. If `prefers_disjoint`,
     /// a clique that has lost members to earlier ones comes last, which recovers a partition among overlapping cliques.
-    fn select_cliques(&self, mut costs: Vec<i64>, prefers_disjoint: bool) -> (i64, Vec<usize>) {
+    /// The `first_cliques` precede all others, if they still have half of their gain.
+    fn select_cliques(
+        &self,
+        mut costs: Vec<i64>,
+        first_cliques: &[usize],
+        prefers_disjoint: bool,
+    ) -> (i64, Vec<usize>) {
         let compute_gain = |costs: &[i64], clique: usize| {
             let costs = self.cliques.get_list(clique).iter().map(|view| costs[view.get_index()]);
             let lowest_cost =
                 costs.clone().chain((!self.is_partition[clique]).then_some(0)).min()?;
             Some(lowest_cost - costs.map(|cost| cost.min(0)).sum::<i64>()).filter(|&gain| gain > 0)
         };
-        let mut queue: BinaryHeap<_> = (0..self.cliques.count_lists())
-            .filter_map(|clique| Some((true, compute_gain(&costs, clique)?, Reverse(clique))))
-            .collect();
         let (mut total_gain, mut cliques) = (0, Vec::new());
-        while let Some((_, queued_gain, Reverse(clique))) = queue.pop() {
-            let gain = compute_gain(&costs, clique);
-            if gain != Some(queued_gain) {
-                queue.extend(gain.map(|gain| (!prefers_disjoint, gain, Reverse(clique))));
-                continue;
-            }
+        let mut select_clique = |costs: &mut [i64], clique: usize, gain: i64| {
             for &view in self.cliques.get_list(clique) {
                 (costs[view.get_index()], costs[(-view).get_index()]) = (0, 0);
             }
-            total_gain += queued_gain;
+            total_gain += gain;
             cliques.push(clique);
+        };
+        let full_gains =
+            Vec::from_iter(first_cliques.iter().map(|&clique| compute_gain(&costs, clique)));
+        for (&clique, full_gain) in first_cliques.iter().zip(full_gains) {
+            if let Some(gain) =
+                compute_gain(&costs, clique).filter(|gain| Some(2 * gain) >= full_gain)
+            {
+                select_clique(&mut costs, clique, gain);
+            }
+        }
+        let mut queue: BinaryHeap<_> = (0..self.cliques.count_lists())
+            .filter_map(|clique| Some((true, compute_gain(&costs, clique)?, Reverse(clique))))
+            .collect();
+        while let Some((_, queued_gain, Reverse(clique))) = queue.pop() {
+            match compute_gain(&costs, clique) {
+                Some(gain) if gain == queued_gain => select_clique(&mut costs, clique, gain),
+                gain => queue.extend(gain.map(|gain| (!prefers_disjoint, gain, Reverse(clique)))),
+            }
         }
         (total_gain, cliques)
     }

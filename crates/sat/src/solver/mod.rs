@@ -194,6 +194,16 @@ impl Solver {
         Some(sum)
     }
 
+    /// Extends the `values` of the first variables, which include those of the formula, to all variables.
+    pub fn append_sum_values(&self, values: &[i32]) -> Vec<i32> {
+        let mut values = values.to_vec();
+        let known_count = values.len() - self.formula.count_variables();
+        for &[first, second, _] in self.triples.iter().step_by(2).skip(known_count) {
+            values.push(first.evaluate(&values) + second.evaluate(&values));
+        }
+        values
+    }
+
     /// Adds a clause that `step` proves, with one literal for each view. Returns its index if it is stored.
     pub fn add_clause(
         &mut self,

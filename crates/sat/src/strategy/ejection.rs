@@ -1,9 +1,13 @@
 //! A local search over the cost terms. A move assumes better values for some terms and no worse values for the
 //! others, and then drops assumptions until the rest is satisfiable.
+//!
+//! It relaxes the cores that it meets, so that it tries no hopeless move twice. Since it drops the assumptions
+//! of a hard core, it also finds the easy cores that a core-guided search would reach only after that one.
 
 use rand::{Rng, seq::SliceRandom};
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::Strategy;
+use super::{Strategy, cores::relax_core};
 use crate::{
     literal::{Literal, Term},
     portfolio::{Assignment, Slice},
@@ -11,7 +15,7 @@ use crate::{
 };
 
 /// The unit of the Luby sequence of the conflicts after which a move drops an assumption without a core.
-const EJECTION_CONFLICT_COUNT: u64 = 100;
+const EJECTION_CONFLICT_COUNT: u64 = 20;
 
 /// The assumption `term.view <= limit`.
 struct Goal {
@@ -29,6 +33,9 @@ pub(super) struct Ejection {
     /// The number of terms that a move improves.
     batch_size: usize,
     move_count: u64,
+    /// The goals dropped without a core.
+    ejection_count: usize,
+    search_start_work: u64,
     is_in_move: bool,
     /// The highest cost that `goals` admit.
     goal_cost: i64,
@@ -43,6 +50,8 @@ impl Ejection {
             current: None,
             batch_size: 1,
             move_count: 0,
+            ejection_count: 0,
+            search_start_work: 0,
             is_in_move: false,
             goal_cost: 0,
         }
@@ -53,6 +62,9 @@ impl Ejection {
             self.current.as_ref().is_none_or(|current| best.cost < current.cost)
         };
         self.current = slice.get_best_assignment().filter(is_better).or(self.current.clone());
+        if let Some(current) = &mut self.current {
+            current.values = slice.solver.append_sum_values(&current.values).into();
+        }
         self.terms.shuffle(slice.random);
         self.goals.clear();
         let mut improved_count = 0;
@@ -87,6 +99,7 @@ impl Ejection {
             self.goals.iter().map(|goal| Literal::at_most(goal.term.view, goal.limit)),
         );
         solver.limit_conflicts(EJECTION_CONFLICT_COUNT * compute_luby_term(self.move_count));
+        self.search_start_work = solver.work;
         solver.work += 20 * self.goals.len() as u64;
     }
 
@@ -97,6 +110,39 @@ impl Ejection {
         };
         goal.limit = (goal.limit + goal.step).min(solver.get_root_upper(goal.term.view));
         goal.step += (goal.step + 1) / 2;
+        self.continue_move(solver);
+    }
+
+    /// Returns whether `core` puts one of several terms of equal weight above its root bound. Relaxing other
+    /// cores splits weights, and delays the solutions.
+    fn is_uniform_core(&self, solver: &Solver, core: &[Literal]) -> bool {
+        let views = FxHashSet::from_iter(core.iter().map(|literal| literal.view));
+        let members = self.terms.iter().filter(|term| views.contains(&term.view));
+        core.len() > 1
+            && core.iter().all(|literal| literal.bound <= solver.get_root_lower(literal.view) + 1)
+            && FxHashSet::from_iter(members.map(|term| term.weight)).len() == 1
+    }
+
+    fn relax_goals_by_core(&mut self, slice: &mut Slice, core: Vec<Literal>) {
+        slice.solver.limit_conflicts(u64::from(u32::MAX));
+        relax_core(slice, &mut self.terms, core, slice.solver.work - self.search_start_work);
+        slice.offer_bound(&self.terms);
+        let mut new_terms = FxHashMap::from_iter(self.terms.iter().map(|&term| (term.view, term)));
+        self.goals.retain_mut(|goal| {
+            new_terms.remove(&goal.term.view).map(|term| goal.term = term).is_some()
+        });
+        self.goals.extend(new_terms.into_values().map(|term| Goal {
+            term,
+            limit: i32::MIN,
+            step: 1,
+        }));
+        for goal in &mut self.goals {
+            goal.limit = goal.limit.max(slice.solver.get_root_lower(goal.term.view));
+        }
+        self.continue_move(slice.solver);
+    }
+
+    fn continue_move(&mut self, solver: &mut Solver) {
         self.assume_goals(solver);
         if self.current.as_ref().is_some_and(|current| self.goal_cost > current.cost) {
             self.finish_move(false);
@@ -125,6 +171,9 @@ impl Strategy for Ejection {
                 let previous = self.current.replace(Assignment { cost, values: values.into() });
                 self.finish_move(previous.is_none_or(|previous| cost < previous.cost));
             }
+            Outcome::Refuted(core) if self.is_uniform_core(slice.solver, &core) => {
+                self.relax_goals_by_core(slice, core)
+            }
             Outcome::Refuted(mut core) => {
                 core.sort_unstable();
                 let members = goals.filter(|entry| {
@@ -142,10 +191,16 @@ impl Strategy for Ejection {
                 // Nonnegative floats order like their bits.
                 let rank_term =
                     |term: Term| (solver.get_activity(term.view) / term.weight as f32).to_bits();
-                let index = open_goals
-                    .max_by_key(|entry| (entry.0 > 0, rank_term(entry.1.term)))
-                    .map(|entry| entry.0);
-                self.relax_goal(solver, index);
+                let mut ranked = Vec::from_iter(
+                    open_goals.map(|entry| (entry.0 > 0, rank_term(entry.1.term), entry.0)),
+                );
+                ranked.sort_unstable();
+                // A later move restores a goal for less than the conflicts that the first one spends on it.
+                let extra_count = if self.move_count == 1 { self.ejection_count / 2 } else { 0 };
+                self.ejection_count += 1 + extra_count;
+                for _ in 0..=extra_count {
+                    self.relax_goal(solver, ranked.pop().map(|entry| entry.2));
+                }
             }
             Outcome::Unknown => {}
         }

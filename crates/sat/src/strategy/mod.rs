@@ -1,6 +1,7 @@
 //! The ways in which a searcher turns satisfiability into optimization.
 
 mod core_guided;
+mod cores;
 mod descent;
 mod ejection;
 

@@ -2,12 +2,14 @@
 //!
 //! It suits models whose LP says little. The LP is solved only for the continuous part of a complete
 //! assignment. A conflict at the global bounds proves that the incumbent is optimal.
+//!
+//! It is for what `shunter-sat` leaves: continuous or unbounded columns, one thread, and the time before the task sources.
 
 use std::{
     collections::BinaryHeap,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -23,7 +25,7 @@ use crate::{
     pool::{Heuristic, ThreadContext},
     relaxation::Relaxation,
     root::{RootModel, report_conflict_of_unsolved_root},
-    sources::is_unraced,
+    sources::{are_sources_due, is_unraced},
 };
 
 const LIMITS: ConflictLimits =
@@ -56,6 +58,7 @@ pub(super) struct ConflictSearch {
     running_count: AtomicUsize,
     /// The deserved fraction of the full share.
     suitability: AtomicFloat,
+    is_replaced: AtomicBool,
 }
 
 impl ConflictSearch {
@@ -65,6 +68,7 @@ impl ConflictSearch {
             paused: Mutex::default(),
             running_count: 0.into(),
             suitability: AtomicFloat::new(INITIAL_SUITABILITY),
+            is_replaced: false.into(),
         }
     }
 }
@@ -79,7 +83,9 @@ impl Heuristic for ConflictSearch {
         let is_retired = has_solution
             && self.suitability.load() < MIN_SUITABILITY_WITHOUT_TREE
             && is_unraced(&self.root.relaxation.problem);
-        !is_retired && self.running_count.load(Relaxed) < MAX_RUNNING_COUNT
+        !is_retired
+            && !self.is_replaced.load(Relaxed)
+            && self.running_count.load(Relaxed) < MAX_RUNNING_COUNT
     }
 
     fn get_weight(&self, has_solution: bool) -> f64 {
@@ -97,6 +103,19 @@ impl Heuristic for ConflictSearch {
     }
 
     fn run_attempt(&self, context: &mut ThreadContext, call_index: u64) {
+        let shared = context.shared;
+        let has_sources = are_sources_due(shared, &shared.lock_state());
+        if shared.thread_count > 1
+            && has_sources
+            && shared
+                .prepared
+                .get_presolved()
+                .is_some_and(|presolved| shunter_sat::is_search_complete(presolved))
+        {
+            self.is_replaced.store(true, Relaxed);
+            self.suitability.store(0.0);
+            return self.paused.lock().clear();
+        }
         context.columns = Some(self.root.columns.clone());
         self.running_count.fetch_add(1, Relaxed);
         let paused = self.paused.lock().pop();
