@@ -23,6 +23,7 @@ mod source;
 mod strategy;
 #[cfg(test)]
 mod testing;
+mod time_share;
 
 pub use restart::restart_problem;
 pub use source::ImproveSource;

@@ -28,6 +28,7 @@ use crate::{
     repair::PlanRepair,
     selection::Selector,
     strategy::StrategyTable,
+    time_share::TimeShare,
 };
 
 /// The pause of a background loop. It adds to the latency of each move twice.
@@ -64,6 +65,7 @@ struct ProcessSearch {
     /// Among all processes, and among those that share the challenger.
     ownerships: [Ownership; 2],
     repair: PlanRepair,
+    repair_share: TimeShare,
 }
 
 impl ImproveSource {
@@ -84,8 +86,29 @@ impl ImproveSource {
             unusable_objective: AtomicU64::new(f64::NAN.to_bits()),
             attempts: RunningAttempts::default(),
             ownerships: Default::default(),
+            repair_share: TimeShare::default(),
         };
         Self { search: search.into(), has_background_loops: OnceLock::new() }
+    }
+
+    fn search_neighbourhood(&self, context: &mut dyn TaskContext, main: &Lineage) {
+        let search = &*self.search;
+        let has_loops = self.has_background_loops.get() == Some(&true);
+        if !has_loops {
+            SHARED_STEPS.iter().for_each(|run_step| run_step(search, context, main));
+        }
+        let guide = &*search.get_guide();
+        let is_ahead = |best: Solution| is_better(main.get_objective(), best.objective);
+        let is_submission_due = !has_loops && search.job.get_incumbent().is_some_and(is_ahead);
+        search.attempts.run_within_limits(
+            is_submission_due,
+            main.get_strategies().get_age(),
+            |limits| search.run_attempt(context, main, guide, limits),
+        );
+        if !has_loops {
+            search.exchange_moves(context, main);
+            search.submit_point(context, main);
+        }
     }
 
     fn spawn_background_loops(&self, context: &dyn TaskContext) -> bool {
@@ -246,26 +269,15 @@ impl TaskSource for ImproveSource {
         if search.job.get_assignment().process_count > 1 {
             self.has_background_loops.get_or_init(|| self.spawn_background_loops(context));
         }
-        if search.repair.run_task(context) {
-            return;
+        let (main, started_at) = (search.get_main_lineage(), Instant::now());
+        let is_repair =
+            (main.is_none() || search.repair_share.is_due()) && search.repair.run_task(context);
+        let Some(main) = &main else { return };
+        if !is_repair {
+            self.search_neighbourhood(context, main);
         }
-        let Some(main) = &search.get_main_lineage() else { return };
-        let has_loops = self.has_background_loops.get() == Some(&true);
-        if !has_loops {
-            SHARED_STEPS.iter().for_each(|run_step| run_step(search, context, main));
-        }
-        let guide = &*search.get_guide();
-        let is_ahead = |best: Solution| is_better(main.get_objective(), best.objective);
-        let is_submission_due = !has_loops && search.job.get_incumbent().is_some_and(is_ahead);
-        search.attempts.run_within_limits(
-            is_submission_due,
-            main.get_strategies().get_age(),
-            |limits| search.run_attempt(context, main, guide, limits),
-        );
-        if !has_loops {
-            search.exchange_moves(context, main);
-            search.submit_point(context, main);
-        }
+        let share = search.repair.get_time_share(main.get_objective());
+        search.repair_share.record_task(started_at.elapsed(), is_repair, share);
     }
 }
 

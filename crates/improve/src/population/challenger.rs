@@ -1,14 +1,14 @@
 //! A lineage that competes with the incumbent for a share of the time.
 
 use std::{
-    sync::atomic::{AtomicI64, AtomicU32, AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
 use shunter_lns::WorkingPoint;
 
-use crate::lineage::Lineage;
+use crate::{lineage::Lineage, time_share::TimeShare};
 
 /// The thread-seconds before the first evaluation, for each matrix entry.
 const FIRST_EFFORT_PER_NONZERO: f64 = 8e-6;
@@ -35,8 +35,7 @@ pub(crate) struct ChallengerTerms {
 pub(crate) struct Challenger {
     pub lineage: Lineage,
     pub terms: ChallengerTerms,
-    /// By how many microseconds it is ahead of its share.
-    surplus: AtomicI64,
+    time_share: TimeShare,
     first_effort_seconds: f64,
     evaluation_count: AtomicU32,
     /// The bits of the objective at the last [`Self::take_uncredited_gain`].
@@ -52,21 +51,20 @@ impl Challenger {
                 .max(FIRST_EFFORT_PER_THREAD * terms.thread_count as f64),
             lineage: Lineage::new(point, main.get_strategies().fork_table()),
             terms,
-            surplus: AtomicI64::new(0),
+            time_share: TimeShare::default(),
             evaluation_count: AtomicU32::new(0),
         }
     }
 
     pub fn is_due_for_attempt(&self) -> bool {
-        self.surplus.load(Relaxed) <= 0
+        self.time_share.is_due()
     }
 
     /// Records an attempt on this challenger or on the main lineage.
     pub fn record_attempt(&self, duration: Duration, is_own: bool) {
         let is_late = self.get_evaluation_count() > ISOLATED_EVALUATION_COUNT;
         let time_share = if is_late { LATE_TIME_SHARE } else { self.terms.time_share };
-        let surplus = (f64::from(is_own) - time_share) * duration.as_micros() as f64;
-        self.surplus.fetch_add(surplus as i64, Relaxed);
+        self.time_share.record_task(duration, is_own, time_share);
     }
 
     /// Returns the thread-seconds at which the next evaluation is due.

@@ -93,6 +93,16 @@ impl PlanRepair {
         }
     }
 
+    /// Returns the share of the time that the repair may take from the search around an incumbent of `objective`.
+    /// A plan may be ahead only because of its violations.
+    pub fn get_time_share(&self, objective: f64) -> f64 {
+        match &*self.stage.load() {
+            Some(stage) if stage.lineage.get_objective() < objective => 1.0,
+            Some(stage) if stage.get_plan_objective() >= objective => 0.125,
+            _ => 0.5,
+        }
+    }
+
     /// Runs one step. Returns false if the repair has no use for this thread.
     pub fn run_task(&self, context: &mut dyn TaskContext) -> bool {
         let is_due = self.running_count.fetch_add(1, Relaxed) < self.get_demand();
