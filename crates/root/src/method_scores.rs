@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shunter_cuts::SeparationMethod;
 
 pub const METHOD_COUNT: usize = SeparationMethod::ALL.len();
-/// The first methods are so cheap that each region gets them before any other.
+/// The first methods are so cheap that each region of the first round gets them before any other.
 pub const BASE_METHOD_COUNT: usize = 3;
 
 /// The share of the history that a round keeps.

@@ -22,6 +22,8 @@ use crate::{
     region::Region,
 };
 
+/// In these rounds, each region starts with the base methods. Later, their scores decide.
+const BASE_ROUND_COUNT: usize = 1;
 const SLACK_TOLERANCE: f64 = 0.05;
 const ITERATIONS_PER_STEP: u64 = 500;
 /// A step starts further methods until they have taken this multiple of the time of its LP.
@@ -80,8 +82,8 @@ impl StepSolution {
 struct StepState {
     /// `None` once the loop has ended.
     solution: Option<Arc<StepSolution>>,
-    /// The base methods that have started. Only the first solution gets them.
-    base_method_count: usize,
+    /// The methods that have started in all steps. Each region gets at least [`BASE_METHOD_COUNT`].
+    call_count: usize,
     penalties: [f64; METHOD_COUNT],
     /// Found since the last selection, and the thread time that this took.
     cuts: Vec<(Cut, CutOrigin)>,
@@ -101,13 +103,11 @@ impl SharedSeparation {
     pub fn run_method(&self, random: &mut impl Rng, should_stop: &dyn Fn() -> bool) -> bool {
         let mut state = self.state.lock();
         let Some(solution) = state.solution.clone() else { return false };
-        let method = match state.base_method_count {
-            index @ ..BASE_METHOD_COUNT => {
-                state.base_method_count += 1;
-                index
-            }
+        let method = match state.call_count {
+            index @ ..BASE_METHOD_COUNT if self.settings.round_count <= BASE_ROUND_COUNT => index,
             _ => self.settings.scores.choose_method(&state.penalties, random),
         };
+        state.call_count += 1;
         state.penalties[method] = MAX_PENALTY.min(REPETITION_PENALTY * state.penalties[method]);
         drop(state);
         let (started_at, size_factor) = (Instant::now(), self.settings.size_factor);
@@ -140,7 +140,7 @@ impl RegionLoop {
     pub fn new(region: Region, settings: RoundSettings) -> Self {
         let state = Mutex::new(StepState {
             solution: Some(StepSolution::from_region(&region)),
-            base_method_count: 0,
+            call_count: 0,
             penalties: [1.0; METHOD_COUNT],
             cuts: Vec::new(),
             duration: Duration::ZERO,
@@ -233,7 +233,7 @@ impl RegionLoop {
         let earliest_end = now + (deadline - now) / remaining_step_count as u32;
         let is_method_due = || {
             let (state, now) = (self.separation.state.lock(), Instant::now());
-            state.base_method_count < BASE_METHOD_COUNT
+            state.call_count < BASE_METHOD_COUNT
                 || now < deadline
                     && (now < earliest_end
                         || state.duration < lp_duration.mul_f64(SEPARATION_FACTOR))
