@@ -25,7 +25,7 @@ impl Schedule {
 
 /// While the relaxation has the best bound, it claims the share that it has earned, within these limits.
 const LEADING_RELAX_SHARES: (f32, f32) = (0.25, 0.7);
-/// The first processes with this many threads run the leading dives, which regions do not displace.
+/// Regions do not displace the dives on this many threads, unless the cluster has few others.
 const DIVING_THREAD_COUNT: usize = 40;
 
 /// What the policy has decided for the whole cluster.
@@ -78,9 +78,15 @@ impl ClusterShares {
             let ratio = cluster_count / thread_count;
             shares[Relax].reserved = (ratio * bound_share.max(self.relax_claim)).min(1.0);
             shares[Relax].weight *= ratio;
-        } else if self.is_relaxation_leading && assignment.first_thread_index >= DIVING_THREAD_COUNT
-        {
-            shares[Separate].reserved = (1.0 - self.heuristic_share).max(bound_share);
+        } else if self.is_relaxation_leading {
+            // The first processes run the leading dives.
+            let is_diving = assignment.first_thread_index < DIVING_THREAD_COUNT;
+            let has_others = assignment.cluster_thread_count >= 2 * DIVING_THREAD_COUNT;
+            shares[Separate].reserved = match self.schedule {
+                _ if !is_diving => (1.0 - self.heuristic_share).max(bound_share),
+                Schedule::Good if !has_others => bound_share,
+                _ => 0.0,
+            };
         }
         shares
     }

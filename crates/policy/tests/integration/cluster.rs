@@ -147,6 +147,15 @@ fn regions_get_most_of_a_large_cluster_at_once_but_leave_the_leading_dives() {
 }
 
 #[test]
+fn regions_get_threads_of_a_small_cluster_despite_all_claims() {
+    let mut cluster = Cluster::new(4, 8);
+    cluster.run_steps(5.0);
+    cluster.processes.iter_mut().for_each(|process| process.demands[Separate] = 6);
+    cluster.run_steps(0.1);
+    assert!(cluster.processes[1..].iter().all(|process| process.count_threads(Separate) >= 2));
+}
+
+#[test]
 fn endless_tasks_share_fewer_threads_than_there_are_claims() {
     for thread_count in [1, 2, 4] {
         let mut cluster = Cluster::new(1, thread_count);
