@@ -149,7 +149,7 @@ impl Separator<'_> {
         status
     }
 
-    fn choose_cuts(
+    pub(crate) fn choose_cuts(
         &mut self,
         simplex: &mut Simplex,
         kinds: CutKinds,

@@ -45,7 +45,7 @@ pub use duals::{DualSolution, compute_duals, fix_integer_columns};
 pub use pool::{PoolConfig, SearchEvent, StartOutcome};
 pub use prepare::{PrepareOptions, Prepared, prepare, prepare_with_blocks};
 pub use search_pool::SearchPool;
-pub use settings::Settings;
+pub use settings::{NodeCuts, Settings};
 use shunter_propagate as domain;
 pub use solve::{SolveOptions, SolveResult, SolveStatus, solve};
 pub use sub_mip::presolve_proof;

@@ -63,6 +63,8 @@ pub(crate) struct Relaxation {
     pub domain: Domain,
     pub proofs: Option<Box<ProofPool>>,
     pub has_continuous_column: bool,
+    /// Whether `lp` has cuts that hold only in the current subtree.
+    pub has_local_cuts: bool,
     /// See [`Self::raise_accuracy`].
     is_accurate: bool,
     solve_count: u64,
@@ -91,6 +93,7 @@ impl Relaxation {
             accounted_approximation_cycles: lp.get_approximation_cycles(),
             lp,
             has_continuous_column: problem.is_integer.contains(&false),
+            has_local_cuts: false,
             is_accurate: false,
             solve_count: 0,
             extra_work: 0.0,

@@ -2,6 +2,17 @@
 
 use crate::Witness;
 
+/// Whether the nodes of the general engine change the cuts of their LP.
+#[derive(Clone, Copy, Debug, PartialEq, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeCuts {
+    Never,
+    /// While a node costs several times as much as a change of its rows.
+    WhereExpensive,
+    /// For tests on small models, where it costs far more than it gains (`journal/node-cuts.md`).
+    Always,
+}
+
 /// None of these changes an answer, only the time that it takes.
 #[derive(Clone, Debug, PartialEq, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -32,6 +43,7 @@ pub struct Settings {
     pub uses_restarts: bool,
     /// A subtree gets its own presolve and cuts after this multiple of their cost was spent in it.
     pub local_root_work_factor: Option<f64>,
+    pub node_cuts: NodeCuts,
     /// Whether the general engine selects sums of columns to branch on.
     pub branches_on_sums: bool,
     /// Whether passes under an artificial cutoff raise the bound of a full frontier.
@@ -88,6 +100,7 @@ impl Default for Settings {
             uses_special_engines: true,
             uses_restarts: true,
             local_root_work_factor: Some(6.0),
+            node_cuts: NodeCuts::WhereExpensive,
             branches_on_sums: true,
             uses_passes: true,
             uses_dual_proofs: true,
@@ -113,6 +126,7 @@ impl Settings {
     pub(crate) fn restrict_to_sub_mip(self) -> Self {
         Self {
             deep_plunge_share: 1.0,
+            node_cuts: NodeCuts::Never,
             branches_on_sums: false,
             uses_conflict_search: false,
             uses_auxiliary_searches: false,

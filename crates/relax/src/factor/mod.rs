@@ -176,6 +176,11 @@ impl BasisSolver {
         }
     }
 
+    /// Starts from the densities that `other` has observed on a similar matrix.
+    pub fn inherit_densities(&mut self, other: &Self) {
+        (self.row_density, self.column_density) = (other.row_density, other.column_density);
+    }
+
     pub fn get_row_density(&self) -> f64 {
         self.row_density
     }

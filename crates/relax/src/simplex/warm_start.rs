@@ -148,6 +148,7 @@ impl Simplex {
             (self.iteration_count, self.iteration_count);
         (new.objective, new.random_state) = (self.objective, self.random_state);
         (new.race, new.approximation_cycles) = (self.race, self.approximation_cycles);
+        new.solver.inherit_densities(&self.solver);
         new.sifting.basic_column_count = self.sifting.basic_column_count;
         new
     }
@@ -175,7 +176,8 @@ impl Simplex {
         }
     }
 
-    fn replace_rows(&mut self, is_removed: &[bool], added_rows: &[(f64, f64, SparseVector)]) {
+    /// Removes the rows with `is_removed[row]`, and appends `added_rows` with basic logicals.
+    pub fn replace_rows(&mut self, is_removed: &[bool], added_rows: &[(f64, f64, SparseVector)]) {
         let (old, column_count) = (&self.scaled.problem, self.column_count());
         let kept_rows = (0..old.row_count()).filter(|&row| !is_removed[row]);
         let rows =
@@ -208,16 +210,25 @@ impl Simplex {
 /// Returns the columns of `problem` with `rows`.
 fn build_problem<'a>(
     problem: &Problem,
-    rows: impl Iterator<Item = (f64, f64, SparseVector<'a>)>,
+    rows: impl Iterator<Item = (f64, f64, SparseVector<'a>)> + Clone,
 ) -> Problem {
     let (mut row_lower, mut row_upper) = (Vec::new(), Vec::new());
-    let (mut starts, mut indices, mut values) = (vec![0], Vec::new(), Vec::new());
+    let entry_count = rows.clone().map(|(_, _, entries)| entries.len()).sum();
+    let (mut indices, mut values) =
+        (Vec::with_capacity(entry_count), Vec::with_capacity(entry_count));
+    let (mut starts, mut is_sorted) = (vec![0], true);
     for (lower, upper, entries) in rows {
         row_lower.push(lower);
         row_upper.push(upper);
-        for (column, value) in entries.iter().filter(|&(_, value)| value != 0.0) {
-            indices.push(column as u32);
-            values.push(value);
+        is_sorted &= entries.indices.is_sorted();
+        if entries.values.contains(&0.0) {
+            for (column, value) in entries.iter().filter(|&(_, value)| value != 0.0) {
+                indices.push(column as u32);
+                values.push(value);
+            }
+        } else {
+            indices.extend_from_slice(entries.indices);
+            values.extend_from_slice(entries.values);
         }
         starts.push(u32::try_from(indices.len()).expect("nonzero count exceeds u32"));
     }
@@ -225,7 +236,7 @@ fn build_problem<'a>(
         SparseMatrix { starts: starts.into(), indices: indices.into(), values: values.into() };
     let columns = unsorted.transpose(problem.column_count());
     Problem {
-        rows: columns.transpose(row_lower.len()),
+        rows: if is_sorted { unsorted } else { columns.transpose(row_lower.len()) },
         columns,
         row_lower: row_lower.into(),
         row_upper: row_upper.into(),

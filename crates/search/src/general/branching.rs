@@ -24,6 +24,11 @@ use crate::{
 const LOOKAHEAD: usize = 6;
 /// In lockstep, the lookahead grows with the mean iteration count of a node.
 const LOCKSTEP_LOOKAHEAD_PER_ITERATION: f64 = 0.17;
+const MAX_LOCKSTEP_LOOKAHEAD: f64 = 12.0;
+/// Where probes cover less than half of a child's iterations, a top node solves the children of this many
+/// of the best candidates. That chooses better than probing more candidates.
+const FINALIST_COUNT: usize = 3;
+const MAX_FINALIST_ITERATION_COUNT: f64 = 600.0;
 /// The strong branching iterations that each node iteration earns.
 const STRONG_ITERATION_RATIO: f64 = 0.5;
 /// The strong branching iterations that a pool may spend in advance.
@@ -75,6 +80,8 @@ pub(super) struct Brancher {
     is_top_node: bool,
     strong_iteration_credit: f64,
     mean_node_iteration_count: f64,
+    /// The weight of the next node in that mean. The first nodes of a thread have more.
+    mean_weight: f64,
     /// The candidates for strong branching, by descending score.
     ranking: Vec<(f64, Fractional)>,
     /// `None` if the processor cannot probe in lockstep.
@@ -91,6 +98,7 @@ impl Brancher {
             tie_break_seed: context.random.random::<u64>() | 1,
             strong_iteration_credit: credit / (shared.thread_count as f64).sqrt(),
             mean_node_iteration_count: 25.0,
+            mean_weight: 0.5,
             ranking: Vec::new(),
             weights: ScoreWeights::default(),
             is_top_node: false,
@@ -102,7 +110,8 @@ impl Brancher {
         self.add_top_credit(TOP_ITERATION_RATIO * iteration_count as f64);
         self.strong_iteration_credit += STRONG_ITERATION_RATIO * (iteration_count + 2) as f64;
         self.mean_node_iteration_count +=
-            MEAN_WEIGHT * (iteration_count as f64 - self.mean_node_iteration_count);
+            self.mean_weight * (iteration_count as f64 - self.mean_node_iteration_count);
+        self.mean_weight = MEAN_WEIGHT.max(self.mean_weight / (1.0 + self.mean_weight));
     }
 
     /// Chooses among `fractionals`. `state` is the node's LP state, which is restored afterwards.
@@ -184,14 +193,23 @@ impl Brancher {
         if !self.ranking.is_empty() {
             self.ranking.sort_unstable_by(|first, second| second.0.total_cmp(&first.0));
             let work = relaxation.get_work();
-            let is_tightened = self.branch_strongly(
-                relaxation,
-                state,
-                uses_lockstep,
-                &mut best,
-                activity,
-                context,
-            );
+            let mut plan = self.plan_probes(uses_lockstep);
+            let mut is_tightened =
+                self.branch_strongly(relaxation, state, plan, &mut best, activity, context);
+            if (self.is_top_node || has_helpers)
+                && matches!(is_tightened, Ok(false))
+                && self.ranking.len() > 1
+                && self.mean_node_iteration_count > 2.0 * plan.iteration_limit as f64
+            {
+                let iteration_limit =
+                    (2.0 * self.mean_node_iteration_count).min(MAX_FINALIST_ITERATION_COUNT) as u64;
+                let lookahead = FINALIST_COUNT + self.shared.signals.idle_count.load(Relaxed);
+                plan = ProbePlan { uses_lockstep: false, iteration_limit, lookahead };
+                self.ranking.truncate(lookahead);
+                best.score = f64::NEG_INFINITY;
+                is_tightened =
+                    self.branch_strongly(relaxation, state, plan, &mut best, activity, context);
+            }
             let iteration_count =
                 (relaxation.get_work() - work) / relaxation.get_iteration_work() + 2.0;
             if self.is_top_node {
@@ -212,7 +230,7 @@ impl Brancher {
 
     /// Counts the saved pivots toward the mean, which measures how hard a node is.
     fn adopt_warm_start(&mut self, start: WarmStart) -> Arc<State> {
-        self.mean_node_iteration_count += MEAN_WEIGHT * start.iteration_count as f64;
+        self.mean_node_iteration_count += self.mean_weight * start.iteration_count as f64;
         start.state
     }
 
@@ -243,25 +261,26 @@ impl Brancher {
         RACING_FACTORS[self.shared.signals.racing_variant.load(Relaxed) % RACING_FACTORS.len()]
     }
 
-    /// Returns the iteration limit of a child, and the lookahead.
-    fn get_probe_limits(&self, uses_lockstep: bool) -> (u64, usize) {
+    fn plan_probes(&self, uses_lockstep: bool) -> ProbePlan {
         let mean = self.mean_node_iteration_count;
         let (max_iteration_count, lookahead) = if uses_lockstep {
-            let lookahead = (mean * LOCKSTEP_LOOKAHEAD_PER_ITERATION).clamp(1.0, 32.0);
+            let lookahead =
+                (mean * LOCKSTEP_LOOKAHEAD_PER_ITERATION).clamp(1.0, MAX_LOCKSTEP_LOOKAHEAD);
             (MAX_LOCKSTEP_ITERATION_COUNT, lookahead as usize)
         } else {
             (MAX_PROBE_ITERATION_COUNT, LOOKAHEAD)
         };
         let lookahead = if self.is_top_node { TOP_LOOKAHEAD } else { lookahead };
-        (
-            (2.0 * mean).clamp(10.0, max_iteration_count) as u64,
-            self.get_racing_factors().1 * lookahead,
-        )
+        ProbePlan {
+            uses_lockstep,
+            iteration_limit: (2.0 * mean).clamp(10.0, max_iteration_count) as u64,
+            lookahead: self.get_racing_factors().1 * lookahead,
+        }
     }
 
-    /// Returns whether the probed `fractional` replaced `best`.
+    /// Returns whether the probed `fractional` replaced `best`, and appends it to `ranking`.
     fn update_best(
-        &self,
+        &mut self,
         best: &mut Best,
         fractional: Fractional,
         children: [Child; 2],
@@ -271,6 +290,7 @@ impl Brancher {
             self.history.get_forecast(fractional, self.history.get_overall_estimate());
         forecast.gains = children.each_ref().map(|child| child.gain);
         let score = self.compute_score(fractional, &forecast, activity);
+        self.ranking.push((score, fractional));
         let is_better = score > best.score;
         if is_better {
             let child_bounds = children.each_ref().map(|child| child.bound);
@@ -284,21 +304,21 @@ impl Brancher {
         is_better
     }
 
-    /// Probes `ranking` and updates `best`. Returns whether it tightened the domain.
+    /// Probes `ranking`, replaces it with the probed candidates and their new scores, and updates `best`.
+    /// Returns whether it tightened the domain.
     fn branch_strongly(
         &mut self,
         relaxation: &mut Relaxation,
         state: &State,
-        uses_lockstep: bool,
+        ProbePlan { uses_lockstep, iteration_limit, lookahead }: ProbePlan,
         best: &mut Best,
         activity: &ConflictActivity,
         context: &mut dyn SearchContext,
     ) -> Result<bool, Infeasible> {
-        let (iteration_limit, lookahead) = self.get_probe_limits(uses_lockstep);
         let (history, objective) = (self.history.clone(), relaxation.lp.get_objective_value());
         let prober = Prober { history, objective, iteration_limit, uses_lockstep };
         let candidates: Vec<Fractional> =
-            self.ranking.iter().map(|&(_, fractional)| fractional).collect();
+            self.ranking.drain(..).map(|(_, fractional)| fractional).collect();
         let mut groups = candidates.chunks(prober.get_group_size());
         let work = (candidates.len().min(LOOKAHEAD) as u64 * prober.iteration_limit) as f64
             * relaxation.get_iteration_work();
@@ -339,6 +359,7 @@ impl Brancher {
                 break;
             }
         }
+        self.ranking.sort_unstable_by(|first, second| second.0.total_cmp(&first.0));
         best.child_bounds = best.child_bounds.map(|bound| bound.max(node_bound));
         changes.iter().try_for_each(|&change| relaxation.domain.apply_change(change))?;
         if let Some(state) = restart.map(|start| self.adopt_warm_start(start)) {
@@ -346,6 +367,15 @@ impl Brancher {
         }
         Ok(!changes.is_empty())
     }
+}
+
+#[derive(Clone, Copy)]
+struct ProbePlan {
+    uses_lockstep: bool,
+    /// For each child.
+    iteration_limit: u64,
+    /// The probes end after this many candidates without a better one.
+    lookahead: usize,
 }
 
 /// The candidate with the highest score so far.

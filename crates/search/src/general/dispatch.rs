@@ -7,12 +7,12 @@ use shunter_relax::CertifiedBound;
 use shunter_tree::{Branch, Decision, Exploration, Hint, Statistics, Subtree};
 
 use super::{
-    GeneralEngine,
+    CutList, GeneralEngine,
     regions::{Region, RegionTable},
     sums::{SumLayout, SumSet},
 };
 use crate::{
-    Witness,
+    NodeCuts, Witness,
     domain::Infeasible,
     formulation::TaskEngine,
     learning::{ConflictLimits, Learner},
@@ -27,6 +27,7 @@ pub(super) struct Workspace {
     pub root: Arc<LocalRoot>,
     pub relaxation: Relaxation,
     pub sums: SumSet,
+    pub cuts: Option<Arc<CutList>>,
     pub learner: Learner,
     pub witness: Option<Witness>,
 }
@@ -40,7 +41,14 @@ impl Workspace {
             .get_witness()
             .filter(|witness| witness.has_fixed_values(&root.model.columns))
             .map(|witness| witness.restrict_columns(&root.model.columns));
-        Self { root: root.clone(), relaxation, sums: SumSet::empty(&root.model), learner, witness }
+        Self {
+            root: root.clone(),
+            relaxation,
+            sums: SumSet::empty(&root.model),
+            cuts: None,
+            learner,
+            witness,
+        }
     }
 
     fn swap_with_engine(&mut self, engine: &mut GeneralEngine) {
@@ -49,6 +57,7 @@ impl Workspace {
         std::mem::swap(&mut self.learner, &mut engine.learner);
         std::mem::swap(&mut self.witness, &mut engine.witness);
         std::mem::swap(&mut self.sums, &mut engine.sums);
+        std::mem::swap(&mut self.cuts, &mut engine.cuts);
         engine.brancher.history.sums = engine.sums.layout.clone();
         engine.brancher.history.columns = engine.root.model.columns.clone();
     }
@@ -68,14 +77,14 @@ impl Dispatcher {
     /// Creates the engine of one thread, for the nodes that another engine cannot solve.
     pub fn without_restarts(root: Arc<RootModel>, context: &mut ThreadContext) -> Self {
         let mut dispatcher = Self::new(Arc::new(RegionTable::new(LocalRoot::new(root))), context);
-        (dispatcher.engine.may_restart, dispatcher.engine.may_select_sums) = (false, false);
+        (dispatcher.engine.may_restart, dispatcher.engine.may_change_relaxation) = (false, false);
         dispatcher
     }
 
     pub(super) fn new(regions: Arc<RegionTable>, context: &mut ThreadContext) -> Self {
         let engine = GeneralEngine::new(
             Workspace::new(context.shared, &regions.top, true),
-            regions.sum_schedule.clone(),
+            regions.schedules.clone(),
             context,
         );
         Self { engine, regions, local: None, due_path: None }
@@ -118,7 +127,7 @@ impl Dispatcher {
         let region = self.regions.find_region(path);
         let derivation =
             self.run_in_region(context, region.as_ref(), path, |engine, context, path| {
-                let Ok(path) = engine.prepare_sums(context, (path, None), false) else {
+                let Ok(path) = engine.prepare_task(context, (path, None), false) else {
                     return Derivation::Closed;
                 };
                 engine.relaxation.domain.backtrack_to_global_bounds();
@@ -157,8 +166,10 @@ impl TaskEngine for Dispatcher {
             self.run_in_region(context, region.as_ref(), path, |engine, context, path| {
                 engine.explore_in_root(context, path, hint)
             });
-        if let Some(factor) =
-            context.shared.settings.local_root_work_factor.filter(|_| !context.is_in_pass())
+        // The open nodes would lose their own cuts to a local root.
+        if let Some(factor) = context.shared.settings.local_root_work_factor
+            && !context.is_in_pass()
+            && !self.regions.schedules.cuts.has_own_cuts()
         {
             let depth = self.regions.record_work(
                 region.as_deref(),
@@ -180,16 +191,21 @@ impl GeneralEngine {
         path: &[Decision],
         hint: Option<&Hint>,
     ) -> Exploration {
-        let Ok(path) = self.prepare_sums(context, (path, hint), self.may_select_sums) else {
+        let Ok(path) = self.prepare_task(context, (path, hint), self.may_change_relaxation) else {
             return Subtree::closed(0).into();
         };
         let (root, sums) = (self.root.clone(), self.sums.layout.clone());
         let mut root_context = RootContext { context, columns: &root.columns, sums: &sums };
         let mut exploration = explore_task(self, &mut root_context, &path, hint);
         root_context.export_branches(&mut exploration);
-        self.sum_schedule.record_task(self.relaxation.get_work(), &exploration, &self.sums);
+        self.schedules.sums.record_task(self.relaxation.get_work(), &exploration, &self.sums);
         if std::mem::take(&mut self.has_ended_plunge) {
             context.retract_node();
+        }
+        if !context.is_in_pass() && self.shared.settings.node_cuts != NodeCuts::Never {
+            let work = self.relaxation.get_work() - self.cut_work;
+            let node_count = context.get_node_count();
+            self.schedules.cuts.record_nodes(node_count, work, self.estimate_row_change_work());
         }
         self.learner.publish_conflicts(context);
         context.shared.kernels.record_search_work(self.relaxation.get_work());

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use shunter_relax::Basis;
 use shunter_tree::Branch;
 
-use super::sums::SumLayout;
+use super::{CutList, sums::SumLayout};
 use crate::{
     domain::BoundChange, relaxation::Fractional, restriction::Restriction, root::LocalRoot,
 };
@@ -48,6 +48,8 @@ pub(crate) struct NodeHint {
     pub(super) columns: Arc<Restriction>,
     /// The sum columns of `basis`.
     pub(super) sums: Arc<SumLayout>,
+    /// The last rows of `basis`. `None` stands for the cuts of `root`.
+    pub(super) cuts: Option<Arc<CutList>>,
     pub(super) basis: Basis,
     /// They name a sum by its id.
     pub(super) changes: Arc<ChangeChain>,
@@ -55,8 +57,11 @@ pub(crate) struct NodeHint {
 }
 
 impl NodeHint {
-    pub(super) fn belongs_to(&self, root: &Arc<LocalRoot>) -> bool {
+    /// Returns whether the basis and the cuts apply. With its own cuts, a node also fits the later
+    /// generations of its root.
+    pub(super) fn fits_root(&self, root: &Arc<LocalRoot>) -> bool {
         self.root.as_ptr() == Arc::as_ptr(root)
+            || (self.cuts.is_some() && Arc::ptr_eq(&self.columns, &root.model.columns))
     }
 
     /// Returns the changes in `columns`, those of another root.

@@ -20,6 +20,9 @@ const MAX_FALLBACK_RATE: f64 = 0.3;
 /// A warm start needs a factorization, so it has to save at least this many pivots.
 const MIN_WARM_START_ITERATION_COUNT: u64 = 8;
 
+/// A lane that fails after this many pivots still ranks its candidate.
+const MIN_ESTIMATE_ITERATION_COUNT: u64 = 10;
+
 const CYCLES_PER_MICROSECOND: f64 = 3000.0;
 
 /// What one lane established about its child.
@@ -136,6 +139,13 @@ impl GroupProber {
         estimate: shunter_relax::ProbeResult,
         threshold: f64,
     ) -> Verdict {
+        // Such a lane has an estimate, but no basis that is worth a start.
+        if estimate.status == LpStatus::NumericalFailure
+            && estimate.iteration_count >= MIN_ESTIMATE_ITERATION_COUNT
+        {
+            let gain = (estimate.objective - prober.objective).max(0.0);
+            return Verdict::Open(Child { gain, bound: CertifiedBound::TRIVIAL, start: None });
+        }
         if !matches!(estimate.status, LpStatus::Optimal | LpStatus::IterationLimit) {
             let is_pruned = self.certify_child(relaxation, child).get_value() > threshold;
             return if is_pruned { Verdict::Pruned } else { Verdict::Unresolved };

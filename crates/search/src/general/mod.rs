@@ -10,7 +10,9 @@ mod kernel;
 mod lockstep;
 mod mobility;
 mod node;
+mod node_cuts;
 mod plunge;
+mod preparation;
 mod probing;
 mod regions;
 mod root_probing;
@@ -20,7 +22,7 @@ mod sums;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use shunter_engine::{NodeEngine, NodeResult, SearchContext};
-use shunter_relax::{Basis, CertifiedBound};
+use shunter_relax::CertifiedBound;
 use shunter_tree::{Decision, Hint, Side};
 
 pub(crate) use self::{
@@ -28,6 +30,7 @@ pub(crate) use self::{
     dispatch::Dispatcher,
     hint::NodeHint,
     kernel::KernelSchedule,
+    node_cuts::RootCuts,
     root_probing::{Shard, probe_root},
     sums::{SumLayout, SumTable},
 };
@@ -37,10 +40,12 @@ use self::{
     dispatch::Workspace,
     hint::BranchingPoint,
     history::History,
+    node_cuts::CutList,
     plunge::PlungeLimit,
+    preparation::{Advance, Schedules},
     regions::RegionTable,
     stack::NodeStack,
-    sums::{SumSchedule, SumSet},
+    sums::SumSet,
 };
 use crate::{
     Witness,
@@ -85,10 +90,12 @@ struct GeneralEngine {
     relaxation: Relaxation,
     /// The columns that `relaxation` adds to `root`.
     sums: SumSet,
-    sum_schedule: Arc<SumSchedule>,
-    /// The basis of the next task and its pivots, if a selection of sums has solved its first node.
-    solved_basis: Option<Basis>,
-    advance_iteration_count: u64,
+    /// The last rows of its LP. `None` stands for the cuts of `root`.
+    cuts: Option<Arc<CutList>>,
+    /// What the rounds of cuts of the current task have cost.
+    cut_work: f64,
+    schedules: Arc<Schedules>,
+    advance: Advance,
     brancher: Brancher,
     learner: Learner,
     stack: NodeStack,
@@ -105,15 +112,16 @@ struct GeneralEngine {
     plunge: PlungeLimit,
     has_ended_plunge: bool,
     may_restart: bool,
-    may_select_sums: bool,
+    /// Whether the first node of a task may get new sums and cuts.
+    may_change_relaxation: bool,
     is_restart_due: bool,
     witness: Option<Witness>,
 }
 
 impl GeneralEngine {
     fn new(
-        Workspace { root, relaxation, sums, learner, witness }: Workspace,
-        sum_schedule: Arc<SumSchedule>,
+        Workspace { root, relaxation, sums, cuts, learner, witness }: Workspace,
+        schedules: Arc<Schedules>,
         context: &mut ThreadContext,
     ) -> Self {
         Self {
@@ -123,9 +131,10 @@ impl GeneralEngine {
                 context,
             ),
             sums,
-            sum_schedule,
-            solved_basis: None,
-            advance_iteration_count: 0,
+            cuts,
+            cut_work: 0.0,
+            schedules,
+            advance: Advance::default(),
             learner,
             stack: NodeStack::new(&relaxation),
             entry: NodeEntry::UNKNOWN,
@@ -138,7 +147,7 @@ impl GeneralEngine {
             plunge: PlungeLimit::new(&context.shared.settings),
             has_ended_plunge: false,
             may_restart: context.shared.settings.uses_restarts,
-            may_select_sums: context.shared.settings.branches_on_sums,
+            may_change_relaxation: true,
             is_restart_due: false,
             witness,
             relaxation,
@@ -165,10 +174,12 @@ impl GeneralEngine {
     /// Returns whether a queued node is so much better than the current one that the task ends.
     fn should_end_plunge(&self, threshold: f64) -> bool {
         let queued_bound = self.shared.signals.queued_bound.load();
-        self.stack.get_depth() > 0
-            && threshold < f64::MAX
+        let is_behind = threshold < f64::MAX
             && self.entry.bound.get_value()
-                > self.plunge.compute_bound_limit(queued_bound, threshold)
+                > self.plunge.compute_bound_limit(queued_bound, threshold);
+        // Only the first node of a task gets new cuts.
+        let awaits_cuts = self.cut_work > 0.0 && !self.plunge.is_deep();
+        self.stack.get_depth() > 0 && (is_behind || awaits_cuts)
     }
 
     fn check_witness(&self, result: &NodeResult, threshold: f64) {
@@ -183,6 +194,26 @@ impl GeneralEngine {
         }
     }
 
+    /// Leaves the first node of the task open, with its optimal basis. Without a branching point, the
+    /// hint neither updates a pseudocost again nor postpones the node again.
+    fn postpone_solved_node(&mut self) -> NodeResult {
+        self.has_ended_plunge = true;
+        let hint = self.task_hint.as_ref().and_then(|hint| hint.downcast_ref::<NodeHint>());
+        let hint = hint.map(|hint| NodeHint {
+            root: Arc::downgrade(&self.root),
+            columns: self.root.model.columns.clone(),
+            sums: self.sums.layout.clone(),
+            cuts: self.cuts.clone(),
+            basis: self.relaxation.lp.get_basis(),
+            changes: match hint.fits_root(&self.root) {
+                true => hint.changes.clone(),
+                false => hint.convert_changes(&self.root.model.columns),
+            },
+            point: None,
+        });
+        NodeResult::postpone_node(self.entry.bound, hint.map(|hint| Arc::new(hint) as Hint))
+    }
+
     /// Leaves the current node open, with the hint of its parent.
     fn postpone_node(&mut self) -> NodeResult {
         let hint = match self.stack.get_depth().checked_sub(1) {
@@ -190,7 +221,7 @@ impl GeneralEngine {
                 depth,
                 self.entry.origin.map(|(_, side)| side),
                 &self.relaxation,
-                (&self.root, &self.sums.layout),
+                (&self.root, &self.sums.layout, &self.cuts),
             ) as Hint),
             None => self.task_hint.clone(),
         };
@@ -203,7 +234,7 @@ impl NodeEngine for GeneralEngine {
         (self.task_hint, self.task_depth) = (hint.cloned(), path.len());
         self.plunge.start_plunge();
         let hint = hint.and_then(|hint| hint.downcast_ref::<NodeHint>());
-        let own_hint = hint.filter(|hint| hint.belongs_to(&self.root));
+        let own_hint = hint.filter(|hint| hint.fits_root(&self.root));
         let changes = (own_hint.map(|hint| hint.changes.clone()))
             .or_else(|| Some(hint?.convert_changes(&self.root.model.columns)));
         let Relaxation { domain, lp, .. } = &mut self.relaxation;
@@ -229,7 +260,7 @@ impl NodeEngine for GeneralEngine {
         let start = (own_hint.map(|hint| (&hint.sums, &hint.basis)))
             .or(cached.as_ref().map(|(sums, basis)| (sums, basis)));
         let model = &self.root.model;
-        match (self.solved_basis.take(), start) {
+        match (self.advance.basis.take(), start) {
             (Some(basis), _) => lp.set_basis(&basis),
             (None, Some((sums, basis))) => lp.set_basis(&sums.convert_basis(basis, &layout.ids)),
             (None, None) if layout.ids.is_empty() => lp.restore_state(&model.lp_state),
@@ -288,7 +319,7 @@ impl NodeEngine for GeneralEngine {
             parent_depth,
             Some(decision.side),
             &self.relaxation,
-            (&self.root, &self.sums.layout),
+            (&self.root, &self.sums.layout, &self.cuts),
         ))
     }
 }

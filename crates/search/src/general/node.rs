@@ -51,6 +51,9 @@ impl GeneralEngine {
             if self.fractionals.is_empty() {
                 return self.process_integral_solution(context);
             }
+            if std::mem::take(&mut self.advance.is_postponed) {
+                return Ok(self.postpone_solved_node());
+            }
             if let Some(result) = self.branch_on_fractional(context)? {
                 return Ok(result);
             }
@@ -79,23 +82,20 @@ impl GeneralEngine {
         let iteration_count = self.relaxation.lp.get_iteration_count();
         let status = self.relaxation.solve_lp(context);
         let iteration_count = self.relaxation.lp.get_iteration_count() - iteration_count
-            + std::mem::take(&mut self.advance_iteration_count);
+            + std::mem::take(&mut self.advance.iteration_count);
         self.brancher.record_node_lp(iteration_count);
         self.plunge.record_iterations(iteration_count);
+        let objective =
+            self.advance.objective.take().unwrap_or(self.relaxation.lp.get_objective_value());
         if let Some((point, side)) = origin
             && matches!(status, LpStatus::Optimal | LpStatus::ObjectiveLimit)
         {
-            let gain = self.relaxation.lp.get_objective_value() - point.objective;
-            self.brancher.history.record_gain(point.fractional, side, gain);
+            self.brancher.history.record_gain(point.fractional, side, objective - point.objective);
         }
         if status == LpStatus::Interrupted {
             return Ok(status);
         }
-        if let Some(key) = self.uncached_key.take() {
-            self.root
-                .bases
-                .insert_basis(key, (self.sums.layout.clone(), self.relaxation.lp.get_basis()));
-        }
+        self.cache_basis();
         self.certify_node(context).inspect_err(|_| {
             self.relaxation.learn_from_pruned_node(status, context.get_threshold());
         })?;
@@ -127,7 +127,11 @@ impl GeneralEngine {
         context: &mut dyn SearchContext,
     ) -> Result<Option<NodeResult>, Infeasible> {
         if self.stack.get_depth() == 0 {
-            self.root.model.publish_node_sample(&self.relaxation, &self.sums.layout);
+            self.root.model.publish_node_sample(
+                &self.relaxation,
+                &self.sums.layout,
+                self.cuts.is_none(),
+            );
             schedule_kernel(&self.shared, &self.relaxation, &self.root.model.columns);
             if self.relaxation.get_iteration_work() > SLOW_ITERATION_WORK {
                 context.raise_task_bound(self.entry.bound.get_value());

@@ -48,7 +48,7 @@ impl PlungeLimit {
         queued_bound + fraction * (threshold - queued_bound)
     }
 
-    fn is_deep(&self) -> bool {
+    pub fn is_deep(&self) -> bool {
         self.deep_credit >= 0.0
     }
 }

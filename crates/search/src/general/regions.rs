@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHasher};
 use shunter_tree::Decision;
 
-use super::{dispatch::Workspace, sums::SumSchedule};
+use super::{dispatch::Workspace, preparation::Schedules};
 use crate::{pool::Shared, root::LocalRoot};
 
 /// Only nodes at a multiple of this depth are candidates.
@@ -61,8 +61,15 @@ struct Table {
 
 pub(super) struct RegionTable {
     pub top: Arc<LocalRoot>,
-    pub sum_schedule: Arc<SumSchedule>,
+    pub schedules: Arc<Schedules>,
     table: Mutex<Table>,
+}
+
+/// Returns the bytes that the local roots of a pool may take, and also its local cuts.
+pub(super) fn get_memory_budget(shared: &Shared) -> usize {
+    let is_memory_low = shared.lock_state().memory.get_max_open_node_count() < usize::MAX;
+    shared.thread_count
+        * if is_memory_low { LOW_MEMORY_BYTES_PER_THREAD } else { MEMORY_BYTES_PER_THREAD }
 }
 
 /// Returns `(depth, hash)` of each candidate node on `path`.
@@ -84,7 +91,7 @@ impl RegionTable {
         let mean_build_work = 10_000.0 + 500.0 * relaxation.get_iteration_work();
         Self {
             top: Arc::new(top),
-            sum_schedule: Arc::default(),
+            schedules: Arc::default(),
             table: Mutex::new(Table { mean_build_work, ..Table::default() }),
         }
     }
@@ -141,9 +148,7 @@ impl RegionTable {
 
     /// Adds a region, and evicts the least recently used ones beyond the memory budget of `shared`.
     pub fn insert_region(&self, path: &[Decision], root: Option<LocalRoot>, shared: &Shared) {
-        let is_memory_low = shared.lock_state().memory.get_max_open_node_count() < usize::MAX;
-        let budget_bytes = shared.thread_count
-            * if is_memory_low { LOW_MEMORY_BYTES_PER_THREAD } else { MEMORY_BYTES_PER_THREAD };
+        let budget_bytes = get_memory_budget(shared);
         let Some((_, hash)) = hash_prefixes(path).pop() else { return };
         let region = Region {
             path: path.to_vec(),

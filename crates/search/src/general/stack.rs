@@ -6,7 +6,7 @@ use shunter_relax::{Basis, CertifiedBound, State};
 use shunter_tree::Side;
 
 use super::hint::{BranchingPoint, ChangeChain, NodeHint};
-use super::sums::SumLayout;
+use super::{CutList, sums::SumLayout};
 use crate::{domain::BoundChange, relaxation::Relaxation, root::LocalRoot};
 
 /// The memory for saved factorizations. Shallower frames fall back on their basis.
@@ -109,7 +109,7 @@ impl NodeStack {
         depth: usize,
         side: Option<Side>,
         relaxation: &Relaxation,
-        (root, sums): (&Arc<LocalRoot>, &Arc<SumLayout>),
+        (root, sums, cuts): (&Arc<LocalRoot>, &Arc<SumLayout>, &Option<Arc<CutList>>),
     ) -> Arc<NodeHint> {
         let linked_count = self.frames[..=depth].partition_point(|frame| frame.changes.is_some());
         for index in linked_count..=depth {
@@ -132,6 +132,7 @@ impl NodeStack {
             root: Arc::downgrade(root),
             columns: root.model.columns.clone(),
             sums: sums.clone(),
+            cuts: cuts.clone(),
             basis,
             changes,
             point: *point,

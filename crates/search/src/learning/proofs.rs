@@ -88,6 +88,9 @@ impl ProofPool {
         status: LpStatus,
         threshold: f64,
     ) -> Option<Proof> {
+        if relaxation.has_local_cuts {
+            return None;
+        }
         let uses_threshold = status != LpStatus::Infeasible;
         let multipliers = match uses_threshold {
             true => relaxation.lp.get_row_duals().to_vec(),

@@ -1,6 +1,6 @@
 //! The root of a subtree: the problem presolved within one node, with cuts that hold only there.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use shunter_engine::SearchContext;
 use shunter_model::SparseVector;
@@ -10,7 +10,7 @@ use shunter_tree::Decision;
 use super::{RootEnd, RootInput, RootModel, cuts, race::LOG_TREE_SIZE};
 use crate::{
     domain::Infeasible,
-    general::{BasisCache, SumTable},
+    general::{BasisCache, RootCuts, SumTable},
     pool::ThreadContext,
     relaxation::Relaxation,
     restriction::Restriction,
@@ -32,6 +32,8 @@ pub(crate) struct LocalRoot {
     pub columns: Arc<Restriction>,
     pub bases: BasisCache,
     pub sums: SumTable,
+    /// Built when the first node changes its cuts.
+    pub cuts: OnceLock<Arc<RootCuts>>,
 }
 
 pub(crate) enum Derivation {
@@ -50,6 +52,7 @@ impl LocalRoot {
             model,
             bases: BasisCache::default(),
             sums: SumTable::default(),
+            cuts: OnceLock::new(),
         }
     }
 
@@ -141,6 +144,7 @@ impl LocalRoot {
             columns,
             bases: BasisCache::default(),
             sums: SumTable::default(),
+            cuts: OnceLock::new(),
         })
     }
 }

@@ -167,11 +167,12 @@ impl RootModel {
         }
     }
 
-    /// Offers the solved node in `relaxation` to the heuristics.
+    /// Offers the solved node in `relaxation` to the heuristics. Its basis is of use only if it `has_root_cuts`.
     pub fn publish_node_sample(
         &self,
         Relaxation { problem, lp, domain, .. }: &Relaxation,
         sums: &SumLayout,
+        has_root_cuts: bool,
     ) {
         if self.is_sample_used.load(Relaxed) && self.is_sample_used.swap(false, Relaxed) {
             let changes = (domain.iter_changes(0..domain.get_trail_length()))
@@ -179,7 +180,10 @@ impl RootModel {
                 .filter(|change| problem.is_integer[change.column as usize])
                 .collect();
             let values = lp.get_column_values()[..sums.root_column_count].to_vec();
-            let basis = sums.convert_basis(&lp.get_basis(), &[]);
+            let basis = match has_root_cuts {
+                true => sums.convert_basis(&lp.get_basis(), &[]),
+                false => self.lp_state.get_basis(),
+            };
             *self.node_sample.lock() = Some(Arc::new(NodeSample { values, changes, basis }));
         }
     }

@@ -2,9 +2,11 @@
 
 use std::sync::{Arc, atomic::AtomicBool, mpsc};
 
+use rand::{Rng, SeedableRng, seq::index::sample};
+use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_first_order::{FirstOrderSolver, RunOptions};
 use shunter_generate::Generator;
-use shunter_model::Problem;
+use shunter_model::{Problem, ProblemBuilder};
 use shunter_task::{Job, RootRelaxation};
 
 use crate::{
@@ -14,6 +16,40 @@ use crate::{
     root::RootModel,
     solve,
 };
+
+const PARTITIONING_ROW_COUNT: usize = 20;
+
+/// Returns a set partitioning model with few distinct costs and continuous slacks, and its optimum.
+pub fn generate_partitioning(seed: u64) -> (Problem, f64) {
+    let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
+    let mut columns =
+        Vec::from_iter((0..PARTITIONING_ROW_COUNT).map(|row| (1_usize << row, 150.0)));
+    for _ in 0..250 {
+        let length = random.random_range(3..7);
+        let rows =
+            sample(random, PARTITIONING_ROW_COUNT, length).into_iter().map(|row| 1 << row).sum();
+        columns
+            .push((rows, f64::from(100 * random.random_range(1..3) + random.random_range(0..4))));
+    }
+    let mut builder = ProblemBuilder::default();
+    for (index, &(_, cost)) in columns.iter().enumerate() {
+        builder.add_column(cost, 0.0, 1.0, index >= PARTITIONING_ROW_COUNT);
+    }
+    for row in 0..PARTITIONING_ROW_COUNT {
+        let members = (0..columns.len()).filter(|&column| columns[column].0 >> row & 1 == 1);
+        builder.add_row(1.0, 1.0, members.map(|column| (column, 1.0)));
+    }
+    let mut costs = vec![f64::INFINITY; 1 << PARTITIONING_ROW_COUNT];
+    costs[0] = 0.0;
+    for covered in 0..costs.len() {
+        for &(rows, cost) in if costs[covered].is_finite() { &columns[..] } else { &[] } {
+            if rows & covered == 0 && rows >> covered.trailing_ones() & 1 == 1 {
+                costs[covered | rows] = costs[covered | rows].min(costs[covered] + cost);
+            }
+        }
+    }
+    (builder.build(), costs[costs.len() - 1])
+}
 
 pub fn generate_rail(seed: u64) -> Problem {
     let generator = Generator::parse_arguments(&format!("rail --variables 1500 --seed {seed}"));

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng, seq::index::sample};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_search::{
-    PrepareOptions, Settings, SolveOptions, SolveStatus, Witness, prepare, solve,
+    NodeCuts, PrepareOptions, Settings, SolveOptions, SolveStatus, Witness, prepare, solve,
 };
 
 const COLUMN_COUNT: usize = 36;
@@ -35,13 +35,14 @@ fn generate_problem(seed: u64) -> Problem {
 }
 
 #[test]
-fn local_roots_and_conflicts_keep_the_optimum() {
+fn local_roots_node_cuts_and_conflicts_keep_the_optimum() {
     let stop = AtomicBool::new(false);
     let mut node_count = 0;
     for seed in 0..std::env::var("SHUNTER_SEED_COUNT").map_or(48, |count| count.parse().unwrap()) {
         let problem = generate_problem(seed);
         let settings = Settings {
             local_root_work_factor: None,
+            node_cuts: NodeCuts::Never,
             uses_conflict_search: false,
             learns_conflicts: false,
             ..Settings::default()
@@ -51,6 +52,7 @@ fn local_roots_and_conflicts_keep_the_optimum() {
         let values = prepared.reduce_solution(&expected.values.expect("the model is feasible"));
         let settings = Settings {
             local_root_work_factor: Some(0.001),
+            node_cuts: if seed / 2 % 2 == 0 { NodeCuts::Always } else { NodeCuts::Never },
             heuristic_share: [0.0, 0.06, 3.0][seed as usize % 3],
             searches_neighbourhoods: false,
             uses_special_engines: false,

@@ -8,8 +8,10 @@ use super::lanes::{LANE_COUNT, Lanes, Selection};
 use crate::simplex::{LpStatus, Simplex};
 
 pub const PRIMAL_TOLERANCE: f32 = 1e-4;
-const DUAL_TOLERANCE: f32 = 1e-8;
+const DUAL_TOLERANCE: f32 = 3e-8;
 const PIVOT_TOLERANCE: f32 = 2e-4;
+/// The rounding error of a rate grows with the norm of the leaving row. This multiple of it is no pivot.
+const RELATIVE_PIVOT_TOLERANCE: f32 = 1e-5;
 
 /// A lane fails when its two computations of a pivot differ by more than this share.
 const PIVOT_ERROR_LIMIT: f32 = 0.03;
@@ -90,6 +92,8 @@ struct Pivots {
     /// Indices of [`Batch::rows`].
     positions: [usize; LANE_COUNT],
     signs: Lanes,
+    /// The smallest usable pivot.
+    tolerances: Lanes,
     candidates: [usize; LANE_COUNT],
     inverse_values: Lanes,
     lengths: Lanes,
@@ -112,7 +116,7 @@ pub fn run_batch(batch: &mut Batch, base: &Base, simplex: &Simplex, iteration_li
         let leaving = (pivots.positions, pivots.signs);
         batch.etas.start_update(leaving, &batch.row_positions, &mut batch.inverse_rows);
         base.solve_rows(&mut batch.inverse_rows);
-        let entering = batch.price_candidates(base);
+        let entering = batch.price_candidates(base, pivots.tolerances);
         batch.take_dual_steps(base, &entering, &mut pivots);
         batch.solve_columns(base, simplex);
         batch.etas.apply(&mut batch.solutions);
@@ -195,6 +199,8 @@ impl Batch {
                 Some(position) => {
                     let row = &self.rows[position];
                     pivots.positions[index] = position;
+                    pivots.tolerances[index] =
+                        PIVOT_TOLERANCE.max(RELATIVE_PIVOT_TOLERANCE * row.weight[index].sqrt());
                     pivots.signs[index] =
                         if row.value[index] > row.upper[index] { 1.0 } else { -1.0 };
                 }
@@ -205,7 +211,7 @@ impl Batch {
 
     /// Applies the last dual step, computes the pivot rows, and finds the smallest relaxed ratios.
     #[inline(always)]
-    fn price_candidates(&mut self, base: &Base) -> Selection {
+    fn price_candidates(&mut self, base: &Base, tolerances: Lanes) -> Selection {
         let (mut selection, steps) = (Selection::default(), self.dual_steps);
         for (block, columns) in
             self.columns[..base.candidates.len()].chunks_mut(BLOCK_WIDTH).enumerate()
@@ -217,8 +223,7 @@ impl Batch {
                     column.slack.abs().subtract_product(steps, column.rate).max(Lanes::ZERO);
                 let rate = products[offset].apply_sign(column.slack);
                 *column = Column { slack: slack.apply_sign(column.slack), rate };
-                let usable_rate =
-                    rate.select_greater(Lanes::splat(PIVOT_TOLERANCE), rate, Lanes::ZERO);
+                let usable_rate = rate.select_greater(tolerances, rate, Lanes::ZERO);
                 selection.consider(
                     block * BLOCK_WIDTH + offset,
                     usable_rate * (slack + Lanes::splat(DUAL_TOLERANCE)).estimate_reciprocal(),

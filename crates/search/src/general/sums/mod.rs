@@ -11,13 +11,13 @@ mod table;
 mod tests;
 
 use parking_lot::Mutex;
-use shunter_engine::{NodeEngine, SearchContext};
-use shunter_relax::{Basis, LpStatus};
-use shunter_tree::{Branch, Decision, Exploration, Hint, SubtreeNode};
+use shunter_engine::SearchContext;
+use shunter_relax::Basis;
+use shunter_tree::{Branch, Decision, Exploration, SubtreeNode};
 
 pub(super) use self::table::SumSet;
 pub(crate) use self::{layout::SumLayout, table::SumTable};
-use super::{GeneralEngine, NodeHint, branching::MAX_DUAL_DEGENERACY};
+use super::{CutList, GeneralEngine, NodeHint, branching::MAX_DUAL_DEGENERACY};
 use crate::{
     domain::Infeasible, pool::ThreadContext, relaxation::INTEGRALITY_TOLERANCE,
     sum_columns::SumCatalog,
@@ -71,38 +71,39 @@ impl SumSchedule {
 }
 
 impl GeneralEngine {
-    /// Gives the relaxation the sums that the task needs, and new candidates if a selection is due and
-    /// `may_select`. Returns `path` in the columns of the relaxation.
-    pub(super) fn prepare_sums(
+    /// Gives the relaxation the sums of `path`, of the basis in `hint`, and of `cuts`.
+    pub(super) fn require_sums(
         &mut self,
         context: &mut ThreadContext,
-        (path, hint): (&[Decision], Option<&Hint>),
-        may_select: bool,
-    ) -> Result<Vec<Decision>, Infeasible> {
-        let (start_work, state) = (self.relaxation.get_work(), *self.sum_schedule.0.lock());
-        let node_hint = hint.and_then(|hint| hint.downcast_ref::<NodeHint>());
-        let own_hint = node_hint.filter(|hint| hint.belongs_to(&self.root));
-        let required_ids = list_required_ids(path, own_hint.map(|hint| (&*hint.sums, &hint.basis)));
+        path: &[Decision],
+        hint: Option<&NodeHint>,
+        cuts: Option<&CutList>,
+    ) -> Result<(), Infeasible> {
+        let own_hint = hint.filter(|hint| hint.fits_root(&self.root));
+        let required_ids =
+            list_required_ids(path, own_hint.map(|hint| (&*hint.sums, &hint.basis)), cuts);
         if !self.sums.contains_all(&required_ids) {
             // The open nodes of another root need its other sums next.
-            let is_first = own_hint.is_none() && self.root.sums.get_latest().is_none();
-            let inherited_ids =
-                node_hint.filter(|_| is_first).map_or(&[][..], |hint| &hint.sums.ids);
-            self.replace_sums(context, [&required_ids, inherited_ids], None)?;
+            let is_first = self.root.sums.get_latest().is_none();
+            let inherited_ids = hint.filter(|_| is_first).map_or(&[][..], |hint| &hint.sums.ids);
+            let start_work = self.relaxation.get_work();
+            self.replace_sums(context, [&required_ids, inherited_ids], None, cuts.is_none())?;
+            self.schedules.sums.0.lock().credit -= self.relaxation.get_work() - start_work;
         }
-        required_ids.iter().for_each(|&id| self.sums.record_use(id, state.search_work));
-        let advance =
-            if may_select && state.credit >= 0.0 { self.estimate_rebuild_work() } else { 0.0 };
-        if advance > 0.0 {
-            self.sum_schedule.0.lock().credit -= advance;
-            self.select_candidates(context, (path, hint), state)?;
-        }
-        self.sum_schedule.0.lock().credit -=
-            (self.relaxation.get_work() - start_work - advance).max(0.0);
-        Ok(self.import_path(path))
+        let search_work = self.schedules.sums.0.lock().search_work;
+        required_ids.iter().for_each(|&id| self.sums.record_use(id, search_work));
+        Ok(())
     }
 
-    fn import_path(&self, path: &[Decision]) -> Vec<Decision> {
+    /// Returns whether a selection is due, and then charges its estimated work, so that no other thread starts one.
+    pub(super) fn claim_sum_selection(&self) -> bool {
+        let state = &mut *self.schedules.sums.0.lock();
+        let is_due = state.credit >= 0.0;
+        state.credit -= if is_due { self.estimate_rebuild_work() } else { 0.0 };
+        is_due
+    }
+
+    pub(super) fn import_path(&self, path: &[Decision]) -> Vec<Decision> {
         let import_decision = |&Decision { branch, side }: &Decision| {
             let column = self
                 .sums
@@ -121,24 +122,17 @@ impl GeneralEngine {
             + REBUILD_WORK.1 * (problem.column_count() + problem.row_count()) as f64
     }
 
-    /// Solves the first node of the task, and replaces the unused sums with the best ones for it.
-    fn select_candidates(
+    /// Replaces the unused sums with the best ones for the solved first node of the task at `path`, and
+    /// returns to the global bounds.
+    pub(super) fn select_candidates(
         &mut self,
         context: &mut ThreadContext,
-        (path, hint): (&[Decision], Option<&Hint>),
-        state: ScheduleState,
+        path: &[Decision],
     ) -> Result<(), Infeasible> {
-        self.load_task(&self.import_path(path), hint);
-        let (start_work, first_iteration) =
-            (self.relaxation.get_work(), self.relaxation.lp.get_iteration_count());
-        let is_solved = !self.entry.is_infeasible
-            && self.relaxation.domain.propagate().is_ok()
-            && self.relaxation.solve_lp(context) == LpStatus::Optimal;
-        // The node itself saves that solve.
-        self.sum_schedule.0.lock().credit += self.relaxation.get_work() - start_work;
-        self.advance_iteration_count = self.relaxation.lp.get_iteration_count() - first_iteration;
+        let state = *self.schedules.sums.0.lock();
+        let paid_work = self.relaxation.get_work() + self.estimate_rebuild_work();
         let mut ids = Vec::new();
-        if is_solved && self.relaxation.lp.get_dual_degeneracy() <= MAX_DUAL_DEGENERACY {
+        if self.relaxation.lp.get_dual_degeneracy() <= MAX_DUAL_DEGENERACY {
             self.relaxation.collect_fractionals(INTEGRALITY_TOLERANCE, &mut self.fractionals);
             let step = self
                 .brancher
@@ -153,34 +147,37 @@ impl GeneralEngine {
             );
         }
         self.relaxation.domain.backtrack_to_global_bounds();
-        if is_solved {
-            let (layout, basis) = (self.sums.layout.clone(), self.relaxation.lp.get_basis());
-            let required_ids = list_required_ids(path, Some((&layout, &basis)));
-            let min_work = state.search_work - RETENTION_FACTOR * self.estimate_rebuild_work();
-            if !ids.is_empty() || !layout.ids.is_empty() {
-                self.replace_sums(context, [&required_ids, &ids], Some(min_work))?;
-            }
-            self.solved_basis = Some(layout.convert_basis(&basis, &self.sums.layout.ids));
-            if self.shared.settings.logs_progress {
-                let (sum_count, candidate_count) = (self.sums.layout.ids.len(), ids.len());
-                tracing::trace!(
-                    depth = path.len(),
-                    sum_count,
-                    candidate_count,
-                    state.branch_share,
-                    "selected sums"
-                );
-            }
+        let (layout, basis, cuts) =
+            (self.sums.layout.clone(), self.relaxation.lp.get_basis(), self.cuts.clone());
+        let required_ids = list_required_ids(path, Some((&layout, &basis)), cuts.as_deref());
+        let min_work = state.search_work - RETENTION_FACTOR * self.estimate_rebuild_work();
+        if !ids.is_empty() || !layout.ids.is_empty() {
+            self.replace_sums(context, [&required_ids, &ids], Some(min_work), cuts.is_none())?;
+            self.install_cuts(cuts);
+        }
+        self.advance.basis = Some(layout.convert_basis(&basis, &self.sums.layout.ids));
+        self.schedules.sums.0.lock().credit -= (self.relaxation.get_work() - paid_work).max(0.0);
+        if self.shared.settings.logs_progress {
+            let (sum_count, candidate_count) = (self.sums.layout.ids.len(), ids.len());
+            tracing::trace!(
+                depth = path.len(),
+                sum_count,
+                candidate_count,
+                state.branch_share,
+                "selected sums"
+            );
         }
         Ok(())
     }
 
     /// Changes to the set of the required and the optional `ids`. Without `min_work`, it drops no sum for its age.
+    /// The caller then installs its cuts, and says with `needs_root_cuts` whether they are those of the root.
     fn replace_sums(
         &mut self,
         context: &mut ThreadContext,
         ids: [&[u32]; 2],
         min_work: Option<f64>,
+        needs_root_cuts: bool,
     ) -> Result<(), Infeasible> {
         let (model, mut work) = (&self.root.model, self.estimate_rebuild_work());
         let (set, template) = match self.root.sums.get_latest() {
@@ -196,7 +193,7 @@ impl GeneralEngine {
                     ids,
                     min_work.unwrap_or(f64::NEG_INFINITY),
                 );
-                let template = std::sync::Arc::new(set.build_relaxation(model));
+                let template = std::sync::Arc::new(set.build_relaxation(model, needs_root_cuts));
                 self.root.sums.publish_set(set.clone(), template.clone());
                 (set, template)
             }
@@ -204,16 +201,25 @@ impl GeneralEngine {
         work += self.relaxation.get_work();
         self.relaxation = self.learner.replace_relaxation(context, &template);
         self.relaxation.add_work(work);
+        let [row_count, root_row_count] = [&self.relaxation, &self.root.model.relaxation]
+            .map(|relaxation| relaxation.lp.get_problem().row_count());
+        let has_root_cuts = row_count == root_row_count + set.layout.ids.len();
+        self.set_cuts((!has_root_cuts).then(Default::default));
         (self.brancher.history.sums, self.sums) = (set.layout.clone(), set);
         self.learner.synchronize_root(&mut self.relaxation, context)
     }
 }
 
-/// Returns the sums of `path`, and those that its basis needs.
-fn list_required_ids(path: &[Decision], start: Option<(&SumLayout, &Basis)>) -> Vec<u32> {
+/// Returns the sums of `path`, and those that its basis and its cuts need.
+fn list_required_ids(
+    path: &[Decision],
+    start: Option<(&SumLayout, &Basis)>,
+    cuts: Option<&CutList>,
+) -> Vec<u32> {
     let branches = path.iter().map(|decision| decision.branch).filter(|branch| branch.is_on_sum());
     let mut ids = Vec::from_iter(branches.map(|branch| branch.column));
     ids.extend(start.into_iter().flat_map(|(layout, basis)| layout.iter_nonbasic_ids(basis)));
+    ids.extend(cuts.into_iter().flat_map(CutList::iter_sum_ids));
     ids.sort_unstable();
     ids.dedup();
     ids

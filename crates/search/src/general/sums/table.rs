@@ -109,8 +109,8 @@ impl SumSet {
         Self::from_sums(root, sums)
     }
 
-    /// Returns the unsolved relaxation of `root` with these sums.
-    pub fn build_relaxation(&self, root: &RootModel) -> Relaxation {
+    /// Returns the unsolved relaxation of `root` with these sums, and with its cuts if `has_cuts`.
+    pub fn build_relaxation(&self, root: &RootModel, has_cuts: bool) -> Relaxation {
         let Relaxation { problem, lp, domain, .. } = &root.relaxation;
         let (lower, upper) = domain.get_integer_bounds();
         let bounded =
@@ -126,7 +126,11 @@ impl SumSet {
             )
         };
         let extended = insert_sums(problem);
-        let lp = lp.create_extension(&insert_sums(lp.get_problem()));
+        let lp = lp.create_extension(&if has_cuts {
+            insert_sums(lp.get_problem())
+        } else {
+            extended.clone()
+        });
         let (mut row_lower, mut row_upper) =
             (extended.row_lower.to_vec(), extended.row_upper.to_vec());
         for (row, sum) in (problem.row_count()..).zip(self.sums.iter()) {
