@@ -81,6 +81,12 @@ def create_rail_model(binary: Path, directory: Path, seed: int, scale: int) -> L
     return save_model(model, plan, path, is_optimal=False)
 
 
+def copy_solved_model(path: Path, directory: Path) -> LargeModel:
+    """The file `path` with the suffix `.sol` must hold an optimal solution."""
+    _, values = parse_solution(path.with_suffix(".sol").read_text())
+    return save_model(read_mps(path), values, directory / path.name, is_optimal=True)
+
+
 def save_model(
     model: LinearModel, values: dict[str, float], path: Path, is_optimal: bool
 ) -> LargeModel:

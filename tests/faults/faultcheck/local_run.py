@@ -12,7 +12,7 @@ from .client import CommandClient
 from .client_pool import LivenessError
 from .cluster import LocalCluster
 from .history import Recorder
-from .large_models import create_large_models
+from .large_models import copy_solved_model, create_large_models
 from .medium_models import MODEL_SHAPES, create_medium_model
 from .replica_faults import ReplicaFaults
 from .worker_faults import WorkerFaults
@@ -39,6 +39,7 @@ class RunOptions:
     large_model_count: int = 0
     large_model_scale: int = 1
     has_medium_models: bool = False
+    model_paths: tuple[Path, ...] = ()
     is_soak: bool = False
     upgrade_binary: Path | None = None
 
@@ -94,6 +95,7 @@ def open_local_run(
     if options.has_medium_models:
         shape_indices = range(len(MODEL_SHAPES))
         large_models += [create_medium_model(directory, seed, index) for index in shape_indices]
+    large_models += [copy_solved_model(path, directory) for path in options.model_paths]
     with open_cluster(options) as (cluster, recorder), ExitStack() as stack:
         if options.is_soak:
             for node in [*cluster.replicas[: options.replica_count // 2], *cluster.workers[:2]]:
@@ -117,7 +119,7 @@ def choose_thread_counts(options: RunOptions) -> list[int]:
     """Cuts are pooled only while the connected workers have at least 4 threads in all."""
     if options.worker_thread_counts:
         return list(options.worker_thread_counts)
-    if options.large_model_count or options.has_medium_models:
+    if options.large_model_count or options.has_medium_models or options.model_paths:
         return random.Random(options.seed).choice([[2, 2, 2], [3, 2], [2, 2, 1]])
     return random.Random(options.seed).choice([[2, 1, 1], [2, 2], [3, 1]])
 

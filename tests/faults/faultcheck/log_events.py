@@ -8,7 +8,8 @@ from pathlib import Path
 LOG_FILTER = (
     "info,shunter_search::root::exchange=debug,shunter_worker::root_states=debug,"
     "shunter_search::root::portable=debug,shunter_decompose=debug,"
-    "shunter_search::root::special=debug"
+    "shunter_search::root::special=debug,shunter_sat::certificate=debug,"
+    "shunter_worker::peers=debug"
 )
 EVENT_PATTERNS = {
     "races": r"a racer has won",
@@ -18,6 +19,8 @@ EVENT_PATTERNS = {
     "cover engines": r"special engine.*shunter_cover",
     "dense engines": r"special engine.*shunter_dense",
     "window engines": r"special engine.*WindowEngine",
+    "checked clause proofs": r"checked a clause proof",
+    "closed peer links": r"a link between workers is closed",
     "decomposition evaluations": r"new evaluation",
     "committed tree states": r"root state kind=Tree .*is_taken=true",
     "committed relaxation states": r"root state kind=Relax .*is_taken=true",

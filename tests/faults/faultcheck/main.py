@@ -45,6 +45,14 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--large-models", action="store_true", help="add jobs of over 4,000 rows")
     run.add_argument("--large-scale", type=int, default=1, help="multiplies their size")
     run.add_argument("--medium-models", action="store_true", help="add jobs with cuts and blocks")
+    run.add_argument(
+        "--models",
+        type=Path,
+        nargs="+",
+        default=[],
+        metavar="FILE",
+        help="add jobs of these MPS files; a .sol file beside each holds an optimal solution",
+    )
     run.add_argument("--keep", action="store_true", help="also keep the files of passed runs")
     soak = commands.add_parser("soak", help="run one cluster for long, and check its resources")
     record = commands.add_parser("record", help="load an existing cluster and record the history")
@@ -115,6 +123,7 @@ def run_seed(seed: int, arguments: argparse.Namespace) -> tuple[int, Report]:
         large_model_count=int(arguments.large_models),
         large_model_scale=arguments.large_scale,
         has_medium_models=arguments.medium_models,
+        model_paths=tuple(path.resolve() for path in arguments.models),
         upgrade_binary=arguments.upgrade_binary and arguments.upgrade_binary.resolve(),
     )
     try:

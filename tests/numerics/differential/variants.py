@@ -68,6 +68,7 @@ def list_option_variants(
         yield "penalty", Options(relaxed_rows=[f"{pattern}={random.choice([2.5, 1e3, 1e6])}"])
     if solution:
         yield "own_fixing", Options(fixings=solution)
+    if solution and abs(job["objective"]) < 1e19:
         distance = max(1e-5, 1e-8 * abs(job["objective"])) * random.choice([1, 100])
         yield (
             "strict_cutoff",
