@@ -253,7 +253,8 @@ impl Coordinator {
                 biased;
                 () = coordinator.shared.stop.cancelled() => {}
                 _ = coordinator.replica.wait_for_failure() => {}
-                () = task => {}
+                // The scheduler's term outlives a task that is complete.
+                () = task => return,
             }
             coordinator.shared.term.send_replace(None);
         });

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use shunter_coordinator::{Coordinator, CoordinatorConfig, CoordinatorError};
 use shunter_ledger::{Action, LedgerError, Reply};
+use shunter_protocol::{Admission, Request};
 use shunter_replication::{FileDisk, ReplicaOptions};
 use shunter_transport::{ClusterId, Endpoint, Member, MemoryNetwork, Role};
 use tokio::time::{sleep, timeout};
@@ -64,6 +65,22 @@ async fn run_rolling_upgrade() {
         assert_eq!(replica.get_replica().with_state(|state| state.0.get_cluster_version()), 5);
     }
     assert_eq!(commit_action(&replicas, Action::RaiseClusterVersion(6)).await, Ok(Reply::Done));
+
+    // Each replica has refused an earlier node, so its task that raises the version has returned.
+    let worker = Endpoint::new_in_process(network.clone(), ClusterId(1), Role::Worker)
+        .with_protocol_versions(4..=5);
+    let mut is_admitted = false;
+    for member in members.iter().cycle().take(9) {
+        is_admitted = is_admitted || is_worker_admitted(&worker, &member.address).await;
+    }
+    assert!(is_admitted, "no replica admits a worker after the upgrade");
+}
+
+async fn is_worker_admitted(endpoint: &Endpoint, address: &str) -> bool {
+    let mut connection = endpoint.connect(address, Role::Coordinator).await.unwrap();
+    let request = Request::Join { avoided_address: None, assumed_state: None, commit_mark: None };
+    connection.writer.send(&request).await.unwrap();
+    connection.reader.receive::<Admission>().await.unwrap().leader_identity.is_some()
 }
 
 #[tokio::test]
