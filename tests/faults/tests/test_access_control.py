@@ -1,5 +1,8 @@
 """The promises of docs/security.md, on the test's own cluster."""
 
+import itertools
+import json
+import re
 import shutil
 import socket
 import ssl
@@ -7,11 +10,21 @@ import stat
 import subprocess
 from contextlib import closing
 from dataclasses import asdict
+from functools import partial
 
 import pytest
-from helpers import SMALL_MODEL, run_json, wait_until, write_model
+from helpers import (
+    ENDLESS_MODEL,
+    SMALL_MODEL,
+    open_connection,
+    run_json,
+    submit_count,
+    wait_until,
+    write_model,
+)
 
-from faultcheck.client import ROUTES, CommandClient, Credentials, HttpClient
+from faultcheck.client import ROUTES, CommandClient, Credentials, HttpClient, encode_body
+from faultcheck.network import Rule, list_two_way_links
 
 #: The server name that selects the protocol between nodes, and the length of its greeting.
 NODE_SERVER_NAME = "coordinator.shunter.invalid"
@@ -67,6 +80,82 @@ def test_api_needs_the_token(cluster):
                 has_body = kind in ("submit", "update", "resume")
                 assert outcome == "unauthorized" or (has_body and outcome == "disconnected"), kind
     assert run_json(cluster, "jobs") == {"jobs": []}
+
+
+def create_viewer_token(cluster):
+    arguments = ("token", "create", "--user", "vera", "--role", "viewer")
+    return wait_until(lambda: "token" in (reply := run_json(cluster, *arguments)) and reply)
+
+
+def send_request(cluster, replica, method, path, body=None, headers=None):
+    """Returns the HTTP status and the body."""
+    with closing(open_connection(cluster, replica)) as connection:
+        connection.request(method, path, body, headers or {})
+        response = connection.getresponse()
+        return response.status, response.read()
+
+
+def test_viewer_changes_nothing(cluster, tmp_path):
+    """Sends each method to each documented path of each replica, with a valid body."""
+    run_json(cluster, "wait", submit_count(cluster, tmp_path, SMALL_MODEL, "--time-limit", "0.1"))
+    submit_count(cluster, tmp_path, ENDLESS_MODEL)
+    token = create_viewer_token(cluster)
+    bodies = {
+        "/v1/jobs": encode_body("submit", SUBMIT_REQUEST),
+        "/v1/tokens": (json.dumps({"user": "other", "role": "admin"}), "application/json"),
+        "/v1/replicas": (json.dumps({"id": 4, "address": "127.0.0.1:1"}), "application/json"),
+    }
+
+    def read_state():
+        jobs = [(job["status"], job["options"]) for job in run_json(cluster, "jobs")["jobs"]]
+        events = [run_json(cluster, "events", job_id) for job_id in "12"]
+        replica_count = len(run_json(cluster, "status")["replicas"])
+        return jobs, events, replica_count, run_json(cluster, "token", "list")
+
+    wait_until(lambda: run_json(cluster, "status", "2")["status"] == "running")
+    expected_state = read_state()
+    document = json.loads(send_request(cluster, cluster.replicas[0], "GET", "/openapi.json")[1])
+    for (template, operations), replica, method, path_id in itertools.product(
+        document["paths"].items(),
+        cluster.replicas,
+        ["GET", "HEAD", "POST", "PUT", "PATCH", "DELETE"],
+        ["1", "2", token["token_id"]],
+    ):
+        path = re.sub(r"\{\w+\}", path_id, template)
+        body, content_type = bodies.get(path, encode_body("update", {"time_limit": 999}))
+        headers = {"Authorization": f"Bearer {token['token']}", "Content-Type": content_type}
+        is_read = method in ("GET", "HEAD")
+        status, _ = send_request(cluster, replica, method, path, None if is_read else body, headers)
+        if not is_read:
+            assert status in ((403,) if method.lower() in operations else (403, 405)), (
+                method,
+                path,
+            )
+    assert read_state() == expected_state
+
+
+def test_token_revoked_during_a_partition_works_on_no_replica(cluster):
+    """Each replica is cut off in turn while it leads or follows, and misses one revocation."""
+    for isolated in cluster.replicas:
+        token = create_viewer_token(cluster)
+        others = [replica for replica in cluster.replicas if replica is not isolated]
+        get_status = partial(read_with_token, cluster, token["token"])
+        wait_until(lambda get_status=get_status: set(map(get_status, cluster.replicas)) == {200})
+        links = list_two_way_links([isolated.name], [replica.name for replica in others])
+        with cluster.network.apply_rule(Rule("hold", links)):
+            revoke = partial(cluster.commands.run, "token", "revoke", token["token_id"])
+            wait_until(lambda revoke=revoke: revoke().returncode == 0)
+            assert set(map(get_status, cluster.replicas)) <= {401, 503}
+        for replica in cluster.replicas:
+            while (status := get_status(replica)) == 503:
+                wait_until(partial(cluster.probe, replica, "ready"))
+            assert status == 401
+
+
+def read_with_token(cluster, token, replica):
+    """A replica serves `/metrics` by itself, without forwarding the request to the leader."""
+    headers = {"Authorization": f"Bearer {token}"}
+    return send_request(cluster, replica, "GET", "/metrics", headers=headers)[0]
 
 
 def test_worker_machine_cannot_submit(cluster, tmp_path):
