@@ -29,9 +29,8 @@ class JobsWorkload(Workload):
         return ["count", "count_cutoff", *generator.sample(["blocks", "mixed", "sparse"], 2)]
 
     def _change_share(self, generator: random.Random, client: HttpClient) -> None:
-        limit = generator.choice(
-            [{"remove_max_threads": True}, *({"max_threads": count} for count in (1, 2, 3))]
-        )
+        thread_count = generator.choice([None, 1, 2, 3])
+        limit = {"max_threads": thread_count} if thread_count else {"remove_max_threads": True}
         if job_id := self._choose_long_job(generator):
             self._send(
                 generator, client, "update", job_id, {"priority": generator.randint(-1, 1), **limit}
