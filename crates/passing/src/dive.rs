@@ -1,57 +1,52 @@
 //! One run of belief propagation, whose reinforcement grows until the tables agree.
 
 use rand::Rng;
+use shunter_lns::{Move, WorkingPoint};
 use shunter_model::Problem;
 
 use crate::{
-    FactorGraph, Threads, decoding::fit_single_columns, factors::Sweep, messages::Messages,
+    Equilibrium, FactorGraph, Threads, decoding::fit_single_columns, factors::Sweep,
+    messages::Messages,
 };
 
-/// This share of the sweeps has no reinforcement.
-const WARM_UP_SHARE: f64 = 0.1;
 /// The sum of the reinforcement rates up to a progress of 1 is a third of this.
 const REINFORCEMENT: f64 = 2.0;
 
 /// From this progress on, the coupling rises at this rate, which removes the last conflicts.
 const GROWTH_PROGRESS: f64 = 1.0;
 const COUPLING_GROWTH: f64 = 0.1;
-/// Without and with [`FactorGraph::has_choices`]. At 0.85, the messages of crew duties diverge.
-const STEPS: [f32; 2] = [0.85, 0.65];
-/// The cost of an infeasible state, in vehicles. With less, a conflict replaces a vehicle.
-const CONFLICT_COST: f64 = 1.5;
-/// The limits of that cost, in bits. Below, the last conflicts lose their direction, and above they spread.
-const CONFLICT_BITS: (f64, f64) = (150.0, 800.0);
-/// A fleet grows while the tables freeze, and then no longer follows its price. So this share of it is
-/// reserved at first, and none from this progress on.
-const RESERVE: f64 = 0.04;
+/// No part of a fleet is reserved from this progress on.
 const RESERVE_PROGRESS: f64 = 1.4;
 /// Points are decoded from this progress on, at these intervals of progress and sweeps.
 const FIRST_DECODED_PROGRESS: f64 = 0.8;
 const DECODING_INTERVALS: (f64, usize) = (0.01, 10);
-/// A dive ends after this much progress without a better point.
+/// A dive ends after this much progress, and at least so many sweeps, without a better point.
 const STALL_PROGRESS: f64 = 0.3;
-const MAX_PROGRESS: f64 = 2.5;
+const MIN_STALL_SWEEP_COUNT: f64 = 80.0;
+/// A dive with conflicts ends within these limits.
+const MIN_PROGRESS: f64 = 1.7;
+const MAX_PROGRESS: f64 = 3.0;
+/// Points with more violated rows differ in one connected part.
+const MAX_MERGED_COUNT: usize = 400;
 /// What the repair of a violated row is expected to cost, in typical costs.
 const VIOLATION_COST: f64 = 4.0;
-
-#[derive(Clone, Copy, Debug)]
-pub struct DiveSettings {
-    /// In typical costs.
-    pub temperature: f64,
-    /// The sweeps up to a progress of 1, at which most tables are decided.
-    pub sweep_count: usize,
-}
 
 /// An integral point within the column bounds.
 pub struct DivePoint {
     pub values: Vec<f64>,
     pub violation_count: usize,
+    /// Whether a row without a price is violated.
+    has_conflicts: bool,
     /// The objective that its repair is expected to have.
     pub score: f64,
+    pub sweep_count: usize,
 }
 
 pub struct Dive {
-    pub settings: DiveSettings,
+    /// The sweeps up to a progress of 1, at which most tables are decided.
+    sweep_count: usize,
+    /// That of the equilibrium.
+    first_sweep: Sweep,
     messages: Messages,
     sweep_index: usize,
     /// With the progress at which the dive ends unless it finds a better one.
@@ -59,22 +54,19 @@ pub struct Dive {
 }
 
 impl Dive {
-    pub fn new(graph: &FactorGraph, settings: DiveSettings, random: &mut impl Rng) -> Self {
-        Self { settings, messages: Messages::new(graph, random), sweep_index: 0, best: None }
+    pub fn new(equilibrium: &Equilibrium, sweep_count: usize, random: &mut impl Rng) -> Self {
+        let (messages, first_sweep) =
+            (equilibrium.messages.fork_messages(random), equilibrium.sweep);
+        Self { sweep_count, first_sweep, messages, sweep_index: 0, best: None }
     }
 
-    fn plan_sweep(&self, graph: &FactorGraph, progress: f64) -> Sweep {
-        let sweep_count = self.settings.sweep_count as f64;
-        let temperature = self.settings.temperature * graph.cost_scale;
-        let conflict_bits = CONFLICT_COST * graph.vehicle_cost / temperature;
+    fn plan_sweep(&self, progress: f64) -> Sweep {
         Sweep {
-            temperature: temperature as f32,
-            max_belief: conflict_bits.max(CONFLICT_BITS.0).min(CONFLICT_BITS.1) as f32,
-            reserve: RESERVE * (1.0 - (progress / RESERVE_PROGRESS).powi(2)).max(0.0),
+            reserve: self.first_sweep.reserve
+                * (1.0 - (progress / RESERVE_PROGRESS).powi(2)).max(0.0),
             coupling: 1.0 + (COUPLING_GROWTH * (progress - GROWTH_PROGRESS)).max(0.0) as f32,
-            step: STEPS[usize::from(graph.has_choices)],
-            reinforcement: (REINFORCEMENT * progress.powi(2) / sweep_count) as f32,
-            selects_tuples: false,
+            reinforcement: (REINFORCEMENT * progress.powi(2) / self.sweep_count as f64) as f32,
+            ..self.first_sweep
         }
     }
 
@@ -84,18 +76,18 @@ impl Dive {
         graph: &FactorGraph,
         threads: &mut Threads,
     ) -> DivePoint {
-        let sweep_count = self.settings.sweep_count as f64;
+        let sweep_count = self.sweep_count as f64;
         let decoding_interval =
             DECODING_INTERVALS.1.max((DECODING_INTERVALS.0 * sweep_count) as usize);
         loop {
-            let progress = (self.sweep_index as f64 / sweep_count - WARM_UP_SHARE).max(0.0);
+            let progress = self.sweep_index as f64 / sweep_count;
             if let Some((point, _)) = self.best.take_if(|best| progress > best.1) {
                 return point;
             }
             let sweep = Sweep {
                 selects_tuples: progress >= FIRST_DECODED_PROGRESS
                     && self.sweep_index.is_multiple_of(decoding_interval),
-                ..self.plan_sweep(graph, progress)
+                ..self.plan_sweep(progress)
             };
             self.messages.run_sweep(graph, &sweep, threads.request_executor().await);
             self.sweep_index += 1;
@@ -107,26 +99,67 @@ impl Dive {
 
     fn decode_point(&mut self, problem: &Problem, graph: &FactorGraph, progress: f64) {
         let tuples = self.messages.list_best_tuples(graph);
-        let mut values = graph.decoder.decode_tuples(problem, &tuples);
-        let violations = fit_single_columns(problem, &mut values);
-        let (objective, violation_count) = (problem.compute_objective(&values), violations.len());
-        // The total of an exceeded fleet stays at its bound, so the objective omits the further vehicles.
-        let excess_costs = Vec::from_iter(
-            violations
-                .iter()
-                .filter_map(|(row, violation)| Some(violation * graph.row_prices.get(row)?)),
-        );
-        let score = objective
-            + VIOLATION_COST * graph.cost_scale * violation_count as f64
-            + excess_costs.iter().sum::<f64>();
-        tracing::trace!(self.sweep_index, objective, violation_count, "decoded");
+        let mut point = rate_point(problem, graph, graph.decoder.decode_tuples(problem, &tuples));
+        let (objective, violation_count) = (point.score, point.violation_count);
         // Once the tables agree, they no longer follow the prices.
-        let is_frozen = excess_costs.len() == violation_count;
-        let end = if is_frozen { 0.0 } else { MAX_PROGRESS.min(progress + STALL_PROGRESS) };
-        if is_frozen || self.best.as_ref().is_none_or(|best| score < best.0.score) {
-            self.best = Some((DivePoint { values, violation_count, score }, end));
+        let is_frozen = !point.has_conflicts;
+        let mut best_score = f64::INFINITY;
+        if let Some((best, _)) = &self.best {
+            best_score = best.score;
+            if point.violation_count.max(best.violation_count) <= MAX_MERGED_COUNT {
+                let [first, second] =
+                    if point.score < best.score { [&point, best] } else { [best, &point] };
+                let merged = rate_point(
+                    problem,
+                    graph,
+                    merge_points(problem, &first.values, &second.values),
+                );
+                if merged.score < point.score {
+                    point = merged;
+                }
+            }
+        }
+        tracing::trace!(
+            self.sweep_index,
+            objective,
+            violation_count,
+            point.score,
+            point.violation_count,
+            "decoded"
+        );
+        point.sweep_count = self.sweep_index;
+        let stall = STALL_PROGRESS.max(MIN_STALL_SWEEP_COUNT / self.sweep_count as f64);
+        if point.score < best_score - 1e-6 * graph.cost_scale {
+            self.best = Some((point, (progress + stall).clamp(MIN_PROGRESS, MAX_PROGRESS)));
+        }
+        if let Some((best, end)) = &mut self.best
+            && (is_frozen || !best.has_conflicts)
+        {
+            *end = 0.0;
         }
     }
+}
+
+/// Returns `values` with those independent parts of `other` that remove a violation or gain. Conflicts
+/// flare up in some places while they end in others, so no single sweep has few.
+fn merge_points(problem: &Problem, values: &[f64], other: &[f64]) -> Vec<f64> {
+    let mut point = WorkingPoint::new(problem, values.to_vec());
+    point.apply_move(&Move::from_difference(values, other));
+    point.get_values().to_vec()
+}
+
+fn rate_point(problem: &Problem, graph: &FactorGraph, mut values: Vec<f64>) -> DivePoint {
+    let violations = fit_single_columns(problem, &mut values);
+    // The total of an exceeded fleet stays at its bound, so the objective omits the further vehicles.
+    let get_excess_cost =
+        |(row, violation): &(usize, f64)| Some(violation * graph.row_prices.get(row)?);
+    let excess_costs = Vec::from_iter(violations.iter().filter_map(get_excess_cost));
+    let violation_count = violations.len();
+    let score = problem.compute_objective(&values)
+        + VIOLATION_COST * graph.cost_scale * violation_count as f64
+        + excess_costs.iter().sum::<f64>();
+    let has_conflicts = excess_costs.len() < violation_count;
+    DivePoint { values, violation_count, has_conflicts, score, sweep_count: 0 }
 }
 
 #[cfg(test)]
@@ -151,11 +184,9 @@ mod tests {
                 &mut threads,
             )
             .await?;
-            let mut dive = Dive::new(
-                &graph,
-                DiveSettings { temperature: 0.06, sweep_count },
-                &mut create_random(1),
-            );
+            let mut equilibrium = Equilibrium::new(&graph, &mut create_random(2));
+            equilibrium.run_sweeps(&graph, sweep_count, 0.06, &mut threads).await;
+            let mut dive = Dive::new(&equilibrium, sweep_count, &mut create_random(1));
             Some((
                 dive.find_point(&problem, &graph, &mut threads).await,
                 problem.compute_objective(&relaxation.values),

@@ -6,6 +6,7 @@
 
 mod decoding;
 mod dive;
+mod equilibrium;
 mod factors;
 mod graph;
 mod messages;
@@ -17,7 +18,8 @@ mod structure;
 mod testing;
 mod threads;
 
-pub use dive::{Dive, DivePoint, DiveSettings};
+pub use dive::{Dive, DivePoint};
+pub use equilibrium::Equilibrium;
 pub use graph::{Bias, FactorGraph};
 pub use region::{RegionSettings, search_region};
 pub use relaxation::Relaxation;

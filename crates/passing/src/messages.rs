@@ -21,6 +21,11 @@ const TASK_WORK: usize = 30_000;
 const MAX_CAVITY: f32 = 1500.0;
 /// Random fields up to this many bits break ties, and make dives differ.
 const NOISE: f32 = 0.2;
+/// An extrapolation adds this share of the drift, which has a limit in bits. It saves three sweeps in four.
+const DRIFT_SHARE: f32 = 0.7;
+const MAX_DRIFT: f32 = 20.0;
+/// The slots of one task of an extrapolation.
+const CHUNK_LENGTH: usize = 1 << 14;
 
 thread_local! {
     static WORKSPACE: RefCell<Workspace> = RefCell::default();
@@ -35,19 +40,15 @@ pub struct Messages {
 }
 
 impl Messages {
-    pub fn new(graph: &FactorGraph, random: &mut impl Rng) -> Self {
-        let (mut tasks, mut work, noise) = ([Vec::new(), Vec::new()], 0, NOISE);
+    pub fn new(graph: &FactorGraph) -> Self {
+        let (mut tasks, mut work) = ([Vec::new(), Vec::new()], 0);
         for (index, (factor, blocks)) in graph.factors.iter().enumerate() {
             let mut state = FactorState {
                 multipliers: vec![Block::default(); blocks.len()],
                 ..Default::default()
             };
             match factor {
-                Factor::Table(table) => {
-                    let draw_noise =
-                        |_| Block(std::array::from_fn(|_| noise * random.random::<f32>()));
-                    state.fields = table.costs.iter().map(draw_noise).collect();
-                }
+                Factor::Table(table) => state.fields = vec![Block::default(); table.costs.len()],
                 Factor::Chain(chain) => state.best_index = chain.relaxed_first_lane,
                 Factor::Price(price) => state.price = price.initial_price,
             }
@@ -81,6 +82,57 @@ impl Messages {
                 })
             });
         }
+    }
+
+    /// Multiplies the messages by `scale`, after continuing their drift since `previous`, which
+    /// receives the result.
+    pub fn extrapolate_values(
+        &mut self,
+        graph: &FactorGraph,
+        previous: &mut Vec<f32>,
+        scale: f32,
+        executor: &Executor,
+    ) {
+        let share = if previous.is_empty() { 0.0 } else { DRIFT_SHARE };
+        previous.resize(self.values.len(), 0.0);
+        let chunks = self.values.chunks(CHUNK_LENGTH).zip(previous.chunks_mut(CHUNK_LENGTH));
+        let masks = graph.priced_masks.chunks(CHUNK_LENGTH / LANE_COUNT);
+        executor.map(chunks.zip(masks), |((values, previous), masks)| {
+            for (slot, (message, previous)) in values.iter().zip(previous).enumerate() {
+                if masks[slot / LANE_COUNT] >> (slot % LANE_COUNT) & 1 == 0 {
+                    let value = f32::from_bits(message.load(Relaxed));
+                    let drift = (value - *previous).clamp(-MAX_DRIFT, MAX_DRIFT);
+                    *previous = scale * (value + share * drift);
+                    message.store(previous.to_bits(), Relaxed);
+                }
+            }
+        });
+        // A multiplier follows the message of its peer.
+        for tasks in &mut self.tasks {
+            executor.map(tasks.iter_mut(), |(first_index, states)| {
+                for ((_, blocks), state) in graph.factors[*first_index..].iter().zip(states) {
+                    let peers = &graph.peers[blocks.start * LANE_COUNT..];
+                    for (multiplier, &peer) in
+                        bytemuck::cast_slice_mut::<_, f32>(&mut state.multipliers)
+                            .iter_mut()
+                            .zip(peers)
+                    {
+                        *multiplier = f32::from_bits(self.values[peer as usize].load(Relaxed));
+                    }
+                }
+            });
+        }
+    }
+
+    /// Returns a copy whose tables have new random fields.
+    pub fn fork_messages(&self, random: &mut impl Rng) -> Self {
+        let mut tasks = self.tasks.clone();
+        let states = tasks.iter_mut().flatten().flat_map(|task| &mut task.1);
+        for field in states.flat_map(|state| &mut state.fields) {
+            *field = Block(std::array::from_fn(|_| NOISE * random.random::<f32>()));
+        }
+        let values = self.values.iter().map(|value| value.load(Relaxed).into()).collect();
+        Self { values, tasks, instruction_set: self.instruction_set }
     }
 
     fn iterate_scopes<'a>(

@@ -7,11 +7,14 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_lns::{Fusion, Guide, GuidedRelaxation, Move, Subproblem, WorkingPoint};
 use shunter_propagate::Domain;
 
-use crate::{Bias, Coroutine, Dive, DiveSettings, FactorGraph, Relaxation, Stocks};
+use crate::{Bias, Coroutine, Dive, Equilibrium, FactorGraph, Relaxation, Stocks};
 
 #[derive(Clone, Copy, Debug)]
 pub struct RegionSettings {
-    pub dive: DiveSettings,
+    /// In typical costs.
+    pub temperature: f64,
+    /// Toward the equilibrium, and of the dive.
+    pub sweep_counts: [usize; 2],
     /// See [`Bias::cost`].
     pub bias: f64,
 }
@@ -36,7 +39,10 @@ pub fn search_region(
         let bias = Some(Bias { values: &start, cost: settings.bias });
         let stocks = Stocks::detect_chains(&problem);
         let graph = FactorGraph::new(&problem, stocks, &relaxation, bias, &mut threads).await?;
-        let mut dive = Dive::new(&graph, settings.dive, &mut dive_random);
+        let RegionSettings { temperature, sweep_counts, .. } = settings;
+        let mut equilibrium = Equilibrium::new(&graph, &mut dive_random);
+        equilibrium.run_sweeps(&graph, sweep_counts[0], temperature, &mut threads).await;
+        let mut dive = Dive::new(&equilibrium, sweep_counts[1], &mut dive_random);
         Some(dive.find_point(&problem, &graph, &mut threads).await)
     });
     let result = work.resume_work(|| (!should_stop()).then_some(1))??;

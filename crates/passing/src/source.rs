@@ -10,14 +10,14 @@ use shunter_clock::Instant;
 use shunter_model::Problem;
 use shunter_task::{Job, Solution, Submission, TaskContext, TaskKind, TaskSource};
 
-use crate::{Coroutine, Dive, DivePoint, DiveSettings, FactorGraph, Relaxation, Stocks};
+use crate::{Coroutine, Dive, DivePoint, Equilibrium, FactorGraph, Relaxation, Stocks};
 
 /// The peak memory while the graph is built.
 const BYTES_PER_COLUMN: u64 = 1500;
 const COLUMNS_PER_THREAD: usize = 4000;
-/// Of successive dives. The last conflicts of a short dive take as many sweeps again, so the second
-/// dive costs only twice as much as the first.
-const SWEEP_COUNTS: [usize; 4] = [300, 1200, 2400, 4800];
+/// Of successive dives: the further sweeps toward the equilibrium, and those of the dive.
+const SWEEP_COUNTS: [[usize; 2]; 5] =
+    [[250, 150], [400, 300], [600, 600], [800, 1200], [1200, 2400]];
 /// In typical costs, without and with [`FactorGraph::has_choices`]. Dives and processes take turns.
 const TEMPERATURES: [[f64; 4]; 2] = [[0.08, 0.06, 0.1, 0.04], [0.04, 0.05, 0.03, 0.04]];
 /// The share of the threads for the first dive, and for the later ones.
@@ -29,12 +29,13 @@ const MAX_GAP_SHARE: f64 = 0.3;
 const PAUSE_FACTORS: [u32; 3] = [1, 2, 8];
 
 /// `None` if the problem has no usable graph.
-type DiveResult = Option<(Arc<FactorGraph>, DivePoint)>;
+type DiveResult = Option<((FactorGraph, Equilibrium), DivePoint)>;
 
 /// The work that continues across tasks.
 #[derive(Default)]
 struct Progress {
-    graph: Option<Arc<FactorGraph>>,
+    /// Between dives.
+    graph: Option<(FactorGraph, Equilibrium)>,
     dive: Option<Coroutine<DiveResult>>,
     dive_count: usize,
     /// Of the tasks of the current dive.
@@ -69,34 +70,38 @@ impl PassingSource {
         let (index, process_index) = (progress.dive_count, self.job.get_assignment().process_index);
         let dive = progress.dive.get_or_insert_with(|| {
             let (problem, stocks, graph) =
-                (self.problem.clone(), self.stocks.clone(), progress.graph.clone());
+                (self.problem.clone(), self.stocks.clone(), progress.graph.take());
             let mut random = Xoshiro256PlusPlus::from_rng(context.get_random());
             Coroutine::new(|mut threads| async move {
-                let graph = match graph {
-                    Some(graph) => graph,
+                let (graph, mut equilibrium) = match graph {
+                    Some(pair) => pair,
                     None => {
                         let relaxation = Relaxation::solve_problem(&problem, None, &threads).await;
-                        FactorGraph::new(
-                            &problem,
-                            Stocks::clone(&stocks),
-                            &relaxation,
-                            None,
-                            &mut threads,
-                        )
-                        .await?
-                        .into()
+                        let stocks = Stocks::clone(&stocks);
+                        let graph =
+                            FactorGraph::new(&problem, stocks, &relaxation, None, &mut threads)
+                                .await?;
+                        let equilibrium = Equilibrium::new(&graph, &mut random);
+                        (graph, equilibrium)
                     }
                 };
                 let temperatures = TEMPERATURES[usize::from(graph.has_choices)];
-                let settings = DiveSettings {
-                    temperature: temperatures[(index + process_index) % temperatures.len()],
-                    sweep_count: SWEEP_COUNTS
-                        [(index + process_index % 3).min(SWEEP_COUNTS.len() - 1)],
-                };
-                let mut dive = Dive::new(&graph, settings, &mut random);
+                let temperature = temperatures[(index + process_index) % temperatures.len()];
+                let sweep_counts =
+                    SWEEP_COUNTS[(index + process_index % 3).min(SWEEP_COUNTS.len() - 1)];
+                equilibrium.run_sweeps(&graph, sweep_counts[0], temperature, &mut threads).await;
+                let mut dive = Dive::new(&equilibrium, sweep_counts[1], &mut random);
                 let point = dive.find_point(&problem, &graph, &mut threads).await;
-                tracing::debug!(?settings, point.score, point.violation_count, "message passing");
-                Some((graph, point))
+                let DivePoint { score, violation_count, sweep_count, .. } = point;
+                tracing::debug!(
+                    temperature,
+                    ?sweep_counts,
+                    sweep_count,
+                    score,
+                    violation_count,
+                    "dive"
+                );
+                Some(((graph, equilibrium), point))
             })
         });
         let useful_count = self.problem.column_count().div_ceil(COLUMNS_PER_THREAD);

@@ -12,6 +12,9 @@ const INTEGRAL_GAIN: f64 = 0.6;
 const PROPORTIONAL_GAIN: f64 = 4.0;
 /// Of the moving average. The stocks react within one sweep, so without it the price alternates.
 const ACTIVITY_WEIGHT: f64 = 0.3;
+/// The price of a typical term stays within this share of the cost of a conflict from its dual. A margin
+/// can be out of reach, and a higher price would then buy conflicts.
+const MAX_PREMIUM: f64 = 0.33;
 const BOOST_GROWTH: f64 = 1.05;
 const MAX_BOOST: f64 = 5.0;
 /// Both in multiples of the square root of the number of typical terms in use.
@@ -87,7 +90,10 @@ impl Price {
             true => (state.boost * BOOST_GROWTH).clamp(-MAX_BOOST, MAX_BOOST),
             false => error.signum(),
         };
-        state.price = integral + compute_change(INTEGRAL_GAIN * state.boost.abs());
+        let max_premium = MAX_PREMIUM * f64::from(sweep.max_belief) * temperature / self.unit;
+        state.price = (integral + compute_change(INTEGRAL_GAIN * state.boost.abs()))
+            .max(self.initial_price - max_premium)
+            .min(self.initial_price + max_premium);
         let price = ((integral + error - self.initial_price) / temperature) as f32;
         for (cost, activity) in cast_slice_mut::<_, f32>(&mut workspace.marginals)
             .iter_mut()

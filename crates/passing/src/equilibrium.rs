@@ -1,0 +1,72 @@
+//! Belief propagation without reinforcement, from which dives start.
+//!
+//! The value of a vehicle at each station and time is far from the duals of a weak relaxation, and
+//! spreads slowly. How near it is to its fixed point decides the quality of a dive.
+
+use rand::Rng;
+
+use crate::{FactorGraph, Threads, factors::Sweep, messages::Messages};
+
+/// At 0.85, the messages of crew duties and of dense networks can diverge.
+const STEP: f32 = 0.65;
+/// The first temperature as a multiple of the last, without and with [`FactorGraph::has_choices`].
+/// Messages move faster at a higher one.
+const HEATS: [f64; 2] = [2.0, 1.0];
+/// The cost of an infeasible state, in vehicles. With less, a conflict replaces a vehicle.
+const CONFLICT_COST: f64 = 1.5;
+/// The limits of that cost, in bits. Below, the last conflicts lose their direction, and above they spread.
+const CONFLICT_BITS: (f64, f64) = (150.0, 800.0);
+/// A fleet grows while the tables freeze, and then no longer follows its price. So this share of it is
+/// reserved.
+const RESERVE: f64 = 0.04;
+/// The sweeps between two extrapolations.
+const INTERVAL: usize = 10;
+
+pub struct Equilibrium {
+    pub(crate) messages: Messages,
+    /// The latest one.
+    pub(crate) sweep: Sweep,
+}
+
+impl Equilibrium {
+    pub fn new(graph: &FactorGraph, random: &mut impl Rng) -> Self {
+        Self { messages: Messages::new(graph).fork_messages(random), sweep: plan_sweep(graph, 1.0) }
+    }
+
+    /// Ends at `temperature`, in typical costs.
+    pub async fn run_sweeps(
+        &mut self,
+        graph: &FactorGraph,
+        sweep_count: usize,
+        temperature: f64,
+        threads: &mut Threads,
+    ) {
+        let (mut previous, interval_count) = (Vec::new(), sweep_count.div_ceil(INTERVAL));
+        for remaining_count in (0..interval_count).rev() {
+            let heat = HEATS[usize::from(graph.has_choices)]
+                .powf((2.0 * remaining_count as f64 / interval_count as f64).min(1.0));
+            let sweep = plan_sweep(graph, temperature * heat);
+            let scale = self.sweep.temperature / sweep.temperature;
+            let executor = threads.request_executor().await;
+            self.messages.extrapolate_values(graph, &mut previous, scale, executor);
+            self.sweep = sweep;
+            for _ in 0..INTERVAL {
+                self.messages.run_sweep(graph, &sweep, threads.request_executor().await);
+            }
+        }
+    }
+}
+
+fn plan_sweep(graph: &FactorGraph, temperature: f64) -> Sweep {
+    let temperature = temperature * graph.cost_scale;
+    let conflict_bits = CONFLICT_COST * graph.vehicle_cost / temperature;
+    Sweep {
+        temperature: temperature as f32,
+        max_belief: conflict_bits.max(CONFLICT_BITS.0).min(CONFLICT_BITS.1) as f32,
+        reserve: RESERVE,
+        coupling: 1.0,
+        step: STEP,
+        reinforcement: 0.0,
+        selects_tuples: false,
+    }
+}
