@@ -8,8 +8,8 @@ use crate::attempt::TRIVIAL_GAP;
 pub const QUICK_DIVE_GAP: f64 = 0.15;
 /// The share of the threads for the first dive of a method. Later ones get less and less.
 const FIRST_DIVE_SHARE: f32 = 0.7;
-/// The same before the job has any solution.
-const URGENT_DIVE_SHARE: f32 = 0.9;
+/// The same before the job has any solution, in the time in which most dives succeed, and after it.
+const URGENT_DIVE_SHARES: [f32; 2] = [0.9, 0.6];
 const SECOND_DIVE_SHARE: f32 = 0.4;
 const MAX_QUICK_DIVE_COUNT: usize = 3;
 /// The first rounds of cuts make a dive some percent better.
@@ -171,7 +171,9 @@ impl<State> Portfolio<State> {
                 {
                     0.0
                 }
-                0 if !status.has_incumbent => URGENT_DIVE_SHARE,
+                0 if !status.has_incumbent => {
+                    URGENT_DIVE_SHARES[usize::from(status.is_second_dive_due)]
+                }
                 0 => FIRST_DIVE_SHARE,
                 count => SECOND_DIVE_SHARE / (count as f32).sqrt(),
             }
