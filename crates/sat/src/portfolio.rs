@@ -206,8 +206,13 @@ pub struct Searcher {
 }
 
 impl Searcher {
-    /// Continues for about `work` units, or until `context` stops it.
-    pub fn run_slice(&mut self, portfolio: &Portfolio, context: &mut dyn TaskContext, work: u64) {
+    /// Continues for about `work` units, or until `context` stops it. Returns whether it has found a solution.
+    pub fn run_slice(
+        &mut self,
+        portfolio: &Portfolio,
+        context: &mut dyn TaskContext,
+        work: u64,
+    ) -> bool {
         let Self { solver, strategy, random, seed, read_clause_count } = self;
         if portfolio.proofs.is_full() {
             solver.discard_proof();
@@ -230,15 +235,12 @@ impl Searcher {
                 break;
             }
         }
+        let submission = slice.solution.map(|values| context.submit_solution(&values));
         // Rounded rows can admit a point that is no solution.
-        if slice
-            .solution
-            .is_some_and(|values| context.submit_solution(&values) == Submission::Rejected)
-        {
-            solver.search.is_stalled = true;
-        }
+        solver.search.is_stalled |= submission == Some(Submission::Rejected);
         portfolio.lower_threshold(context.get_improvement_threshold());
         portfolio.take_due_offer().into_iter().for_each(|offer| context.offer_bound(offer));
+        submission.is_some()
     }
 
     pub fn count_conflicts(&self) -> u64 {

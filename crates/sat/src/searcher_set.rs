@@ -36,9 +36,13 @@ pub(crate) struct SearcherSet {
 }
 
 impl SearcherSet {
-    pub fn new(portfolio: Portfolio, kinds: &'static [StrategyKind], thread_count: usize) -> Self {
+    pub fn new(
+        portfolio: Arc<Portfolio>,
+        kinds: &'static [StrategyKind],
+        thread_count: usize,
+    ) -> Self {
         let slots = (0..thread_count.max(MIN_SEARCHER_COUNT)).map(|_| Slot::Unused).collect();
-        Self { portfolio: portfolio.into(), mean_lbd: 0.0, kinds, slots }
+        Self { portfolio, mean_lbd: 0.0, kinds, slots }
     }
 
     pub fn count_live_searchers(&self) -> usize {

@@ -1,6 +1,7 @@
 //! Runs the searchers of two portfolios as tasks, and claims threads while they have the best prospects.
 //!
-//! The *plain* portfolio has the objective of the problem, and the *priced* one its reduced costs.
+//! The *plain* portfolio has the objective of the problem, and the *priced* one its reduced costs. The searchers
+//! that only improve solutions use the plain one, but earn their threads separately.
 
 use std::sync::Arc;
 
@@ -18,7 +19,7 @@ use crate::{
     proof::ProofStore,
     searcher_set::{SearcherSet, Turn},
     strategy::StrategyKind::{self, *},
-    suitability::{Progress, Suitability, classify_problem},
+    suitability::{Progress, Suitability, classify_problem, compute_local_share},
 };
 
 /// The work of one task.
@@ -26,21 +27,27 @@ const SLICE_WORK: u64 = 50_000_000;
 const MAX_PROOF_BYTES: u64 = 2 << 30;
 /// The proofs take at most this fraction of the spare memory.
 const PROOF_MEMORY_DIVISOR: u64 = 8;
-const TRIAL_KINDS: [StrategyKind; 7] =
-    [CoreGuided, Descent, Ejection, CoreGuided, Descent, CoreGuided, Descent];
+const TRIAL_KINDS: [StrategyKind; 5] = [CoreGuided, Descent, Descent, CoreGuided, Descent];
+const LOCAL_KINDS: [StrategyKind; 3] = [Neighbourhood, Neighbourhood, Ejection];
 /// A descent gains one term for each pass over a large formula.
 const PREFERRED_KINDS: [StrategyKind; 7] =
     [CoreGuided, Ejection, CoreGuided, Ejection, Descent, CoreGuided, Ejection];
 const PRICED_KINDS: [StrategyKind; 3] = [CoreGuided, CoreGuided, Descent];
 const PLAIN: usize = 0;
 const PRICED: usize = 1;
+const LOCAL: usize = 2;
+/// A gap that falls to this fraction is progress.
+const PROGRESS_GAP_RATIO: f64 = 0.8;
 
 #[derive(Default)]
 struct Account {
     searchers: Option<SearcherSet>,
     work: u64,
+    /// `work` at the last progress, which is a solution or a smaller gap.
+    progress_work: u64,
+    progress_gap: Option<f64>,
     share: f64,
-    /// The sum of each task's work over the share at that time. The account with the lower one runs next.
+    /// The sum of each task's work over the share at that time. The account with the lowest one runs next.
     virtual_time: f64,
 }
 
@@ -52,8 +59,8 @@ enum PricerSlot {
 }
 
 struct SourceState {
-    /// Indexed by [`PLAIN`] and [`PRICED`].
-    accounts: [Account; 2],
+    /// Indexed by [`PLAIN`], [`PRICED`] and [`LOCAL`].
+    accounts: [Account; 3],
     pricer: PricerSlot,
     /// The work of the priced account from which the pricer continues.
     pricer_due_work: u64,
@@ -127,16 +134,18 @@ impl SatisfySource {
         };
         let proofs = ProofStore::new(proof_bytes as usize);
         let source = Self { job, presolved, witness, suitability, proofs, state: state.into() };
-        let portfolio = source.create_portfolio(None)?.with_gossip(Gossip::default());
+        let portfolio = Arc::new(source.create_portfolio(None)?.with_gossip(Gossip::default()));
         let mut state = source.state.lock();
-        let is_trial = suitability == Suitability::Trial;
-        if is_trial
-            && portfolio.formula.can_prove_bounds()
-            && !portfolio.formula.list_objective_terms().is_empty()
-        {
-            state.pricer = PricerSlot::Unused;
+        let is_trial = suitability != Suitability::Preferred;
+        let has_costs = !portfolio.formula.list_objective_terms().is_empty();
+        if is_trial && has_costs {
+            if portfolio.formula.can_prove_bounds() {
+                state.pricer = PricerSlot::Unused;
+            }
+            state.accounts[LOCAL].searchers =
+                Some(SearcherSet::new(portfolio.clone(), &LOCAL_KINDS, source.job.thread_count));
         }
-        let kinds = if is_trial { &TRIAL_KINDS } else { &PREFERRED_KINDS };
+        let kinds: &[_] = if is_trial { &TRIAL_KINDS } else { &PREFERRED_KINDS };
         state.accounts[PLAIN].searchers =
             Some(SearcherSet::new(portfolio, kinds, source.job.thread_count));
         source.claim_threads(&mut state);
@@ -167,23 +176,35 @@ impl SatisfySource {
         let mut live_count = 0;
         for (index, account) in state.accounts.iter_mut().enumerate() {
             let set = account.searchers.as_ref();
+            let own_bound = set.map_or(f64::NEG_INFINITY, |set| set.portfolio.get_bound());
+            let gap = threshold - own_bound;
+            if index != LOCAL
+                && account.progress_gap.is_none_or(|previous| gap < PROGRESS_GAP_RATIO * previous)
+            {
+                (account.progress_work, account.progress_gap) = (account.work, Some(gap));
+            }
             let progress = Progress {
                 suitability: self.suitability,
                 work: account.work,
+                stagnant_work: account.work - account.progress_work,
                 mean_lbd: set.map_or(0.0, |set| set.mean_lbd),
                 start_bound: state.priced_start_bound.filter(|_| index == PRICED),
-                own_bound: set.map_or(f64::NEG_INFINITY, |set| set.portfolio.get_bound()),
+                own_bound,
                 job_bound,
                 relaxation_bound: self.job.get_relaxation().map(|relaxation| relaxation.bound),
                 threshold,
             };
             let has_pricer = index == PRICED && !matches!(state.pricer, PricerSlot::Absent);
             let task_count = set.map_or(usize::from(has_pricer), SearcherSet::count_live_searchers);
-            account.share = if task_count > 0 { progress.compute_share() } else { 0.0 };
+            account.share = match index {
+                _ if task_count == 0 => 0.0,
+                LOCAL => compute_local_share(progress.stagnant_work),
+                _ => progress.compute_share(),
+            };
             live_count += task_count;
         }
-        let [plain, priced] = state.accounts.each_ref().map(|account| account.share);
-        let share = plain.max(priced) + 0.25 * plain.min(priced);
+        let [plain, priced, local] = state.accounts.each_ref().map(|account| account.share);
+        let share = plain.max(priced) + 0.25 * plain.min(priced) + local;
         state.useful_thread_count =
             live_count.min(1 + (2.0 * share * self.job.thread_count as f64) as usize);
         self.job.set_minimum_share(TaskKind::Satisfy, TaskKind::Satisfy, share as f32);
@@ -191,13 +212,18 @@ impl SatisfySource {
 
     fn start_task(&self) -> Option<Task> {
         let state = &mut *self.state.lock();
-        let first =
-            usize::from(state.accounts[PRICED].virtual_time < state.accounts[PLAIN].virtual_time);
-        let (index, task) = [first, 1 - first]
-            .into_iter()
-            .find_map(|index| Some((index, state.start_task(index)?)))?;
+        let mut indices = [PLAIN, PRICED, LOCAL];
+        indices.sort_by(|&first, &second| {
+            state.accounts[first].virtual_time.total_cmp(&state.accounts[second].virtual_time)
+        });
+        let (index, task) =
+            indices.into_iter().find_map(|index| Some((index, state.start_task(index)?)))?;
         // An account without a task earns no credit.
-        state.accounts[first].virtual_time = state.accounts[index].virtual_time;
+        let now = state.accounts[index].virtual_time;
+        state
+            .accounts
+            .iter_mut()
+            .for_each(|account| account.virtual_time = account.virtual_time.max(now));
         state.charge_work(index, SLICE_WORK as f64);
         Some(task)
     }
@@ -214,7 +240,7 @@ impl SatisfySource {
             portfolio.create_searcher(*kind, variant, context.get_random().random()).into()
         });
         let start_work = searcher.solver.work;
-        searcher.run_slice(portfolio, context, SLICE_WORK);
+        let has_solution = searcher.run_slice(portfolio, context, SLICE_WORK);
         let (work, conflict_count) =
             (searcher.solver.work - start_work, searcher.count_conflicts());
         tracing::trace!(
@@ -226,6 +252,9 @@ impl SatisfySource {
         );
         let state = &mut *self.state.lock();
         state.record_work(account_index, work);
+        if has_solution {
+            state.accounts[account_index].progress_work = state.accounts[account_index].work;
+        }
         if let Some(searchers) = &mut state.accounts[account_index].searchers {
             searchers.finish_turn(turn);
         }
@@ -253,7 +282,7 @@ impl SatisfySource {
         state.pricer_due_work = state.accounts[PRICED].work + work.max(4 * SLICE_WORK);
         if let Some((portfolio, bound)) = replacement {
             state.accounts[PRICED].searchers =
-                Some(SearcherSet::new(portfolio, &PRICED_KINDS, self.job.thread_count));
+                Some(SearcherSet::new(portfolio.into(), &PRICED_KINDS, self.job.thread_count));
             state.priced_start_bound = Some(bound);
         }
         if !pricer.is_finished {

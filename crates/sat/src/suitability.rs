@@ -15,6 +15,12 @@ const LEADING_SHARES: [f64; 2] = [0.5, 0.75];
 /// The initial share, and the work after which it has fallen to a quarter.
 const TRIAL_SHARE: f64 = 0.25;
 const TRIAL_WORK: f64 = 1.5e9;
+/// A leading share halves in this work without progress, and falls by this factor at most. Most searches that finish do so early.
+const STAGNATION_WORK: f64 = 6e9;
+const MAX_DECAY: f64 = 4.0;
+/// As [`TRIAL_SHARE`] and [`TRIAL_WORK`], for the local searches.
+const LOCAL_SHARE: f64 = 0.1;
+const LOCAL_WORK: f64 = 1e9;
 /// The share of a priced formula that leads only by its relaxation, until it has gained this fraction of the gap.
 const STALLED_SHARE: f64 = 0.1;
 const MIN_PRICED_GAIN: f64 = 0.1;
@@ -25,6 +31,8 @@ const MAX_PROMISING_LBDS: [f64; 2] = [60.0, 200.0];
 pub(crate) enum Suitability {
     /// The search has to earn its threads.
     Trial,
+    /// As `Trial`, but the rows are logical, so that it keeps them without progress.
+    LogicalTrial,
     /// The rows are logical, and too many for a fast relaxation.
     Preferred,
 }
@@ -52,7 +60,8 @@ pub(crate) fn classify_problem(presolved: &Presolved) -> Option<Suitability> {
     let is_logical = problem.row_count() >= problem.column_count()
         && rows.filter(|&row| is_logical_row(problem, row)).count() >= min_logical_count;
     match problem.nonzero_count() <= MAX_TRIAL_NONZERO_COUNT {
-        true => (is_logical || is_integral(presolved)).then_some(Suitability::Trial),
+        true if is_logical => Some(Suitability::LogicalTrial),
+        true => is_integral(presolved).then_some(Suitability::Trial),
         false => is_logical.then_some(Suitability::Preferred),
     }
 }
@@ -78,6 +87,8 @@ pub(crate) struct Progress {
     pub suitability: Suitability,
     /// The total of the searchers of this formula in this process.
     pub work: u64,
+    /// The part of `work` since the last progress.
+    pub stagnant_work: u64,
     /// That of the first searcher.
     pub mean_lbd: f64,
     /// The bound that a priced formula has without a search.
@@ -87,6 +98,11 @@ pub(crate) struct Progress {
     pub relaxation_bound: Option<f64>,
     /// The bound that would end the job, or infinity.
     pub threshold: f64,
+}
+
+/// Returns the share of the local searches, whose last solution was `stagnant_work` ago.
+pub(crate) fn compute_local_share(stagnant_work: u64) -> f64 {
+    LOCAL_SHARE / (1.0 + stagnant_work as f64 / LOCAL_WORK).powi(2)
 }
 
 impl Progress {
@@ -106,8 +122,14 @@ impl Progress {
         let is_stalled =
             self.start_bound.is_some_and(|bound| self.own_bound < bound + MIN_PRICED_GAIN * gap);
         let leading_share = if is_stalled { STALLED_SHARE } else { leading_share };
+        let decay = match self.suitability {
+            Suitability::Trial => {
+                (1.0 + self.stagnant_work as f64 / STAGNATION_WORK).min(MAX_DECAY)
+            }
+            _ => 1.0,
+        };
         let max_lbd = MAX_PROMISING_LBDS[usize::from(is_preferred)];
-        trial_share.max(leading_share * gap_ratio.powi(4))
+        trial_share.max(leading_share * gap_ratio.powi(4) / decay)
             * (max_lbd / self.mean_lbd).min(1.0).powi(2)
     }
 }
@@ -121,6 +143,7 @@ mod tests {
         let leading = Progress {
             suitability: Suitability::Trial,
             work: 20_000_000_000,
+            stagnant_work: 0,
             mean_lbd: 30.0,
             start_bound: None,
             own_bound: 90.0,
@@ -134,6 +157,12 @@ mod tests {
             assert!(Progress { own_bound, ..leading }.compute_share() < 0.01);
         }
         assert_eq!(Progress { start_bound: Some(89.5), ..leading }.compute_share(), STALLED_SHARE);
+        let stagnant = Progress { stagnant_work: leading.work, ..leading };
+        assert_eq!(stagnant.compute_share(), 0.125);
+        assert_eq!(
+            Progress { suitability: Suitability::LogicalTrial, ..stagnant }.compute_share(),
+            0.5
+        );
         assert!(Progress { mean_lbd: 600.0, ..leading }.compute_share() < 0.01);
     }
 }

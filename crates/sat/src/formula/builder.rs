@@ -2,7 +2,9 @@
 
 use std::cmp::Reverse;
 
-use super::{Columns, Definition, Formula, INFINITE_LIMIT, ObjectiveScale, RowTerm};
+use shunter_model::Problem;
+
+use super::{Columns, Definition, Formula, INFINITE_LIMIT, ObjectiveScale, RowPrices, RowTerm};
 use crate::{
     lists::Lists,
     literal::{Literal, Term, View},
@@ -96,8 +98,9 @@ impl Builder {
     pub fn build_formula(
         mut self,
         objective: &[Term],
-        columns: Columns,
+        (problem, columns): (&Problem, Columns),
         objective_scale: ObjectiveScale,
+        prices: Option<RowPrices>,
     ) -> Formula {
         let view_count = 2 * self.upper_bounds.len();
         let mut cliques = Lists::default();
@@ -141,7 +144,8 @@ impl Builder {
             rows,
             columns,
             objective_scale,
-            prices: None,
+            prices,
+            problem: problem.clone(),
         }
     }
 }

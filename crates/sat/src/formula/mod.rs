@@ -63,6 +63,7 @@ impl Definition {
 /// The first variables are the columns of the problem, shifted to the lower bound 0. The others are functions of
 /// them. In `implications` and `cliques`, a view stands for its [`View::to_binary_literal`].
 pub struct Formula {
+    pub(crate) problem: Problem,
     pub(crate) upper_bounds: Vec<i32>,
     /// By view: the views that it implies.
     pub(crate) implications: Lists<View>,
@@ -108,7 +109,7 @@ impl Formula {
         let (terms, constant) = builder.group_objective(std::mem::take(&mut sum.terms));
         sum.constant += constant;
         let scale = ObjectiveScale::new(problem, sum, step, columns.objective_limit);
-        Some(Self { prices, ..builder.build_formula(&terms, columns, scale) })
+        Some(builder.build_formula(&terms, (problem, columns), scale, prices))
     }
 
     pub(crate) fn count_variables(&self) -> usize {

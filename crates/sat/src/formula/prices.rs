@@ -80,6 +80,8 @@ impl RowPrices {
             let (lower, upper) = if sign > 0.0 { (lower, upper) } else { (-upper, -lower) };
             let entries = entries.iter().map(|&(column, value)| (column, sign * value));
             let sum = columns.scale_sum(entries, f64::from(MAX_BOUND / 2))?;
+            // The margin covers a cut whose binary coefficients are taken for short decimals.
+            let (lower, upper) = (lower - 1e-6 / sum.factor, upper + 1e-6 / sum.factor);
             let (limit, negated_limit) = (sum.scale_limit(upper), sum.negate().scale_limit(-lower));
             let lowest: i64 =
                 sum.terms.iter().map(|term| term.weight * builder.get_lower(term.view)).sum();

@@ -4,8 +4,11 @@ mod core_guided;
 mod cores;
 mod descent;
 mod ejection;
+mod neighbourhood;
 
-use self::{core_guided::CoreGuided, descent::Descent, ejection::Ejection};
+use self::{
+    core_guided::CoreGuided, descent::Descent, ejection::Ejection, neighbourhood::Neighbourhood,
+};
 use crate::{portfolio::Slice, solver::Solver};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,6 +16,7 @@ pub enum StrategyKind {
     CoreGuided,
     Descent,
     Ejection,
+    Neighbourhood,
 }
 
 pub(crate) trait Strategy: Send {
@@ -26,6 +30,7 @@ impl StrategyKind {
         match self {
             Self::CoreGuided => Box::new(CoreGuided::new(terms)),
             Self::Ejection => Box::new(Ejection::new(terms, solver)),
+            Self::Neighbourhood => Box::new(Neighbourhood::default()),
             Self::Descent => Box::new(Descent::default()),
         }
     }

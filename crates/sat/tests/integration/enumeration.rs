@@ -14,8 +14,12 @@ use crate::{
     problems::*,
 };
 
-const PORTFOLIOS: [&[StrategyKind]; 3] =
-    [&[CoreGuided], &[Descent], &[Ejection, Descent, CoreGuided, CoreGuided]];
+const PORTFOLIOS: [&[StrategyKind]; 4] = [
+    &[CoreGuided],
+    &[Descent],
+    &[Neighbourhood, Descent],
+    &[Ejection, Descent, CoreGuided, CoreGuided],
+];
 
 /// Each clause is also checked against `witness`.
 pub fn check_optimum(
