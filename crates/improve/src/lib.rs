@@ -8,6 +8,7 @@
 
 mod alternation;
 mod attempt_limits;
+mod descent;
 mod exchange;
 mod lineage;
 mod message;
