@@ -42,6 +42,8 @@ struct RunningTask {
     requested_count: usize,
     granted_count: usize,
     is_preempted: bool,
+    /// Whether its thread has interrupted a job of the tree, which can continue on no other.
+    is_inside_job: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -115,6 +117,7 @@ impl KindState {
 /// Why a kind takes a thread from another one.
 #[derive(Clone, Copy)]
 struct Shortage {
+    kind: TaskKind,
     since: Duration,
     is_urgent: bool,
     /// Whether the kind lacks a whole thread.
@@ -159,8 +162,11 @@ impl ThreadAllocator {
             // No debt takes the last thread of a kind that is allotted a whole one.
             let is_starved = state.target.total >= 1.0 && state.count_threads() == 0;
             let min_credit = if is_starved { 0.0 } else { -MAX_CREDIT };
+            // The credit from a large share does not outlast that share.
+            let max_credit =
+                (MAX_CREDIT * state.target.total).clamp(state.get_slice_seconds(now), MAX_CREDIT);
             state.credit =
-                (state.credit + seconds * state.get_deficit()).clamp(min_credit, MAX_CREDIT);
+                (state.credit + seconds * state.get_deficit()).clamp(min_credit, max_credit);
             state.unreported_seconds += seconds * (state.task_count + state.granted_count) as f64;
             if now >= state.retained_request.1 {
                 state.retained_request.0 = 0;
@@ -182,8 +188,8 @@ impl ThreadAllocator {
         }
     }
 
-    /// Returns what a free thread should do, among the kinds that are `is_allowed`.
-    pub fn choose_slot(&self, is_allowed: impl Fn(TaskKind) -> bool) -> Option<Slot> {
+    /// Returns what a free thread should do, among the slots that are `is_allowed`.
+    pub fn choose_slot(&self, is_allowed: impl Fn(Slot) -> bool) -> Option<Slot> {
         let get_slot = |(kind, state): (TaskKind, &KindState)| {
             let reservable_count =
                 state.count_requested_threads().min(state.count_reservable_threads());
@@ -198,7 +204,7 @@ impl ThreadAllocator {
                 state.is_slice_due(self.now),
                 state.yields_until.is_none(),
             );
-            is_allowed(kind).then_some((rank, priority, slot))
+            is_allowed(slot).then_some((rank, priority, slot))
         };
         let slots = self.kinds.iter().filter_map(get_slot);
         slots
@@ -218,9 +224,15 @@ impl ThreadAllocator {
                     requested_count: 0,
                     granted_count: 0,
                     is_preempted: false,
+                    is_inside_job: false,
                 });
             }
         }
+    }
+
+    /// Records that the task of `thread_index` runs inside an interrupted job of the tree.
+    pub fn record_interrupted_job(&mut self, thread_index: usize) {
+        self.tasks[thread_index].iter_mut().for_each(|task| task.is_inside_job = true);
     }
 
     pub fn finish_task(&mut self, thread_index: usize) {
@@ -286,7 +298,14 @@ impl ThreadAllocator {
                     false if is_whole => 0.5,
                     false => 1.0,
                 };
-                self.take_thread(Shortage { since, is_urgent, is_whole, is_slice_due, min_excess });
+                self.take_thread(Shortage {
+                    kind,
+                    since,
+                    is_urgent,
+                    is_whole,
+                    is_slice_due,
+                    min_excess,
+                });
             }
             marked_count = marked_count.saturating_sub(missing_count);
         }
@@ -312,6 +331,7 @@ impl ThreadAllocator {
             return;
         }
         let (min_delay, max_delay) = PREEMPTION_DELAYS;
+        let is_for_tree = shortage.kind == TaskKind::Tree;
         let candidates = self.tasks.iter_mut().flatten().filter(|task| {
             let state = &self.kinds[task.kind];
             let turn = match state.credit > 0.0 {
@@ -325,7 +345,11 @@ impl ThreadAllocator {
                 && excess[task.kind] > task.granted_count as f64
                 && (shortage.is_urgent || !is_in_turn)
         });
-        let Some(task) = candidates.max_by_key(|task| task.started_at) else { return };
+        let Some(task) =
+            candidates.max_by_key(|task| (is_for_tree && task.is_inside_job, task.started_at))
+        else {
+            return;
+        };
         let state = &mut self.kinds[task.kind];
         task.is_preempted = shortage.is_urgent
             || match shortage.since.checked_sub(task.started_at) {
@@ -337,12 +361,6 @@ impl ThreadAllocator {
             state.yields_until = yields_until;
             state.min_turn = state.min_turn.max(2 * (self.now - task.started_at)).min(max_delay);
         }
-    }
-
-    /// Returns whether the reservations of other kinds leave the tree less than half a thread.
-    pub fn is_tree_displaced(&self) -> bool {
-        let reserved_count: f64 = self.kinds.values().map(|state| state.target.reserved).sum();
-        reserved_count > self.usable_thread_count as f64 - 0.5
     }
 
     pub fn is_preempted(&self, thread_index: usize) -> bool {

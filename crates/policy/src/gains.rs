@@ -54,6 +54,11 @@ const MIN_THREAD_GAIN: f64 = 2e-5;
 /// A kind that gains enough is expected to use this multiple of its threads.
 const THREAD_GROWTH: f64 = 2.0;
 
+/// The neighbourhood search has stalled once the heuristics have not closed this fraction of the gap in that
+/// share of its thread time, plus these thread-seconds.
+const SIGNIFICANT_GAP_FRACTION: f64 = 0.01;
+const STALL_LIMITS: (f64, f64) = (0.33, 2.0);
+
 /// Returns the weights before the first solution, when there is no gap to measure gains by.
 pub(crate) fn get_initial_weights() -> ByKind<f32> {
     // The source of message passing claims a share for each dive.
@@ -70,6 +75,15 @@ fn sum_related_kinds(totals: &ByKind<f64>, kind: TaskKind) -> f64 {
     }
 }
 
+/// The thread time of the neighbourhood search, without decay.
+#[derive(Default)]
+struct ImprovementRecord {
+    total_seconds: f64,
+    /// Since the latest significant gain of the heuristics.
+    recent_seconds: f64,
+    recent_gain: f64,
+}
+
 #[derive(Default)]
 pub(crate) struct GainTracker {
     pub is_later_level: bool,
@@ -81,6 +95,7 @@ pub(crate) struct GainTracker {
     /// In fractions of the gap at the time of each gain.
     gains: ByKind<f64>,
     thread_seconds: ByKind<f64>,
+    improvement: ImprovementRecord,
     node_count: f64,
     window_node_count: f64,
     bound: Option<f64>,
@@ -96,6 +111,9 @@ impl GainTracker {
     pub fn record_report(&mut self, report: &Report) {
         self.node_count += report.node_count as f64;
         self.window_node_count += report.window_node_count as f64;
+        let seconds = f64::from(report.usage[TaskKind::Improve].thread_seconds);
+        self.improvement.total_seconds += seconds;
+        self.improvement.recent_seconds += seconds;
         for (kind, usage) in report.usage {
             self.thread_seconds[kind] += f64::from(usage.thread_seconds);
             self.record_gain(kind, usage.gain);
@@ -145,6 +163,13 @@ impl GainTracker {
         };
         let gap = self.bound.map_or(objective.abs(), |bound| (objective - bound).max(0.0));
         self.gains[kind] += gain / (gap + gain);
+        if matches!(kind, TaskKind::Construct | TaskKind::Improve | TaskKind::PassMessages) {
+            let record = &mut self.improvement;
+            record.recent_gain += gain / (gap + gain);
+            if record.recent_gain >= SIGNIFICANT_GAP_FRACTION {
+                (record.recent_gain, record.recent_seconds) = (0.0, 0.0);
+            }
+        }
     }
 
     pub fn decay_history(&mut self, now: Duration) {
@@ -197,6 +222,13 @@ impl GainTracker {
     pub fn is_relaxation_leading(&self) -> bool {
         let is_known = self.relaxation_bound.is_some() && self.objective.is_some();
         !self.is_tree_leading() && (!is_known || self.is_relaxation_bound_best())
+    }
+
+    /// A leading tree has heuristics of its own.
+    pub fn is_improvement_gaining(&self) -> bool {
+        let (ImprovementRecord { total_seconds, recent_seconds, .. }, (share, seconds)) =
+            (&self.improvement, STALL_LIMITS);
+        *recent_seconds < share * total_seconds + seconds && !self.is_tree_leading()
     }
 
     /// Compares the gap with the [`TRIVIAL_INCUMBENT_GAPS`].

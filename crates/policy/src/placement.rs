@@ -4,7 +4,7 @@
 use crate::{Assignment, ByKind, Share, TaskKind, TaskKind::*};
 
 /// How far the incumbent is from the bound. That tells which side of the gap has the most to gain.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Schedule {
     MissingOrTrivial,
     Poor,
@@ -14,17 +14,21 @@ pub(crate) enum Schedule {
 impl Schedule {
     /// `Satisfy` and `Decompose` work on both sides, and claim much only after a trial. The construction is the
     /// fastest way to a first schedule, message passing gives a better one, and a repair completes its dive.
-    fn get_claim_order(self) -> [TaskKind; 6] {
+    fn get_claim_order(self) -> [TaskKind; 7] {
         match self {
-            Self::MissingOrTrivial => [Satisfy, Construct, Decompose, Relax, Improve, PassMessages],
-            Self::Poor => [Satisfy, Decompose, Improve, PassMessages, Relax, Construct],
-            Self::Good => [Satisfy, Decompose, Relax, Improve, PassMessages, Construct],
+            Self::MissingOrTrivial => {
+                [Satisfy, Construct, Decompose, Relax, Improve, PassMessages, Tree]
+            }
+            Self::Poor => [Satisfy, Decompose, Improve, PassMessages, Relax, Construct, Tree],
+            Self::Good => [Satisfy, Decompose, Relax, Improve, PassMessages, Construct, Tree],
         }
     }
 }
 
 /// While the relaxation has the best bound, it claims the share that it has earned, within these limits.
 const LEADING_RELAX_SHARES: (f32, f32) = (0.25, 0.7);
+/// The claim of the neighbourhood search. Its first seconds on a new schedule have the best rate of any kind.
+const IMPROVEMENT_SHARE: f32 = 0.25;
 /// Regions do not displace the dives on this many threads, unless the cluster has few others.
 const DIVING_THREAD_COUNT: usize = 40;
 
@@ -36,6 +40,8 @@ pub(crate) struct ClusterShares {
     /// Whether the job's bound waits for the next round of cuts.
     pub is_relaxation_leading: bool,
     pub schedule: Schedule,
+    /// Whether the neighbourhood search still gains, on a schedule that no running dive is likely to replace.
+    pub is_improvement_due: bool,
     /// The share of the threads that the heuristics keep while regions are due.
     pub heuristic_share: f32,
 }
@@ -48,6 +54,7 @@ impl ClusterShares {
             relax_claim: 0.0,
             is_relaxation_leading: true,
             schedule: Schedule::MissingOrTrivial,
+            is_improvement_due: false,
             heuristic_share: 1.0,
         }
     }
@@ -60,6 +67,9 @@ impl ClusterShares {
         if self.is_relaxation_leading {
             let (min_share, max_share) = LEADING_RELAX_SHARES;
             shares[Relax].claim = self.get_earned_share().clamp(min_share, max_share);
+        }
+        if self.is_improvement_due {
+            shares[Improve].claim = IMPROVEMENT_SHARE;
         }
         shares
     }

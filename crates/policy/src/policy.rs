@@ -6,7 +6,7 @@ use crate::{
     Assignment, ByKind, Report, TaskKind,
     gains::GainTracker,
     get_report_interval,
-    placement::ClusterShares,
+    placement::{ClusterShares, Schedule},
     roles::{Member, Roles},
 };
 
@@ -117,12 +117,17 @@ impl<Id: Copy + Ord> Policy<Id> {
         let cluster_thread_count = self.members.iter().map(|member| member.thread_count).sum();
         self.gains.cluster_thread_count = cluster_thread_count;
         let relax_index = self.get_combiner(TaskKind::Relax).and_then(|id| self.indices.get(&id));
+        let schedule = self.gains.rate_schedule();
+        let is_diving =
+            self.members.iter().any(|member| member.claims[TaskKind::PassMessages] > 0.0);
         let cluster_shares = ClusterShares {
             weights: self.gains.compute_weights(),
             relax_claim: relax_index
                 .map_or(0.0, |&index| self.members[index].claims[TaskKind::Relax]),
             is_relaxation_leading: self.gains.is_relaxation_leading(),
-            schedule: self.gains.rate_schedule(),
+            schedule,
+            is_improvement_due: self.gains.is_improvement_gaining()
+                && (schedule == Schedule::Good || !is_diving),
             heuristic_share: self.gains.get_exploration_factor(TaskKind::Improve) as f32,
         };
         let mut first_thread_index = 0;

@@ -93,7 +93,7 @@ pub(crate) struct ThreadContext<'a> {
     pub kind: TaskKind,
     /// A heuristic seeks every improvement, even if the gap lets the tree ignore it.
     is_in_heuristic: bool,
-    pub(super) job_started_at: Option<Instant>,
+    pub(super) long_work: Option<super::slots::LongWork>,
     pub(super) next_check_at: Cell<Instant>,
     pub(super) is_preempted: Cell<bool>,
     /// Whether a solution from this thread improved the incumbent.
@@ -126,7 +126,7 @@ impl<'a> ThreadContext<'a> {
             fallback_hint: None,
             kind: TaskKind::Tree,
             is_in_heuristic: false,
-            job_started_at: None,
+            long_work: None,
             next_check_at: Instant::now().into(),
             is_preempted: false.into(),
             has_improved: Arc::default(),

@@ -53,7 +53,7 @@ pub(crate) enum Activity {
 pub(crate) struct ThreadState {
     pub task: Option<TaskId>,
     pub must_yield: bool,
-    activity: Activity,
+    pub(super) activity: Activity,
     accounted_until: Instant,
 }
 
@@ -70,6 +70,8 @@ pub(crate) struct State {
     pub(super) own_policy: Option<OwnPolicy>,
     /// The jobs whose threads serve a source for the moment.
     pub interrupted_job_count: usize,
+    /// Those of them that have lent their core, by the kind that has it.
+    pub(super) lending_job_counts: shunter_policy::ByKind<usize>,
     pub threads: Vec<ThreadState>,
     pub cutoff_rule: CutoffRule,
     pub incumbent_objective: Option<f64>,
@@ -272,6 +274,7 @@ impl Shared {
             sources: None,
             own_policy: None,
             interrupted_job_count: 0,
+            lending_job_counts: Default::default(),
             shared_steps: Vec::new(),
             formulation: None,
             simplex_root: SimplexRootState::default(),

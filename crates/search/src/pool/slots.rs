@@ -6,7 +6,7 @@ use rand::SeedableRng;
 use shunter_clock::Instant;
 use shunter_policy::{Slot, TaskKind};
 
-use super::{Activity, ThreadContext};
+use super::{Activity, State, ThreadContext};
 
 /// A running task checks this often whether it is preempted, and a reserved or parked thread whether
 /// it is free.
@@ -17,14 +17,48 @@ const RESERVATION_WAIT: Duration = Duration::from_millis(3);
 /// threads than [`MIN_SPARING_THREAD_COUNT`] has none to spare, and uses the first value.
 const EXCLUSIVE_JOB_DURATIONS: (Duration, Duration) =
     (Duration::from_secs(2), Duration::from_secs(90));
-const MIN_SPARING_THREAD_COUNT: usize = 4;
+pub(super) const MIN_SPARING_THREAD_COUNT: usize = 4;
+/// On a model with many rows, the work of the tree lends its core after this time.
+const LENDING_DELAY: Duration = Duration::from_millis(200);
+
+/// Work of the tree that no time slice ends.
+#[derive(Clone, Copy)]
+pub(super) enum LongWork {
+    Job { started_at: Instant },
+    Heuristic { started_at: Instant },
+}
+
+/// The slots that a thread serves from inside its [`LongWork`].
+#[derive(Clone, Copy, PartialEq)]
+enum Interruption {
+    AllSlots,
+    /// The thread only lends its core to a multithreaded task, and so can continue at any time.
+    ReservedSlots,
+}
+
+impl LongWork {
+    fn get_start_time(self) -> Instant {
+        let (Self::Job { started_at } | Self::Heuristic { started_at }) = self;
+        started_at
+    }
+
+    fn get_interruption(self, state: &State, now: Instant) -> Option<Interruption> {
+        let (age, (short, long)) = (now - self.get_start_time(), EXCLUSIVE_JOB_DURATIONS);
+        let is_sparing = state.memory.get_usable_thread_count() >= MIN_SPARING_THREAD_COUNT;
+        if matches!(self, Self::Job { .. }) && age > if is_sparing { long } else { short } {
+            return Some(Interruption::AllSlots);
+        }
+        (age > LENDING_DELAY && state.sources.as_ref()?.is_unraced)
+            .then_some(Interruption::ReservedSlots)
+    }
+}
 
 impl ThreadContext<'_> {
     /// Serves `slot`, which this thread has taken, and frees it.
     pub(super) fn serve_slot(&mut self, slot: Slot) {
         match slot {
             Slot::Task(kind) => self.run_source_task(kind),
-            Slot::Reserved(kind) => self.wait_while_reserved(kind),
+            Slot::Reserved(kind) => self.wait_while_reserved(kind, false),
         }
     }
 
@@ -41,24 +75,32 @@ impl ThreadContext<'_> {
         state.sources.as_mut().expect("the thread has a slot").finish_task(self.thread_index, kind);
     }
 
-    fn wait_while_reserved(&self, kind: TaskKind) {
+    /// A thread that `is_inside_job` is released before the others.
+    fn wait_while_reserved(&self, kind: TaskKind, is_inside_job: bool) {
         let mut state = self.shared.lock_state();
         state.set_activity(self.thread_index, get_activity(kind));
         self.shared.reservation_changed.notify_all();
-        while !state.is_stopped
-            && state.update_allocator().is_some_and(|allocator| !allocator.try_release_thread(kind))
-        {
+        state.lending_job_counts[kind] += usize::from(is_inside_job);
+        while !state.is_stopped {
+            let is_next = is_inside_job || state.lending_job_counts[kind] == 0;
+            if state
+                .update_allocator()
+                .is_none_or(|allocator| is_next && allocator.try_release_thread(kind))
+            {
+                break;
+            }
             let started_at = Instant::now();
             self.shared.reservation_changed.wait_for(&mut state, CHECK_INTERVAL);
             state.sources.as_mut().expect("the thread has a slot").reserved_duration +=
                 started_at.elapsed().min(CHECK_INTERVAL);
         }
+        state.lending_job_counts[kind] -= usize::from(is_inside_job);
     }
 
     /// See [`shunter_task::TaskContext::reserve_threads`].
     pub fn reserve_threads(&self, thread_count: usize) -> usize {
         let (mut state, deadline) = (self.shared.lock_state(), Instant::now() + RESERVATION_WAIT);
-        let reserve = |state: &mut super::State| {
+        let reserve = |state: &mut State| {
             let further_count = thread_count.saturating_sub(1);
             Some(state.update_allocator()?.reserve_threads(self.thread_index, further_count))
         };
@@ -83,44 +125,47 @@ impl ThreadContext<'_> {
             self.next_check_at.set(now + CHECK_INTERVAL);
             let mut state = self.shared.lock_state();
             self.shared.poll_own_policy(&mut state);
-            let mut is_tree_displaced = false;
             if let Some(allocator) = state.update_allocator() {
-                is_tree_displaced = allocator.is_tree_displaced();
                 allocator.preempt_tasks();
                 self.is_preempted.set(allocator.is_preempted(self.thread_index));
             }
-            let (short, long) = EXCLUSIVE_JOB_DURATIONS;
-            let thread_count = state.memory.get_usable_thread_count();
-            let limit = match thread_count < MIN_SPARING_THREAD_COUNT || is_tree_displaced {
-                true => short,
-                false => long,
-            };
+            let interruption = self.long_work.and_then(|work| work.get_interruption(&state, now));
             drop(state);
-            if self.job_started_at.is_some_and(|time| now > time + limit) {
-                self.serve_due_slots(now);
-            }
+            interruption.inspect(|&interruption| self.serve_due_slots(now, interruption));
         }
         self.is_preempted.get()
     }
 
     /// Interrupts the job of this thread until it is the tree's turn again.
-    fn serve_due_slots(&self, now: Instant) {
+    fn serve_due_slots(&self, now: Instant, interruption: Interruption) {
         let (shared, index) = (self.shared, self.thread_index);
         let mut context = ThreadContext::new(shared, index, None);
-        let age = self.job_started_at.map_or(0, |time| (now - time).as_nanos() as u64);
+        let age = self.long_work.map_or(0, |work| (now - work.get_start_time()).as_nanos() as u64);
         context.random = SeedableRng::seed_from_u64(shared.seed ^ age);
         let mut state = shared.lock_state();
+        let activity = state.threads[index].activity;
         state.sources.as_mut().expect("the pool has sources").finish_task(index, TaskKind::Tree);
         state.interrupted_job_count += 1;
+        let is_allowed = |slot| {
+            interruption == Interruption::AllSlots
+                || !matches!(slot, Slot::Task(kind) if kind != TaskKind::Tree)
+        };
         while !state.is_stopped
-            && let Some(slot) = state.take_source_slot(index, true)
+            && let Some(slot) = state.take_source_slot(index, is_allowed)
         {
+            state
+                .sources
+                .iter_mut()
+                .for_each(|table| table.allocator.record_interrupted_job(index));
             drop(state);
-            context.serve_slot(slot);
+            match slot {
+                Slot::Task(kind) => context.run_source_task(kind),
+                Slot::Reserved(kind) => context.wait_while_reserved(kind, true),
+            }
             state = shared.lock_state();
         }
         state.interrupted_job_count -= 1;
-        state.start_tree_work(index, Activity::Search);
+        state.start_tree_work(index, activity);
         state.statistics += context.statistics;
     }
 }

@@ -6,7 +6,7 @@ use shunter_clock::Instant;
 use shunter_policy::{ByKind, Share, Slot, TaskKind, ThreadAllocator, Usage};
 use shunter_task::Job;
 
-use super::{Activity, State, ThreadContext};
+use super::{Activity, State, ThreadContext, slots::MIN_SPARING_THREAD_COUNT};
 
 /// The demands of the sources are polled at most this often, and after each of their tasks.
 const DEMAND_INTERVAL: Duration = Duration::from_millis(5);
@@ -22,6 +22,8 @@ pub(crate) struct SourceTable {
     pub allocator: ThreadAllocator,
     /// See [`shunter_policy::Report::reserved_seconds`].
     pub reserved_duration: Duration,
+    /// See [`crate::sources::is_unraced`].
+    pub is_unraced: bool,
     sources: ByKind<Option<Arc<dyn PoolSource>>>,
     job: Arc<Job>,
     demands: ByKind<usize>,
@@ -33,10 +35,15 @@ pub(crate) struct SourceTable {
 }
 
 impl SourceTable {
-    pub fn new(job: Arc<Job>, sources: ByKind<Option<Arc<dyn PoolSource>>>) -> Self {
+    pub fn new(
+        job: Arc<Job>,
+        sources: ByKind<Option<Arc<dyn PoolSource>>>,
+        is_unraced: bool,
+    ) -> Self {
         Self {
             allocator: ThreadAllocator::new(job.thread_count),
             reserved_duration: Duration::ZERO,
+            is_unraced,
             sources,
             job,
             demands: ByKind::default(),
@@ -112,7 +119,8 @@ impl State {
         let demands = (now >= table.next_poll_at).then(|| ByKind::from_fn(get_demand));
         let can_tree_grow = self.formulation.is_some()
             && self.frontier.queued_count() + self.frontier.running_count() > 0;
-        let has_tree_work = can_tree_grow || self.has_idle_heuristic();
+        let has_tree_work =
+            can_tree_grow || (self.has_idle_heuristic() && self.interrupted_job_count == 0);
         let job_count = self.jobs.len() + self.interrupted_job_count;
         let table = self.sources.as_mut()?;
         if let Some(demands) = demands {
@@ -124,23 +132,27 @@ impl State {
             true => usize::MAX,
             false => table.allocator.get_task_count(TaskKind::Tree) + job_count,
         };
+        // A root is serial, so it gets a whole thread of those that the other claims leave.
+        let has_root_thread = table.is_unraced && !can_tree_grow;
+        table.shares[TaskKind::Tree].claim = f32::from(has_root_thread)
+            / table.job.thread_count.max(MIN_SPARING_THREAD_COUNT) as f32;
         table.allocator.advance_time(now);
         table.allocator.set_usable_thread_count(self.memory.get_usable_thread_count());
         table.allocator.set_demands(table.demands, table.shares);
         Some(&mut table.allocator)
     }
 
-    /// Gives thread `thread_index` to a source, unless the tree `has_tree_work` and it is its turn.
+    /// Gives thread `thread_index` to a source, unless it is the turn of the tree, among the slots that are `is_allowed`.
     pub(super) fn take_source_slot(
         &mut self,
         thread_index: usize,
-        has_tree_work: bool,
+        is_allowed: impl Fn(Slot) -> bool,
     ) -> Option<Slot> {
         if self.is_suspended || self.is_root_closed() || self.is_parked(thread_index) {
             return None;
         }
         let allocator = self.update_allocator()?;
-        let slot = allocator.choose_slot(|kind| has_tree_work || kind != TaskKind::Tree);
+        let slot = allocator.choose_slot(is_allowed);
         let slot = slot.filter(|&slot| slot != Slot::Task(TaskKind::Tree))?;
         allocator.occupy_slot(thread_index, slot);
         Some(slot)

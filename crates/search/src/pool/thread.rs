@@ -19,7 +19,7 @@ use super::{
     pass::PassEngine,
     schedule::{Attempt, Funding},
     shared::{Activity, Job, SharedStep, State},
-    slots::CHECK_INTERVAL,
+    slots::{CHECK_INTERVAL, LongWork},
 };
 use crate::formulation::{Formulation, TaskEngine};
 
@@ -120,7 +120,7 @@ impl<'a> PoolThread<'a> {
             state = match work {
                 Work::Source(slot) => self.run_job(|context| context.serve_slot(slot)),
                 Work::Job(job) => {
-                    self.context.job_started_at = Some(Instant::now());
+                    self.context.long_work = Some(LongWork::Job { started_at: Instant::now() });
                     self.run_job(job)
                 }
                 Work::SharedStep(step) => self.run_job(move |context| step.run_part(context)),
@@ -128,7 +128,7 @@ impl<'a> PoolThread<'a> {
                 Work::Pass(task, formulation, cutoff) => self.run_pass(task, formulation, cutoff),
                 Work::Heuristic(attempt) => self.run_heuristic(attempt),
             };
-            self.context.job_started_at = None;
+            self.context.long_work = None;
             if let Some(sources) = &mut state.sources {
                 sources.finish_task(self.context.thread_index, TaskKind::Tree);
                 sources.record_nodes(self.context.statistics.node_count);
@@ -174,11 +174,15 @@ impl<'a> PoolThread<'a> {
                 MutexGuard::unlocked(state, || spin_for_work(shared));
             } else if state.is_suspended {
                 shared.wakeup.wait(state);
-            } else if has_waited && let Some(work) = self.take_heuristic(state, Funding::IdleThread)
+            } else if has_waited
+                && state.interrupted_job_count == 0
+                && let Some(work) = self.take_heuristic(state, Funding::IdleThread)
             {
                 return Some(work);
             } else if has_waited
-                && let Some(slot) = state.take_source_slot(self.context.thread_index, false)
+                && let Some(slot) = state.take_source_slot(self.context.thread_index, |slot| {
+                    slot != Slot::Task(TaskKind::Tree)
+                })
             {
                 state.idle_count -= usize::from(std::mem::take(&mut self.is_idle));
                 return Some(Work::Source(slot));
@@ -228,7 +232,7 @@ impl<'a> PoolThread<'a> {
         {
             return Some(work);
         }
-        if let Some(slot) = state.take_source_slot(index, true) {
+        if let Some(slot) = state.take_source_slot(index, |_| true) {
             return Some(Work::Source(slot));
         }
         let formulation = state.formulation.clone()?;
@@ -273,6 +277,7 @@ impl<'a> PoolThread<'a> {
     }
 
     fn run_heuristic(&mut self, attempt: Attempt) -> MutexGuard<'a, State> {
+        self.context.long_work = Some(LongWork::Heuristic { started_at: Instant::now() });
         self.context.run_attempt(attempt);
         self.context.shared.lock_state()
     }
