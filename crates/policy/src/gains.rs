@@ -20,7 +20,7 @@ const TREE_WEIGHTS: [(f64, f64); 2] = [(0.5, 0.1), (20.0, 0.8)];
 const DECOMPOSE_WEIGHT: f64 = 0.4;
 /// A tree without a simplex root is far from its end, so it has to earn its threads by its gains.
 const WINDOW_TREE_WEIGHT: f64 = 0.05;
-/// While the simplex root has had these thread-seconds in a window without a node, the improvement gets
+/// While the simplex root has had these thread-seconds in a window without an end, the improvement gets
 /// the threads that a tree would have (`journal/population.md`).
 const LONG_ROOT_SECONDS: f64 = 3.0;
 const TREELESS_IMPROVE_WEIGHT: f64 = 0.35;
@@ -38,13 +38,16 @@ const LATER_LEVEL_IMPROVE_WEIGHT: f64 = 5.0;
 const MIN_LEADING_TREE_RATE: f64 = 0.3;
 const LEADING_TREE_WEIGHT: f32 = 1.5;
 const TRAILING_RELAXATION_FACTOR: f32 = 0.2;
+/// Within this relative gap, a simplex tree gets that weight however slow its nodes are. Its bound rises with the
+/// logarithm of the time, so its gains always look poor.
+const NEAR_PROOF_GAP: f64 = 0.03;
 const NEGLIGIBLE_GAP_FRACTION: f64 = 1e-4;
 /// The regions of a round are due within seconds, and only a share of a whole thread preempts other
 /// tasks. They get this weight while the relaxation is within that fraction of the gap of the best bound
 /// (`journal/region-loops.md`).
 const LEADING_SEPARATE_WEIGHT: f64 = 0.3;
 const MAX_RELAXATION_LAG: f64 = 0.03;
-/// Only a tree can finish a job, so one with nodes gets this part of the weight that no kind has earned.
+/// Only a tree can finish a job, so it gets this part of the weight that no kind has earned.
 const UNEARNED_TREE_SHARE: f64 = 0.6;
 /// Beyond this cluster size, the threads of a heuristic without gains grow with its square root.
 const EXPLORATION_THREAD_COUNT: f64 = 32.0;
@@ -87,6 +90,8 @@ struct ImprovementRecord {
 #[derive(Default)]
 pub(crate) struct GainTracker {
     pub is_later_level: bool,
+    /// See [`crate::Assignment::has_tree`].
+    pub has_tree: bool,
     /// The user's cutoff. It defines a gap before the first solution.
     pub objective_limit: Option<f64>,
     pub cluster_thread_count: usize,
@@ -186,13 +191,16 @@ impl GainTracker {
 
     pub fn compute_weights(&self) -> ByKind<f32> {
         let mut weights = self.weigh_gains();
-        if self.is_tree_leading() {
+        if self.is_tree_leading() || self.is_tree_near_proof() {
             let tree_gain = self.gains[TaskKind::Tree] + REFERENCE_GAP_FRACTION;
             // A slow tree does not close a large gap.
             let position = self.objective.map_or(0.0, |objective| self.get_gap_position(objective));
-            let share = (1.0 - position) * tree_gain / (tree_gain + self.gains[TaskKind::Improve]);
+            let other_gain = self.gains[TaskKind::Improve] + self.gains[TaskKind::Relax];
+            let share = (1.0 - position) * tree_gain / (tree_gain + other_gain);
             weights[TaskKind::Tree] +=
                 share as f32 * (LEADING_TREE_WEIGHT + 0.5 * weights[TaskKind::Construct]);
+        }
+        if self.is_tree_leading() {
             for kind in [TaskKind::Relax, TaskKind::Separate] {
                 weights[kind] *= TRAILING_RELAXATION_FACTOR;
             }
@@ -240,6 +248,12 @@ impl GainTracker {
         }
     }
 
+    fn is_tree_near_proof(&self) -> bool {
+        let values = self.objective.zip(self.bound).filter(|_| self.has_tree);
+        values
+            .is_some_and(|(objective, bound)| objective - bound <= NEAR_PROOF_GAP * objective.abs())
+    }
+
     fn is_tree_leading(&self) -> bool {
         let rate = self.get_node_rate();
         let relaxation_gain = self.gains[TaskKind::Relax] + self.gains[TaskKind::Decompose];
@@ -263,7 +277,7 @@ impl GainTracker {
         rates[TaskKind::Relax] +=
             GUIDE_SHARE * (rates[TaskKind::Construct] + rates[TaskKind::Improve]);
         rates[TaskKind::Tree] += UNEARNED_TREE_SHARE
-            * self.node_count.min(1.0)
+            * f64::from(self.has_tree)
             * (1.0 - self.get_gap_position(objective))
             * (REFERENCE_GAP_FRACTION / total_seconds);
         let mut weights = rates.map(|kind, rate| {
@@ -326,8 +340,7 @@ impl GainTracker {
                     + self.get_fast_tree_weight()
             }
             TaskKind::Improve
-                if self.node_count < 1.0
-                    && self.thread_seconds[TaskKind::Tree] > LONG_ROOT_SECONDS =>
+                if !self.has_tree && self.thread_seconds[TaskKind::Tree] > LONG_ROOT_SECONDS =>
             {
                 TREELESS_IMPROVE_WEIGHT
             }

@@ -20,7 +20,6 @@ pub struct Policy<Id> {
     indices: BTreeMap<Id, usize>,
     roles: Roles<Id>,
     gains: GainTracker,
-    has_tree: bool,
     updated_at: Option<Duration>,
     first_update_at: Duration,
     is_update_urgent: bool,
@@ -34,7 +33,6 @@ impl<Id: Copy + Ord> Policy<Id> {
             indices: BTreeMap::new(),
             roles: Roles::new(),
             gains: GainTracker::default(),
-            has_tree: false,
             updated_at: None,
             first_update_at,
             is_update_urgent: false,
@@ -76,7 +74,7 @@ impl<Id: Copy + Ord> Policy<Id> {
 
     /// Sets [`Assignment::has_tree`] for the rest of the run.
     pub fn record_tree(&mut self) {
-        self.is_update_urgent |= !std::mem::replace(&mut self.has_tree, true);
+        self.is_update_urgent |= !std::mem::replace(&mut self.gains.has_tree, true);
     }
 
     pub fn remove_process(&mut self, id: Id, now: Duration) {
@@ -139,7 +137,7 @@ impl<Id: Copy + Ord> Policy<Id> {
                 cluster_thread_count,
                 is_combiner: self.roles.combiners.map(|_, holder| holder == Some(member.id)),
                 shares: ByKind::default(),
-                has_tree: self.has_tree,
+                has_tree: self.gains.has_tree,
                 job_bound: bound,
                 tree_age_seconds: 0.0,
                 job_age_seconds: 0.0,

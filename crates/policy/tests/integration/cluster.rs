@@ -166,8 +166,9 @@ fn endless_tasks_share_fewer_threads_than_there_are_claims() {
         for (kind, expected) in
             [(Relax, 0.6), (Improve, 0.28), (PassMessages, 0.09), (Construct, 0.03)]
         {
-            let share = seconds[kind] / seconds.values().sum::<f64>();
-            assert!((0.5 * expected..1.5 * expected).contains(&share), "{seconds:?}");
+            // A kind can be ahead by a debt of 20 thread-seconds.
+            let expected = expected * seconds.values().sum::<f64>();
+            assert!((0.5 * expected..expected + 20.0).contains(&seconds[kind]), "{seconds:?}");
         }
     }
 }

@@ -198,3 +198,28 @@ fn a_tree_with_few_nodes_gets_the_weight_that_no_kind_earns() {
     fixture.run_steps(100, &[(0, report)]);
     assert!(fixture.get_weight(Tree) > 5.0 * fixture.get_weight(Improve));
 }
+
+#[test]
+fn a_tree_without_recent_nodes_leads_only_within_a_small_gap() {
+    for (objective, is_leading) in [(920.0, true), (1000.0, false)] {
+        let mut fixture = Fixture { objective: Some(objective), ..Fixture::new() };
+        let mut report = Report { has_tree: true, ..create_report(8, 1.0) };
+        report.usage[Tree] = report.usage[Improve];
+        fixture.run_steps(100, &[(0, report)]);
+        let total: f32 = fixture.assignments[0].1.shares.values().map(|share| share.weight).sum();
+        assert_eq!(fixture.get_weight(Tree) > 0.7 * total, is_leading);
+    }
+}
+
+#[test]
+fn the_improvement_has_a_claim_from_each_gain_until_it_stalls() {
+    let (mut fixture, idle) = (Fixture::new(), create_report(8, 1.0));
+    let mut dive = idle;
+    dive.usage[Construct].gain = 10.0;
+    for (step_count, report, has_claim) in
+        [(20, idle, false), (1, dive, true), (5, idle, true), (20, idle, false)]
+    {
+        fixture.run_steps(step_count, &[(0, report)]);
+        assert_eq!(fixture.assignments[0].1.shares[Improve].claim > 0.0, has_claim);
+    }
+}
