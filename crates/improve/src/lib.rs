@@ -8,7 +8,6 @@
 
 mod alternation;
 mod attempt_limits;
-mod descent;
 mod exchange;
 mod lineage;
 mod message;

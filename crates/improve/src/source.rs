@@ -20,7 +20,6 @@ use shunter_task::{Job, RootRelaxation, Solution, TaskContext, TaskKind, TaskSou
 
 use crate::{
     attempt_limits::{AttemptLimits, RunningAttempts},
-    descent::Descent,
     exchange::{Exchange, is_better},
     lineage::Lineage,
     neighbourhood::NeighbourhoodSearch,
@@ -32,8 +31,6 @@ use crate::{
     time_share::TimeShare,
 };
 
-/// See [`Descent`].
-const DESCENT_SHARE: f32 = 0.3;
 /// The pause of a background loop. It adds to the latency of each move twice.
 const POLL_INTERVAL: Duration = Duration::from_millis(4);
 
@@ -67,7 +64,6 @@ struct ProcessSearch {
     attempts: RunningAttempts,
     /// Among all processes, and among those that share the challenger.
     ownerships: [Ownership; 2],
-    descent: Descent,
     repair: PlanRepair,
     repair_share: TimeShare,
 }
@@ -90,7 +86,6 @@ impl ImproveSource {
             unusable_objective: AtomicU64::new(f64::NAN.to_bits()),
             attempts: RunningAttempts::default(),
             ownerships: Default::default(),
-            descent: Descent::default(),
             repair_share: TimeShare::default(),
         };
         Self { search: search.into(), has_background_loops: OnceLock::new() }
@@ -134,25 +129,6 @@ impl ImproveSource {
 }
 
 impl ProcessSearch {
-    fn claim_threads(&self) {
-        let seconds =
-            self.main.load().as_ref().map_or(0.0, |main| main.get_strategies().get_total_seconds());
-        let is_descending = |best: Solution| {
-            self.descent.is_running(
-                best.objective,
-                self.job.get_bound(),
-                seconds,
-                self.problem.nonzero_count(),
-            )
-        };
-        let share = match self.repair.is_leading() {
-            true => Job::PLAN_SHARE,
-            false if self.job.get_incumbent().is_some_and(is_descending) => DESCENT_SHARE,
-            false => 0.0,
-        };
-        self.job.set_minimum_share(TaskKind::Improve, TaskKind::Improve, share);
-    }
-
     fn has_usable_incumbent(&self) -> bool {
         self.job.get_incumbent().is_some_and(|best| {
             self.main.load().is_some()
@@ -278,7 +254,6 @@ impl TaskSource for ImproveSource {
     fn get_demand(&self) -> usize {
         let (search, is_shared) =
             (&self.search, self.search.job.get_assignment().process_count > 1);
-        search.claim_threads();
         match search.has_usable_incumbent() {
             true => search.job.thread_count,
             // One task starts the background loops.

@@ -26,7 +26,7 @@ use shunter_construct::find_feasible_point;
 use shunter_first_order::find_all_budgets;
 use shunter_lns::{ElasticRows, Move, WorkingPoint, find_fusion_move};
 use shunter_model::Problem;
-use shunter_task::{Job, Solution, Submission, TaskContext};
+use shunter_task::{Job, Solution, Submission, TaskContext, TaskKind};
 
 use self::stage::Stage;
 use crate::region_context::RegionContext;
@@ -78,17 +78,14 @@ impl PlanRepair {
         }
     }
 
-    /// Returns whether there is a plan, and it is ahead of the incumbent if its violations are free.
-    pub fn is_leading(&self) -> bool {
-        self.stage.load().as_ref().map_or(self.job.has_plan(), |stage| {
-            self.job.get_incumbent().is_none_or(|best| stage.get_plan_objective() < best.objective)
-        })
-    }
-
     /// A plan that is behind the incumbent gets one thread in eight.
     pub fn get_demand(&self) -> usize {
-        let (stage, has_plan, is_leading) =
-            (self.stage.load(), self.job.has_plan(), self.is_leading());
+        let (stage, has_plan) = (self.stage.load(), self.job.has_plan());
+        let is_leading = stage.as_ref().map_or(has_plan, |stage| {
+            self.job.get_incumbent().is_none_or(|best| stage.get_plan_objective() < best.objective)
+        });
+        let share = if is_leading { Job::PLAN_SHARE } else { 0.0 };
+        self.job.set_minimum_share(TaskKind::Improve, TaskKind::Improve, share);
         match *stage {
             _ if self.is_paused.load(Relaxed) => 1,
             None => usize::from(has_plan),
