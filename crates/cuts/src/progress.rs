@@ -20,6 +20,8 @@ const CONVERGENCE_ROUND_COUNT: f64 = 15.0;
 const CONVERGENCE_WORK: f64 = 1e6;
 const CONVERGENCE_SHARE: f64 = 0.005;
 
+const FAST_GAIN_SHARE: f64 = 0.04;
+
 /// The LP objective before the first round and after each round.
 pub struct Progress(Vec<f64>);
 
@@ -72,6 +74,13 @@ impl Progress {
         let share = CONVERGENCE_SHARE * (1.0 + 0.5 * work / CONVERGENCE_WORK);
         round_count <= self.get_round_count()
             && self.get_gain(round_count) <= share * self.estimate_gap(objective_limit)
+    }
+
+    /// Returns whether the last third of the rounds has closed so much that no budget should end the loop.
+    pub fn is_gaining_fast(&self, objective_limit: f64) -> bool {
+        let round_count = (self.get_round_count() / 3).max(STALL_ROUND_COUNT);
+        self.get_gain(round_count.min(self.get_round_count()))
+            > FAST_GAIN_SHARE * self.estimate_gap(objective_limit)
     }
 
     /// `work` is the time spent so far, in microseconds.

@@ -2,6 +2,7 @@
 
 use std::sync::mpsc::Receiver;
 
+use shunter_clock::Instant;
 use shunter_model::Problem;
 use shunter_relax::{Limits, LpStatus, RayColumns, Simplex};
 
@@ -22,8 +23,10 @@ pub struct RootLoopOptions {
     pub window_round_limit: usize,
     /// The loop ends when the LP objective reaches this value. Cuts may remove points above it.
     pub objective_limit: f64,
-    /// No round starts after this much [`RootLoopResult::work`].
+    /// No round starts after this much [`RootLoopResult::work`], or after `deadline`, unless a concurrent
+    /// loop is still gaining fast.
     pub work_limit: f64,
+    pub deadline: Option<Instant>,
     pub kinds: CutKinds,
     /// Whether other threads search meanwhile, so that the loop can afford slow progress.
     pub is_concurrent: bool,
@@ -42,6 +45,7 @@ impl Default for RootLoopOptions {
             window_round_limit: 0,
             objective_limit: f64::INFINITY,
             work_limit: 30e6,
+            deadline: None,
             kinds: CutKinds::ALL,
             is_concurrent: false,
             budget_factor: 1.0,
@@ -87,7 +91,9 @@ impl Separator<'_> {
         self.work = 0.0;
         self.assume_objective_limit(simplex.get_problem(), options.objective_limit);
         while progress.get_round_count() < options.round_limit
-            && self.work < options.work_limit
+            && (self.work < options.work_limit
+                && options.deadline.is_none_or(|deadline| Instant::now() < deadline)
+                || options.is_concurrent && progress.is_gaining_fast(options.objective_limit))
             && (!progress.has_stalled(options.objective_limit, self.work)
                 || options.is_concurrent
                     && !progress.has_converged(

@@ -1,6 +1,6 @@
 //! Runs each task on the smallest [`LocalRoot`] that contains it.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use shunter_engine::{Request, SearchContext, Submission, explore_task};
 use shunter_relax::CertifiedBound;
@@ -206,6 +206,7 @@ impl GeneralEngine {
             let work = self.relaxation.get_work() - self.cut_work;
             let node_count = context.get_node_count();
             self.schedules.cuts.record_nodes(node_count, work, self.estimate_row_change_work());
+            self.root.model.has_node_cuts.store(self.schedules.cuts.has_own_cuts(), Relaxed);
         }
         self.learner.publish_conflicts(context);
         context.shared.kernels.record_search_work(self.relaxation.get_work());

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shunter_clock::Instant;
 use shunter_cuts::RootLoopOptions;
 use shunter_engine::SearchContext;
 use shunter_relax::{Certificate, LpStatus, RayColumns, Simplex};
@@ -35,6 +36,7 @@ pub(super) fn separate_cuts(
     context: &mut ThreadContext,
     input: &RootInput,
     relaxation: &mut Relaxation,
+    deadline: Option<Instant>,
     on_round: &mut dyn FnMut(&mut Simplex, &Domain) -> bool,
 ) -> Result<(), Infeasible> {
     // The separator treats the cuts of an earlier root as model rows, so the slack ones go first.
@@ -55,6 +57,7 @@ pub(super) fn separate_cuts(
         // After a restart, a kept tree waits for the smaller problem.
         is_concurrent: context.shared.thread_count >= super::race::MIN_THREAD_COUNT
             && (input.basis.is_none() || context.shared.lock_state().frontier.is_provisional()),
+        deadline,
         ray_columns,
         ..RootLoopOptions::default()
     };

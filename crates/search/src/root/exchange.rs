@@ -6,7 +6,7 @@
 //! It merges and publishes them, which starts the next generation.
 
 use std::{
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -37,6 +37,10 @@ const MAX_SEPARATOR_COUNT: usize = 32;
 /// generation, and to replace the root of the tree.
 const MIN_GENERATION_GAIN: f64 = 0.005;
 const MIN_ADOPTION_GAIN: f64 = 0.03;
+/// Nodes with their own cuts find much of what a generation would. The next one then follows at once only
+/// after this gain, and the pauses are longer by this factor.
+const MIN_GAIN_WITH_NODE_CUTS: f64 = 0.05;
+const NODE_CUT_PAUSE_FACTOR: u32 = 2;
 /// No round of cuts starts after a loop has run for this fraction of the age of the search.
 const SEPARATION_AGE_FRACTION: f64 = 0.3;
 const MIN_SEPARATION_DURATION: Duration = Duration::from_secs(1);
@@ -54,7 +58,14 @@ struct ExchangeState {
     /// They wait for the commit of the solution that their threshold assumes. Each running cut loop
     /// holds a reference.
     unsent_offers: Arc<Mutex<Vec<PortableRoot>>>,
+    /// The strongest result of this process's cut loops that has the columns of its start. A merge begins
+    /// there, and so does not repeat its pivots.
+    own_offer: Arc<Mutex<Option<Arc<RootModel>>>>,
     is_separation_due: bool,
+    /// Whether the nodes of this or an earlier root have had cuts of their own.
+    has_node_cuts: bool,
+    /// The LP objective of the root on which the latest cut loops began.
+    separated_objective: Option<f64>,
     /// When the latest cut loops were queued.
     separated_at: Option<Instant>,
     /// When they are repeated with other seeds, and how often they were since the last new root.
@@ -133,6 +144,7 @@ impl ExchangeState {
             }
         }
         send_offers(job, &self.unsent_offers);
+        self.has_node_cuts |= tree_root.has_node_cuts.load(Relaxed) && 1. > 0.;
         let mut root = self.strongest_root.get_or_insert_with(|| tree_root.clone()).clone();
         if has_news && self.published.is_some() {
             root = merge_roots(context, &root, self.published.as_slice())?;
@@ -145,7 +157,8 @@ impl ExchangeState {
             }
         }
         if has_news && self.published.is_some() {
-            (self.strongest_root, self.is_separation_due) = (Some(root.clone()), true);
+            self.strongest_root = Some(root.clone());
+            self.is_separation_due |= self.is_gain_promising(shared, &root);
             let [new, old] = [&root, tree_root].map(|root| PortableRoot::from_model(shared, root));
             if compute_net_gain(shared, &new, &old) >= MIN_ADOPTION_GAIN {
                 heuristics::register_lp_heuristics(shared, &root);
@@ -155,9 +168,19 @@ impl ExchangeState {
             }
         }
         if self.poll_separation(Instant::now()) {
+            self.separated_objective = Some(root.relaxation.lp.get_objective_value());
             self.schedule_separation(shared, job, &root);
         }
         Ok(())
+    }
+
+    /// Returns whether the new `root` calls for the next cut loops at once.
+    fn is_gain_promising(&self, shared: &Shared, root: &RootModel) -> bool {
+        self.separated_objective.filter(|_| self.has_node_cuts).is_none_or(|start| {
+            let gain = root.relaxation.lp.get_objective_value() - start;
+            gain >= MIN_GAIN_WITH_NODE_CUTS
+                * estimate_gap(shared.signals.threshold.load(), start, gain)
+        })
     }
 
     /// Offers the cuts of the first-order root if it is ahead of `root`, each time that its rounds double.
@@ -181,8 +204,9 @@ impl ExchangeState {
             return false;
         }
         if let Some(separated_at) = self.separated_at.take() {
+            let factor = if self.has_node_cuts { NODE_CUT_PAUSE_FACTOR } else { 1 };
             self.retry_at =
-                Some(now + (now - separated_at) * 3_u32.saturating_pow(self.retry_count));
+                Some(now + (now - separated_at) * factor * 3_u32.saturating_pow(self.retry_count));
         }
         if std::mem::take(&mut self.is_separation_due) {
             self.retry_count = 0;
@@ -207,10 +231,18 @@ impl ExchangeState {
         let is_probing_due = assignment.process_count > 1 && self.retry_count == 0;
         for index in thread_indices.filter(|index| index % stride <= usize::from(is_probing_due)) {
             let (root, offers) = (root.clone(), self.unsent_offers.clone());
+            let own_offer = self.own_offer.clone();
             let count = (assignment.cluster_thread_count - 1).div_ceil(stride);
             let strengthen_root = move |context: &mut ThreadContext| {
                 let result = match index % stride {
-                    0 => separate_root(context, &root, deadline),
+                    0 => separate_root(context, &root, deadline).map(|model| {
+                        let offer = PortableRoot::from_model(context.shared, &model);
+                        let own_offer = &mut *own_offer.lock();
+                        if is_better_start(&model, own_offer.as_ref().unwrap_or(&root)) {
+                            *own_offer = Some(model.into());
+                        }
+                        offer
+                    }),
                     _ => probe_shard(context, &root, Shard { index: index / stride, count }),
                 };
                 match result {
@@ -259,7 +291,12 @@ impl ExchangeState {
             });
         }
         self.offers.splice(..self.offers.len().saturating_sub(MAX_SEPARATOR_COUNT), offers);
-        let model = merge_roots(context, root, &self.offers)?;
+        let own_offer = self.own_offer.lock().take().filter(|own| is_better_start(own, root));
+        if own_offer.is_some() {
+            // The fixings of `root` may be newer than that loop.
+            self.offers.push(PortableRoot::from_model(shared, root));
+        }
+        let model = merge_roots(context, own_offer.as_deref().unwrap_or(root), &self.offers)?;
         let merged = PortableRoot::from_model(shared, &model);
         let gain =
             self.published.as_ref().map(|published| compute_net_gain(shared, &merged, published));
@@ -307,6 +344,12 @@ impl ExchangeState {
             job.request_restart();
         }
     }
+}
+
+fn is_better_start(model: &RootModel, other: &RootModel) -> bool {
+    let [objective, other_objective] =
+        [model, other].map(|root| root.relaxation.lp.get_objective_value());
+    Arc::ptr_eq(&model.columns, &other.columns) && objective > other_objective
 }
 
 fn send_offers(job: &Job, offers: &Mutex<Vec<PortableRoot>>) {

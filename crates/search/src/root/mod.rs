@@ -242,7 +242,7 @@ fn add_cuts(
 ) -> Result<Option<Arc<RootModel>>, RootEnd> {
     relaxation.fix_by_reduced_costs(context.get_threshold())?;
     let shared = context.shared;
-    cuts::separate_cuts(context, input, &mut relaxation, &mut |lp, domain| {
+    cuts::separate_cuts(context, input, &mut relaxation, None, &mut |lp, domain| {
         race.finish_round(lp, domain, |lp| {
             RootModel::new(
                 input,

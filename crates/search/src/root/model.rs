@@ -122,6 +122,8 @@ pub(crate) struct RootModel {
     pub should_separate: AtomicBool,
     /// The column count of the root on which the current tree began.
     pub tree_column_count: AtomicUsize,
+    /// Whether the nodes below this root separate cuts of their own.
+    pub has_node_cuts: AtomicBool,
     node_sample: Mutex<Option<Arc<NodeSample>>>,
     /// Whether a heuristic has read `node_sample`, so that the tree should replace it.
     is_sample_used: AtomicBool,
@@ -149,6 +151,7 @@ impl RootModel {
             columns: input.columns.clone(),
             presolved: input.presolved.clone(),
             tree_column_count: relaxation.problem.column_count().into(),
+            has_node_cuts: AtomicBool::new(false),
             is_superseded: AtomicBool::new(false),
             should_separate: AtomicBool::new(input.should_separate),
             lp_state,

@@ -171,7 +171,7 @@ pub(super) fn separate_root(
     context: &mut ThreadContext,
     root: &RootModel,
     deadline: Instant,
-) -> Result<PortableRoot, RootEnd> {
+) -> Result<RootModel, RootEnd> {
     let Relaxation { lp, domain, .. } = &root.relaxation;
     let lp_work = lp.get_iteration_count() as f64 * root.relaxation.get_iteration_work();
     let (mut input, mut relaxation) = if lp_work <= MAX_COLD_START_WORK {
@@ -191,9 +191,9 @@ pub(super) fn separate_root(
     let is_cluster =
         context.shared.job.as_ref().is_some_and(|job| job.get_assignment().process_count > 1);
     input.basis.take_if(|_| is_cluster || context.random.random());
-    separate_cuts(context, &input, &mut relaxation, &mut |_, _| Instant::now() < deadline)?;
+    separate_cuts(context, &input, &mut relaxation, Some(deadline), &mut |_, _| true)?;
     solve_to_optimality(context, &mut relaxation)?;
-    Ok(PortableRoot::from_model(context.shared, &RootModel::new(&input, &mut relaxation)))
+    Ok(RootModel::new(&input, &mut relaxation))
 }
 
 /// Returns the fixings and pseudocosts from probing `shard` of `root`, without the known cuts.
@@ -264,6 +264,9 @@ mod tests {
         let deadline = Instant::now() + std::time::Duration::from_secs(3600);
         let offers: Vec<_> =
             (0..3).map(|_| separate_root(context, &first, deadline).ok()).collect::<Option<_>>()?;
+        let offers = Vec::from_iter(
+            offers.iter().map(|root| PortableRoot::from_model(context.shared, root)),
+        );
         let merged = merge_roots(context, &first, &offers).ok()?;
         let best = offers.iter().map(|offer| offer.lp_objective).reduce(f64::max)?;
         let [first, merged] = [first, merged].map(|root| root.relaxation.lp.get_objective_value());

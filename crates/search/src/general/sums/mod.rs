@@ -60,7 +60,7 @@ impl SumSchedule {
     pub fn record_task(&self, work: f64, exploration: &Exploration, set: &SumSet) {
         let state = &mut *self.0.lock();
         state.search_work += work;
-        state.credit += work * state.interpolate_limits(WORK_SHARES);
+        state.credit += work * state.interpolate_limits(WORK_SHARES) * 1.;
         for node in exploration.subtree.nodes() {
             if let SubtreeNode::Branch(branch) = node {
                 state.branch_share += 0.02 * (f64::from(branch.is_on_sum()) - state.branch_share);
