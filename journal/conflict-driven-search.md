@@ -74,3 +74,21 @@ The greedy cover of the cost terms by cliques took large cliques of one driver b
 their count, which cores had to recover. Repeating the greedy pass in reverse order removes those cliques.
 
 Symmetry is no way out: only 21 of the 215 drivers share their set of several trains with another, so presolve still skips it from a million nonzeros on.
+
+## Neighbourhoods
+
+Objective after 8 s on one thread, from no solution:
+
+| Model | Ejection | Neighbourhoods | Whole job before, 8 threads, 60 s |
+|---|--:|--:|--:|
+| rococoB10-011000 | 22,398 | 20,218 | 19,787 |
+| radiationm18-12-05 | 20,822 | 17,569 | 17,569 |
+| neos-3656078-kumeu | -12,462 | -12,898 | -13,054 |
+| comp21-2idx | 241 | 160 | 80 |
+| timtab2 | 1,610,155 | 1,781,980 | 1,213,626 |
+
+Growing the set through short rows beat random rows on all three models tried (radiationm18-12-05: 17,569 against 18,218). Limits of 50 and 1,000 conflicts each won once.
+It adds nothing to ejection on a short-staffed week (603 trains after 25 s either way), so a preferred search has none. With continuous columns taken as integers, it was far
+behind the job on five of five mixed models. On the priced objective it fails too (27,648 on radiationm18-12-05).
+
+Local searches have an account of their own, because the share by bounds gave them nothing wherever the LP leads.
