@@ -1,9 +1,10 @@
-//! Breaks the symmetry of identical parts of a large problem, such as equal vehicles or drivers.
+//! Breaks the symmetry of identical parts of a problem, such as equal vehicles or drivers.
 //!
 //! Without the rows and columns that color refinement tells from all others, each part is a connected
 //! component. Unlike a search for each automorphism, that takes a few passes (`journal/presolve.md`).
 
 use petgraph::unionfind::UnionFind;
+use rustc_hash::FxHashSet;
 use shunter_parallel::{map_indices, sort_unstable};
 
 use crate::{
@@ -13,6 +14,8 @@ use crate::{
 };
 
 const MAX_REFINEMENT_COUNT: usize = 4;
+/// The entries of the precedence rows grow with the cube of this.
+const MAX_PRECEDENCE_POSITION_COUNT: usize = 48;
 
 /// A column, or the column count plus a row.
 type Vertex = usize;
@@ -22,24 +25,12 @@ impl WorkingProblem<'_> {
     pub fn order_identical_parts(&self) -> (Vec<(usize, usize)>, Vec<usize>) {
         let (mut orders, mut excluded) = (Vec::new(), Vec::new());
         let groups = self.find_identical_parts();
-        let row_count = if groups.is_empty() { 0 } else { self.rows.len() };
-        let is_packing = map_indices(row_count, |row| self.is_packing_row(row));
+        let is_packing = self.flag_packing_rows(&groups);
         for parts in groups {
-            let positions = (0..parts[0].len()).filter(|&position| {
-                self.columns
-                    .get(parts[0][position])
-                    .is_some_and(|state| state.kind == Kind::Integer && state.length > 0)
-            });
-            // A row with the columns of two parts has those of all.
-            let is_exclusive = |&position: &usize| {
-                self.iterate_column(parts[0][position]).any(|(row, _)| {
-                    is_packing[row] && self.get_coefficient(row, parts[1][position]) != 0.0
-                })
-            };
             // Sorted by their first such position with a 1, only the first `index + 1` parts can have this one.
             let excluded_count = excluded.len();
             for (index, position) in
-                positions.clone().filter(is_exclusive).take(parts.len()).enumerate()
+                self.iterate_exclusive_positions(&parts, &is_packing).take(parts.len()).enumerate()
             {
                 excluded.extend(parts[index + 1..].iter().map(|part| part[position]));
             }
@@ -47,13 +38,94 @@ impl WorkingProblem<'_> {
                 let state = &self.columns[parts[0][position]];
                 (state.cost != 0.0, state.length)
             };
-            if let Some(position) =
-                positions.max_by_key(get_rank).filter(|_| excluded.len() == excluded_count)
+            if let Some(position) = self
+                .iterate_integer_positions(&parts)
+                .max_by_key(get_rank)
+                .filter(|_| excluded.len() == excluded_count)
             {
                 orders.extend(parts.windows(2).map(|pair| (pair[1][position], pair[0][position])));
             }
         }
         (orders, excluded)
+    }
+
+    /// Sorts identical parts by their first exclusive position with a 1: a part has such a position only if its
+    /// predecessor has an earlier one. Returns whether there are such parts.
+    pub fn add_precedence_rows(&mut self) -> bool {
+        let groups = self.find_identical_parts();
+        let (is_packing, row_count) = (self.flag_packing_rows(&groups), self.rows.len());
+        let sequences = Vec::from_iter(
+            groups.iter().map(|parts| self.order_exclusive_positions(parts, &is_packing)),
+        );
+        let mut remaining_entry_count = self.nonzero_count as usize;
+        for (parts, positions) in groups.iter().zip(sequences).filter(|entry| entry.1.len() > 2) {
+            let source =
+                self.iterate_column(parts[0][positions[0]]).next().map_or(0, |entry| entry.0);
+            for (rank, &position) in positions.iter().enumerate() {
+                if remaining_entry_count == 0 {
+                    break;
+                }
+                parts.iter().skip(rank + 1).for_each(|part| self.fix_column(part[position], 0.0));
+                for (index, pair) in parts.windows(2).take(rank).enumerate() {
+                    let earlier =
+                        positions[index..rank].iter().map(|&position| (pair[0][position], 1.0));
+                    self.add_row(
+                        0.0,
+                        f64::INFINITY,
+                        earlier.chain([(pair[1][position], -1.0)]),
+                        source,
+                    );
+                    remaining_entry_count = remaining_entry_count.saturating_sub(rank - index + 1);
+                }
+            }
+        }
+        self.rows.len() > row_count
+    }
+
+    /// Each next position shares the most rows with the earlier ones, so that a clique of a coloring comes first.
+    fn order_exclusive_positions(&self, parts: &[Vec<Vertex>], is_packing: &[bool]) -> Vec<usize> {
+        let mut candidates = Vec::from_iter(self.iterate_exclusive_positions(parts, is_packing));
+        let (mut positions, mut is_row_used) = (Vec::new(), FxHashSet::default());
+        while positions.len() < MAX_PRECEDENCE_POSITION_COUNT && !candidates.is_empty() {
+            let list_rows =
+                |position: usize| self.iterate_column(parts[0][position]).map(|entry| entry.0);
+            let rank_candidate = |&index: &usize| {
+                let shared_count =
+                    list_rows(candidates[index]).filter(|row| is_row_used.contains(row)).count();
+                (shared_count, self.columns[parts[0][candidates[index]]].length)
+            };
+            let index = (0..candidates.len()).rev().max_by_key(rank_candidate).unwrap_or(0);
+            is_row_used.extend(list_rows(candidates[index]));
+            positions.push(candidates.remove(index));
+        }
+        positions
+    }
+
+    fn flag_packing_rows(&self, groups: &[Vec<Vec<Vertex>>]) -> Vec<bool> {
+        map_indices(if groups.is_empty() { 0 } else { self.rows.len() }, |row| {
+            self.is_packing_row(row)
+        })
+    }
+
+    fn iterate_integer_positions(&self, parts: &[Vec<Vertex>]) -> impl Iterator<Item = usize> {
+        (0..parts[0].len()).filter(|&position| {
+            self.columns
+                .get(parts[0][position])
+                .is_some_and(|state| state.kind == Kind::Integer && state.length > 0)
+        })
+    }
+
+    /// Returns the positions at which at most one part has a 1. A row with the columns of two parts has those of all.
+    fn iterate_exclusive_positions(
+        &self,
+        parts: &[Vec<Vertex>],
+        is_packing: &[bool],
+    ) -> impl Iterator<Item = usize> {
+        self.iterate_integer_positions(parts).filter(|&position| {
+            self.iterate_column(parts[0][position]).any(|(row, _)| {
+                is_packing[row] && self.get_coefficient(row, parts[1][position]) != 0.0
+            })
+        })
     }
 
     /// Returns groups of disjoint parts. Exchanging two parts of a group, by position, is an automorphism.

@@ -28,6 +28,7 @@ impl WorkingProblem<'_> {
     pub fn break_symmetry(&mut self) -> bool {
         let nonzero_count = self.count_active_nonzeros();
         self.compact_entries();
+        let mut has_precedence = false;
         let (orders, excluded) =
             if nonzero_count >= LARGE_NONZERO_COUNT || self.should_stop(u64::MAX) {
                 return false;
@@ -35,7 +36,13 @@ impl WorkingProblem<'_> {
                 self.order_identical_parts()
             } else {
                 self.nonzero_count = nonzero_count;
-                let (last_leaders, excluded) = self.find_orders();
+                let (mut last_leaders, mut excluded) = self.find_orders();
+                // The leaders would order the parts only where their first columns are 1.
+                has_precedence = !excluded.is_empty() && self.add_precedence_rows();
+                if has_precedence {
+                    self.compact_entries();
+                    (last_leaders, excluded) = self.find_orders();
+                }
                 (Vec::from_iter(last_leaders), Vec::from_iter(excluded))
             };
         for (column, leader) in orders.into_iter().take(10 + self.list_active_rows().len()) {
@@ -43,7 +50,7 @@ impl WorkingProblem<'_> {
             self.add_row(0.0, f64::INFINITY, [(leader, 1.0), (column, -1.0)].into_iter(), source);
         }
         excluded.iter().for_each(|&column| self.fix_column(column, 0.0));
-        !excluded.is_empty()
+        has_precedence || !excluded.is_empty()
     }
 
     /// Returns the last leader of each column, which implies the rows of its earlier leaders, and the

@@ -244,3 +244,42 @@ fn every_reduced_point_postsolves_to_a_feasible_point() {
         }
     }
 }
+
+/// Three vehicles take some of five trips within a capacity and conflicts. In some problems, one differs.
+#[test]
+fn precedence_of_nearly_identical_parts_keeps_the_optimum() {
+    use rand::{Rng, SeedableRng};
+    let mut ordered_count = 0;
+    for seed in 0..300 {
+        let (mut random, mut builder) =
+            (rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(seed), ProblemBuilder::default());
+        for _ in 0..5 {
+            let cost = f64::from(random.random_range(-20..-1));
+            let entries = [0; 3].map(|_| (builder.add_column(cost, 0.0, 1.0, true), 1.0));
+            builder.add_row(f64::from(random.random_bool(0.2)), 1.0, entries);
+        }
+        for _ in 0..2 {
+            let weights = [0; 5].map(|_| f64::from(random.random_range(-4..12)));
+            let capacity = f64::from(random.random_range(8..14));
+            for vehicle in 0..3 {
+                let excess = f64::from(vehicle == 2 && seed % 4 == 0) * 3.0;
+                builder.add_row(
+                    f64::NEG_INFINITY,
+                    capacity + excess,
+                    (0..5).map(|trip| (3 * trip + vehicle, weights[trip])),
+                );
+            }
+        }
+        let (problem, options) = (builder.build(), Options::new(Mode::Full));
+        check_optimum(&problem, &solve_by_enumeration(&problem), options, &format!("seed {seed}"));
+        let presolved = presolve(&problem, &options, &false.into());
+        ordered_count += usize::from(presolved.is_ok_and(|presolved| {
+            let is_precedence = |row| {
+                presolved.problem.row_lower[row] == 0.0
+                    && presolved.problem.get_row(row).values.contains(&-1.0)
+            };
+            (0..presolved.problem.row_count()).any(is_precedence)
+        }));
+    }
+    assert!(ordered_count > 20, "ordered_count = {ordered_count}");
+}
