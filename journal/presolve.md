@@ -77,6 +77,15 @@ Schreier-Sims rows from verified automorphisms; one thread, 12 s, one run each o
 
 After b-ball, the added rows were limited to 10 plus half the row count.
 
+**Precedence rows.** For identical parts whose columns exclude each other, the leaders only fix a triangle: item `k` is in one of the first `k` parts. That leaves
+most orders of parts that can be empty. Up to 200,000 nonzeros, a part may now have an item only if its predecessor has an earlier one (the column inequalities of a packing orbitope).
+On graph20-20-1rand, with 37 parts, clause learning refutes the value -10 in 674 conflicts; without the rows it had not after 108,000. On neos-2746589-doon, which is larger and has the
+triangle only, they gained nothing (4 threads: open at 80 s, against 78 s), so large problems get none.
+
+**Network matrices.** The test for implied integers knew only incidence matrices, which the cycle rows of a periodic timetable are not. Tutte's decomposition recognizes them, and
+makes all 281 continuous columns of icir97_tension and all 264 of timtab2 implied integers. The bound of icir97_tension was 6,373 after 38 s in one run and 6,369 after 60 s in another,
+against 6,368.8 before (8 threads; the optimum is 6,375). Clause learning alone gains nothing from it: its bound stays at that of the LP.
+
 ## Time
 
 | Change | Effect |
