@@ -6,8 +6,9 @@ use std::{cell::Cell, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use shunter_clock::Instant;
 use shunter_first_order::RunStatus;
+use shunter_model::Problem;
 use shunter_presolve::Presolved;
-use shunter_relax::{CertifiedBound, Certifier};
+use shunter_relax::CertifiedBound;
 use shunter_task::{Job, PublishedState, TaskContext, TaskKind, TaskSource};
 
 use crate::{
@@ -35,6 +36,10 @@ const MAX_PUBLICATION_INTERVAL: Duration = Duration::from_secs(7);
 /// The optimum of such a model is often that bound, so that only its solution is missing.
 const PAUSE_FACTOR: u32 = 15;
 const TRIVIAL_BOUND_TOLERANCE: f64 = 1e-4;
+/// If a cost falls without a column bound, certification solves LPs as large as the simplex root. Below this
+/// many rows that root is likely to finish, so a single thread leaves it this much time first.
+const SIMPLEX_ROW_LIMIT: usize = 20_000;
+const SIMPLEX_PRIORITY_DURATION: Duration = Duration::from_secs(30);
 /// The share of its thread time that a process may spend on decoding states.
 const DECODING_SHARE: f64 = 0.02;
 const THREAD_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -69,9 +74,19 @@ struct SourceState {
     paused_until: Instant,
 }
 
+/// Returns the lowest objective within the column bounds. It is not certified, and only guides decisions.
+fn compute_column_bound(problem: &Problem) -> f64 {
+    let get_term = |(column, &cost): (usize, &f64)| match cost {
+        0.0 => 0.0,
+        0.0.. => cost * problem.column_lower[column],
+        _ => cost * problem.column_upper[column],
+    };
+    problem.objective_offset + problem.objective.iter().enumerate().map(get_term).sum::<f64>()
+}
+
 impl RelaxSource {
     pub fn new(separation: Arc<SeparateSource>) -> Self {
-        let state = SourceState {
+        let mut state = SourceState {
             root: None,
             known_version: None,
             next_decoding_at: Instant::now(),
@@ -84,10 +99,14 @@ impl RelaxSource {
         };
         let (job, presolved) = (separation.job.clone(), separation.presolved.clone());
         let problem = &presolved.problem;
-        let duals = vec![0.0; problem.row_count()];
-        let column_bound = Certifier::new(problem)
-            .certify_duals(&problem.column_lower, &problem.column_upper, &duals)
-            .get_value();
+        let column_bound = compute_column_bound(problem);
+        if column_bound == f64::NEG_INFINITY
+            && job.get_assignment().cluster_thread_count == 1
+            && !is_small(problem)
+            && problem.row_count() < SIMPLEX_ROW_LIMIT
+        {
+            state.paused_until += SIMPLEX_PRIORITY_DURATION;
+        }
         Self { job, presolved, separation, column_bound, state: Mutex::new(state) }
     }
 
@@ -341,7 +360,9 @@ impl TaskSource for RelaxSource {
         let has_unread_state = self.get_unread_state(&state).is_some();
         usize::from(if self.is_combiner() {
             has_unread_state
-                || state.root.as_ref().is_none_or(|root| self.is_round_due(root, &state))
+                || state.root.as_ref().map_or(Instant::now() >= state.paused_until, |root| {
+                    self.is_round_due(root, &state)
+                })
         } else {
             has_unread_state && Instant::now() >= state.next_decoding_at
         })
