@@ -173,7 +173,7 @@ impl FirstOrderRoot {
         if !(is_unconverged && self.is_overlapped) {
             self.certify_bound(&options, is_unconverged, on_offer);
             let lag = primal_objective.min(lagrangian) - self.bound.get_value();
-            if is_unconverged && self.schedule.try_extend_round(lag, primal_objective) {
+            if is_unconverged && self.schedule.try_extend_for_bound(lag, primal_objective) {
                 return RunStatus::Interrupted;
             }
         }

@@ -145,6 +145,16 @@ impl RoundSchedule {
         is_extended
     }
 
+    /// Like [`Self::try_extend_round`], for the `lag` of a polished bound. The first cuts gain more than a
+    /// moderate lag, and no number of iterations is known to end an infinite one.
+    pub fn try_extend_for_bound(&mut self, lag: f64, primal_objective: f64) -> bool {
+        let is_due = match self.history.is_empty() {
+            true if lag.is_finite() => lag > USELESS_ERROR * primal_objective.abs(),
+            _ => self.extension_count < EXTENSION_LIMIT,
+        };
+        is_due && self.try_extend_round(lag, primal_objective)
+    }
+
     pub fn finish_round(&mut self, bound: f64, primal_objective: f64) {
         self.extension_count = 0;
         self.primal_objectives.push(primal_objective);
