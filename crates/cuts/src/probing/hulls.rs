@@ -4,7 +4,7 @@
 use rand::Rng;
 use shunter_propagate::get_rounding_error_factor;
 
-use super::{box_tree::BoxTree, create_domain, facets::{MAX_COLUMN_COUNT, separate_facets}, supports::SupportSelector};
+use super::{box_tree::BoxTree, create_domain, supports::SupportSelector};
 use crate::{
     CutKind,
     accumulator::{Inequality, find_largest_magnitude},
@@ -51,25 +51,13 @@ impl Generator<'_> {
             let integer_count = states.partition_point(|state| state.is_integral);
             let node_limit = NODES_PER_COLUMN * columns.len();
             let mut tree = BoxTree::new(&mut domain, &columns, integer_count, node_limit);
-            let facets = find_facets(&mut tree, &states);
-            for (weights, side) in facets.unwrap_or_else(|| Vec::from_iter(separate_tree(&mut tree, &states))) {
+            if let Some((weights, side)) = separate_tree(&mut tree, &states) {
                 let terms = columns.iter().zip(weights).map(|(&column, weight)| (column, -weight));
                 let cut = Inequality { terms: terms.collect(), upper: -side };
                 self.add_inequality(&cut, CutKind::Local);
             }
         }
     }
-}
-
-/// Returns `None` unless the columns are a few small integers, whose sums are exact.
-fn find_facets(tree: &mut BoxTree, states: &[Variable]) -> Option<Vec<(Vec<f64>, f64)>> {
-    let is_small = |state: &Variable| state.is_integral && state.value.abs() < MAX_LOWER_DISTANCE;
-    if states.len() > MAX_COLUMN_COUNT || !states.iter().all(is_small) {
-        return None;
-    }
-    let values = Vec::from_iter(states.iter().map(|state| state.value));
-    let has_ray = states.iter().map(|state| state.upper - state.value > MAX_UPPER_DISTANCE);
-    separate_facets(tree, &values, &Vec::from_iter(has_ray))
 }
 
 /// Returns `(weights, side)` of a violated inequality `weights * x >= side`.

@@ -4,7 +4,6 @@
 //! at a bound. A lift-and-project LP sees neither (`journal/probing-cuts.md`).
 
 mod box_tree;
-mod facets;
 mod hulls;
 mod products;
 mod supports;
