@@ -9,6 +9,7 @@ mod chain;
 mod completion;
 mod dive;
 mod dive_variants;
+mod elastic;
 mod nearest_point;
 mod polishing;
 mod portfolio;

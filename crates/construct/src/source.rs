@@ -19,6 +19,7 @@ use crate::{
     chain::{ChainStructure, RepairState},
     dive::RepairedDive,
     dive_variants::create_dive,
+    elastic::ElasticTasks,
     nearest_point::NearestPoint,
     portfolio::{JobStatus, Method, Outcome, Plan, Portfolio},
     soft_rows::SoftRows,
@@ -53,6 +54,7 @@ pub struct ConstructionSource {
     /// Whether the strict problem has turned out infeasible, or too hard.
     needs_slacks: AtomicBool,
     portfolio: Mutex<Portfolio<RepairedDive>>,
+    elastic_tasks: ElasticTasks,
     /// That of the latest careful dive, or of the latest point of the first one.
     dive_objective: Mutex<Option<f64>>,
     created_at: Instant,
@@ -62,6 +64,7 @@ impl ConstructionSource {
     pub fn new(problem: &Problem, job: Arc<Job>) -> Self {
         Self {
             problem: problem.clone(),
+            elastic_tasks: ElasticTasks::new(problem, job.clone()),
             job,
             soft_rows: SoftRows::detect_slacks(problem),
             structures: Default::default(),
@@ -146,8 +149,9 @@ impl ConstructionSource {
             has_tree: assignment.has_tree,
             is_dive_promising: self.is_dive_promising(),
             has_start: self.job.has_start(),
-            is_diver: assignment.is_combiner[TaskKind::Construct]
-                || assignment.process_index < DIVER_COUNT,
+            is_diver: (assignment.is_combiner[TaskKind::Construct]
+                || assignment.process_index < DIVER_COUNT)
+                && !self.elastic_tasks.is_leading(),
             age,
         }
     }
@@ -159,21 +163,30 @@ impl TaskSource for ConstructionSource {
         let portfolio = self.portfolio.lock();
         let useful_share = self.count_usable_threads() as f32 / self.job.thread_count as f32;
         let share = portfolio.get_dive_share(status).min(useful_share);
-        self.job.set_minimum_share(TaskKind::Construct, TaskKind::Construct, share);
+        let (elastic_demand, elastic_share) = self.elastic_tasks.get_request();
+        self.job.set_minimum_share(
+            TaskKind::Construct,
+            TaskKind::Construct,
+            share.max(elastic_share),
+        );
         let (demand, running_count) =
             (portfolio.get_demand(status), portfolio.count_running_attempts().iter().sum());
         // A due dive asks for its threads at once, because the other kinds release none for a single task.
-        if demand > running_count {
-            demand.max((share * self.job.thread_count as f32) as usize)
-        } else {
-            demand
-        }
+        elastic_demand
+            + if demand > running_count {
+                demand.max((share * self.job.thread_count as f32) as usize)
+            } else {
+                demand
+            }
     }
 
     fn run_task(&self, context: &mut dyn TaskContext) {
+        if self.elastic_tasks.is_preparation_due() {
+            return self.elastic_tasks.run_task(context);
+        }
         let (job, status) = (&self.job, self.get_status());
         let Some(mut plan) = self.portfolio.lock().start_attempt(status) else {
-            return;
+            return self.elastic_tasks.run_task(context);
         };
         let Plan { method, effort, index: attempt_index, .. } = plan;
         let _span = tracing::debug_span!("construction", ?method).entered();
