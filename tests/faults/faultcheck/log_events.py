@@ -9,7 +9,7 @@ LOG_FILTER = (
     "info,shunter_search::root::exchange=debug,shunter_worker::root_states=debug,"
     "shunter_search::root::portable=debug,shunter_decompose=debug,"
     "shunter_search::root::special=debug,shunter_sat::certificate=debug,"
-    "shunter_worker::peers=debug"
+    "shunter_worker::peers=debug,shunter_worker::guest_evaluations=debug"
 )
 EVENT_PATTERNS = {
     "races": r"a racer has won",
@@ -21,6 +21,7 @@ EVENT_PATTERNS = {
     "window engines": r"special engine.*WindowEngine",
     "checked clause proofs": r"checked a clause proof",
     "closed peer links": r"a link between workers is closed",
+    "guest evaluations": r"as a guest",
     "decomposition evaluations": r"new evaluation",
     "committed tree states": r"root state kind=Tree .*is_taken=true",
     "committed relaxation states": r"root state kind=Relax .*is_taken=true",
