@@ -34,6 +34,9 @@ times before a busy one returns. So the state has to last 10 s. With that timeou
 standalone replica has none.
 
 Presolve and each suspect leaf remember the last eight workers that failed on them. A repetition counts only if no other worker is left to try.
+A worker with repeated errors in the job is not left to try. At first that applied only while it was excluded. But once a poison leaf has hit all other
+workers, nobody is excluded, and a worker that fails before it takes a leaf stayed untried for ever. The leaf was never split, so one broken machine
+failed a job that the others would have finished. One of 1,900 seeds of the simulator's scenario `jobs` showed it.
 
 | Option for a leaf that a broken worker keeps failing | Verdict |
 |---|---|

@@ -133,9 +133,9 @@ impl<'a> JobWorkers<'a> {
         failure_timeout: Duration,
         now: Duration,
     ) -> FailureEvidence {
+        // Without a healthy worker nobody stays excluded, and a broken one may never reach the task.
         let can_take_task = |other: &&Worker| {
-            let is_broken = other.reliability.is_excluded && self.has_repeated_errors(other);
-            !is_broken && self.members.find_shortage(other).is_none()
+            !self.has_repeated_errors(other) && self.members.find_shortage(other).is_none()
         };
         let alternatives = self.all.iter_workers().map(|(_, other)| other).filter(can_take_task);
         FailureEvidence {

@@ -34,6 +34,7 @@ struct Cluster {
     connection_count: u32,
     seconds: u32,
     has_minimal_presolve: bool,
+    has_split: bool,
 }
 
 impl Cluster {
@@ -44,6 +45,7 @@ impl Cluster {
             connection_count: 0,
             seconds: 0,
             has_minimal_presolve: false,
+            has_split: false,
         }
     }
 
@@ -88,6 +90,7 @@ impl Cluster {
                 .iter()
                 .any(|message| matches!(message, ToWorker::Assign { .. } | ToWorker::Split(_)));
         self.has_minimal_presolve |= inbox.contains(&ToWorker::Presolve { is_minimal: true });
+        self.has_split |= inbox.iter().any(|message| matches!(message, ToWorker::Split(_)));
         let message = "no thread".to_owned();
         match worker.behavior {
             _ if fixture.closed.contains(&connection) => return self.connect_worker(index, false),
@@ -187,6 +190,16 @@ fn suspect_of_idle_broken_workers_goes_to_a_busy_healthy_one() {
         assert_eq!(cluster.get_record().status, JobStatus::Running, "{behavior:?}");
         assert!(cluster.workers[0].has_task, "{broken_count} times {behavior:?}");
     }
+}
+
+#[test]
+fn worker_that_never_reaches_a_suspect_does_not_prevent_its_split() {
+    let mut cluster = Cluster::new(Fixture::new());
+    cluster.add_workers(1, "broken", Behavior::FailsAtStart);
+    cluster.run_seconds(5);
+    cluster.add_workers(1, "healthy", Behavior::FailsOnTask);
+    cluster.run_seconds(60);
+    assert!(cluster.has_split, "{:?}", cluster.get_record().message);
 }
 
 #[test]
