@@ -215,8 +215,8 @@ impl FirstOrderRoot {
             }
             options.iteration_limit *= 2;
         }
-        // The weight that suits the last digits is too high for the next cuts.
-        if self.lp.solver.get_primal_weight() > primal_weight {
+        // The weight that suits the last digits does not suit the next cuts.
+        if self.schedule.has_settled() || self.lp.solver.get_primal_weight() > primal_weight {
             self.lp.solver.set_primal_weight(primal_weight);
         }
     }

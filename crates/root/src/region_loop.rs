@@ -28,6 +28,9 @@ const SLACK_TOLERANCE: f64 = 0.05;
 const ITERATIONS_PER_STEP: u64 = 500;
 /// A step starts further methods until they have taken this multiple of the time of its LP.
 const SEPARATION_FACTOR: f64 = 3.0;
+/// A loop ends after this many steps in a row without a cut, or this part of its limit, and frees its threads.
+const EMPTY_STEP_LIMIT: usize = 3;
+const EMPTY_STEP_DIVISOR: usize = 12;
 const METHOD_TIMEOUT: Duration = Duration::from_millis(200);
 /// A repetition of a method on one solution is expected to gain this many times less.
 const REPETITION_PENALTY: f64 = 6.0;
@@ -163,6 +166,7 @@ impl RegionLoop {
             self.separation.settings;
         let (old_cut_count, mut step_count) = (self.region.lp.cuts.len(), 1);
         let (mut step_started_at, mut total_lp_duration) = (started_at, Duration::ZERO);
+        let mut empty_step_count = 0;
         let last_cuts = loop {
             let lp_duration = step_started_at.elapsed();
             total_lp_duration += lp_duration;
@@ -175,7 +179,9 @@ impl RegionLoop {
             );
             let cuts = self.select_cuts();
             let step_duration = std::mem::replace(&mut step_started_at, Instant::now()).elapsed();
+            empty_step_count = if cuts.is_empty() { empty_step_count + 1 } else { 0 };
             if step_count == step_limit
+                || empty_step_count == EMPTY_STEP_LIMIT.max(step_limit / EMPTY_STEP_DIVISOR)
                 || Instant::now() + step_duration / 2 > get_deadline()
                 || should_stop()
             {
@@ -309,6 +315,26 @@ mod tests {
         assert!(result.costs.call_counts[..BASE_METHOD_COUNT].iter().all(|&count| count >= 1.0));
         assert!(result.cuts.len() > 10, "{} cuts", result.cuts.len());
         assert!(!separation.run_method(random, &|| false));
+    }
+
+    #[test]
+    fn loop_ends_early_when_its_steps_find_no_cut() {
+        let mut fixture = RootFixture::new();
+        let batch = fixture.create_batch();
+        let RootFixture { root, separator, random } = &mut fixture;
+        let mut model = root.lp.model.clone();
+        model.is_integer = vec![false; model.column_count()].into();
+        *separator = Separator::new(&model, &Default::default(), &[], &[]).into_owned();
+        let region = Region::unpack_region(&batch.regions[0], &model, separator);
+        let settings = RoundSettings { step_limit: 20, ..batch.settings };
+        let get_deadline = || Instant::now() + Duration::from_secs(3600);
+        let result = RegionLoop::new(region, settings).run_steps(
+            Instant::now(),
+            random,
+            &get_deadline,
+            &|| false,
+        );
+        assert_eq!((result.step_count, result.cuts.len()), (EMPTY_STEP_LIMIT, 0));
     }
 
     #[test]
