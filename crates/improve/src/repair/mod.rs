@@ -3,7 +3,8 @@
 //! The plan is a solution of a problem that charges for its violations, so all threads improve it like any
 //! lineage. Sub-MIPs remove the violations of ordinary rows, and chains those that have to travel. Neither
 //! minds the budgets, such as fleets: their prices then rise until the search has saved the excess
-//! wherever that is cheapest (`journal/plan-repair.md`).
+//! wherever that is cheapest. That takes a while, so meanwhile chains make the plan feasible at any cost,
+//! if the incumbent is far worse (`journal/plan-repair.md`).
 
 mod stage;
 #[cfg(test)]
@@ -41,6 +42,14 @@ const ROW_STAGE_COUNT: u32 = 3;
 /// Sub-MIPs of this size surround a sample of the columns that the repair has changed.
 const POLISHING_SIZE: usize = 4000;
 const MAX_POLISHING_COUNT: usize = 300;
+/// The chains fail on one plan in three, so a plan gets this many tries.
+const MAX_FAILURE_COUNT: usize = 5;
+/// A plan claims threads if it is this share of the objective ahead of the incumbent,
+const MIN_LEAD: f64 = 0.002;
+/// and from this share on, it gets so many direct repairs, a few at a time.
+const MIN_DIRECT_LEAD: f64 = 0.01;
+const MAX_DIRECT_COUNT: usize = 24;
+const MAX_CONCURRENT_DIRECT_COUNT: usize = 3;
 
 /// Repairs the plans of [`Job::offer_plan`], one at a time.
 pub(crate) struct PlanRepair {
@@ -54,12 +63,15 @@ pub(crate) struct PlanRepair {
     /// The thread time of the attempts on this plan.
     microseconds: AtomicU64,
     polishing_seeds: SegQueue<u32>,
+    /// The direct repairs of this plan that have started, and those that are running.
+    direct_counts: Mutex<(usize, usize)>,
 }
 
 #[derive(Default)]
 struct Progress {
     plan: Vec<f64>,
     are_rows_repaired: bool,
+    failure_count: usize,
     /// The lowest total violation of the budgets, and the thread time of that or of the latest stage.
     lowest_excess: (f64, Duration),
 }
@@ -75,15 +87,14 @@ impl PlanRepair {
             running_count: 0.into(),
             microseconds: 0.into(),
             polishing_seeds: SegQueue::new(),
+            direct_counts: Mutex::default(),
         }
     }
 
     /// A plan that is behind the incumbent gets one thread in eight.
     pub fn get_demand(&self) -> usize {
         let (stage, has_plan) = (self.stage.load(), self.job.has_plan());
-        let is_leading = stage.as_ref().map_or(has_plan, |stage| {
-            self.job.get_incumbent().is_none_or(|best| stage.get_plan_objective() < best.objective)
-        });
+        let is_leading = stage.as_ref().map_or(has_plan, |stage| self.has_lead(stage, MIN_LEAD));
         let share = if is_leading { Job::PLAN_SHARE } else { 0.0 };
         self.job.set_minimum_share(TaskKind::Improve, TaskKind::Improve, share);
         match *stage {
@@ -103,11 +114,23 @@ impl PlanRepair {
         }
     }
 
+    fn has_lead(&self, stage: &Stage, min_share: f64) -> bool {
+        self.job.get_incumbent().is_none_or(|best| {
+            stage.get_plan_objective() < best.objective - min_share * best.objective.abs()
+        })
+    }
+
     /// Runs one step. Returns false if the repair has no use for this thread.
     pub fn run_task(&self, context: &mut dyn TaskContext) -> bool {
         let is_due = self.running_count.fetch_add(1, Relaxed) < self.get_demand();
         if is_due {
             match self.stage.load_full() {
+                Some(stage) if self.job.has_plan() && !self.has_lead(&stage, MIN_LEAD) => {
+                    self.start_plan()
+                }
+                Some(stage) if self.reserve_direct_repair(&stage) => {
+                    self.repair_directly(context, &stage)
+                }
                 Some(stage) => self.run_attempt(context, &stage),
                 None => self.start_plan(),
             }
@@ -121,13 +144,13 @@ impl PlanRepair {
             + STAGE_TIME_PER_THREAD * self.job.thread_count as u32
     }
 
+    /// Replaces the current plan, if there is one.
     fn start_plan(&self) {
-        let Some(mut progress) = self.progress.try_lock().filter(|_| self.stage.load().is_none())
-        else {
-            return;
-        };
+        let Some(mut progress) = self.progress.try_lock() else { return };
         let Some(plan) = self.job.take_plan() else { return };
         self.microseconds.store(0, Relaxed);
+        self.direct_counts.lock().0 = 0;
+        while self.polishing_seeds.pop().is_some() {}
         *progress = Progress { plan: plan.clone(), ..Progress::default() };
         self.replace_stage(|| Some(self.create_first_stage(plan)));
     }
@@ -153,6 +176,30 @@ impl PlanRepair {
         });
         self.stage.store(stage.map(Arc::new));
         self.is_paused.store(false, Relaxed);
+    }
+
+    fn reserve_direct_repair(&self, stage: &Stage) -> bool {
+        let max_running_count = (self.job.thread_count / 3).clamp(1, MAX_CONCURRENT_DIRECT_COUNT);
+        let (started_count, running_count) = &mut *self.direct_counts.lock();
+        // The other attempts get some time in between, also on one thread.
+        let is_due = *started_count < MAX_DIRECT_COUNT
+            && *running_count < max_running_count
+            && Duration::from_micros(self.microseconds.load(Relaxed)) * MAX_DIRECT_COUNT as u32
+                >= self.get_stage_time()
+                    * started_count.saturating_sub(MAX_CONCURRENT_DIRECT_COUNT) as u32
+            && self.has_lead(stage, MIN_DIRECT_LEAD);
+        *started_count += usize::from(is_due);
+        *running_count += usize::from(is_due);
+        is_due
+    }
+
+    /// Submits what the chains make of the present point of `stage`, within the budgets.
+    fn repair_directly(&self, context: &mut dyn TaskContext, stage: &Stage) {
+        let repaired = self.repair_by_chains(context, stage, false);
+        self.direct_counts.lock().1 -= 1;
+        if let Some(point) = repaired {
+            context.submit_solution(&point.get_values()[..stage.get_column_count()]);
+        }
     }
 
     fn run_attempt(&self, context: &mut dyn TaskContext, stage: &Arc<Stage>) {
@@ -184,7 +231,9 @@ impl PlanRepair {
             (stage.lineage.get_point(), Duration::from_micros(self.microseconds.load(Relaxed)));
         let excess = sum_excess(stage, &point);
         if !progress.are_rows_repaired {
-            if !has_open_row || time > ROW_STAGE_COUNT * self.get_stage_time() {
+            if !has_open_row
+                || time > progress.lowest_excess.1 + ROW_STAGE_COUNT * self.get_stage_time()
+            {
                 progress.lowest_excess = (f64::INFINITY, time);
                 self.replace_stage(|| self.finish_rows(context, stage, progress));
             }
@@ -212,17 +261,19 @@ impl PlanRepair {
         }
     }
 
-    /// Returns a stage in which only budgets are violated, or after a stop request one that repeats this step.
+    /// Returns a stage in which only budgets are violated, or after a failure one that repeats this step.
     fn finish_rows(
         &self,
         context: &mut dyn TaskContext,
         stage: &Stage,
         progress: &mut Progress,
     ) -> Option<Stage> {
-        let repaired = self.repair_by_chains(context, stage);
+        let repaired = self.repair_by_chains(context, stage, stage.level < MAX_LEVEL);
         progress.are_rows_repaired = repaired.is_some();
-        let point =
-            repaired.or_else(|| context.should_stop().then(|| stage.lineage.get_point()))?;
+        progress.failure_count += usize::from(repaired.is_none() && !context.should_stop());
+        let can_repeat = progress.failure_count < MAX_FAILURE_COUNT && stage.level < MAX_LEVEL;
+        let point = repaired
+            .or_else(|| (can_repeat || context.should_stop()).then(|| stage.lineage.get_point()))?;
         let values = &point.get_values()[..stage.get_column_count()];
         if progress.are_rows_repaired {
             let mut changes = Move::from_difference(&progress.plan, values).0;
@@ -246,22 +297,26 @@ impl PlanRepair {
         &self,
         parent: &mut dyn TaskContext,
         stage: &Stage,
+        has_soft_budgets: bool,
     ) -> Option<Arc<WorkingPoint>> {
         let point = stage.lineage.get_point();
         let row_count = stage.list_violations(&point, false).len();
-        if row_count == 0 && stage.level < MAX_LEVEL {
+        if row_count == 0 && has_soft_budgets {
             return Some(point);
         }
         let mut upper = point.get_problem().column_upper.to_vec();
         for (upper, column) in upper[stage.get_column_count()..].iter_mut().zip(&stage.rows.columns)
         {
-            *upper = if column.is_budget && stage.level < MAX_LEVEL { f64::INFINITY } else { 0.0 };
+            *upper = if column.is_budget && has_soft_budgets { f64::INFINITY } else { 0.0 };
         }
         let problem = &Problem { column_upper: upper.into(), ..point.get_problem().clone() };
         let deadline = Instant::now() + ROW_STAGE_COUNT * self.get_stage_time();
         let context = &mut RegionContext { parent, problem, deadline, should_cancel: None };
-        let mut repaired =
-            WorkingPoint::new(problem, find_feasible_point(context, problem, point.get_values())?);
+        let Some(values) = find_feasible_point(context, problem, point.get_values()) else {
+            tracing::debug!(row_count, has_soft_budgets, "chains failed");
+            return None;
+        };
+        let mut repaired = WorkingPoint::new(problem, values);
         // The chains also leave the changes of the paths that they have abandoned.
         let gain = repaired.apply_move(&find_fusion_move(
             &repaired,
@@ -270,6 +325,7 @@ impl PlanRepair {
         ));
         tracing::debug!(
             row_count,
+            has_soft_budgets,
             objective = repaired.get_objective(),
             gain,
             "repaired by chains"

@@ -19,6 +19,8 @@ const MAX_EXTRA_SIZE: usize = 4;
 /// These end the growth even below the size in the relaxation.
 const MAX_PATTERN_COUNT: usize = 400;
 const MAX_VISITED_COUNT: usize = 10_000;
+/// On the limit of the reduced cost. The relaxation is weak for flows with fixed charges.
+const GENERAL_COST_FACTOR: f64 = 3.0;
 /// A column stays at most this far below its value in the relaxation.
 const MAX_DECREASE: f64 = 4.0;
 /// An equation with more groups joins no patterns.
@@ -230,6 +232,7 @@ fn restrict_column(
     column: usize,
 ) -> (f64, i8) {
     let (value, reduced_cost) = (relaxation.values[column], relaxation.reduced_costs[column]);
+    let max_cost = max_cost * if is_binary(problem, column) { 1.0 } else { GENERAL_COST_FACTOR };
     let get_reach = |cost: f64| if cost > 0.0 { (max_cost / cost).floor() } else { f64::MAX };
     let lower = (value + 0.01).floor() - get_reach(-reduced_cost).min(MAX_DECREASE);
     let lower = lower.max((problem.column_lower[column] - 1e-5).ceil());
