@@ -49,6 +49,8 @@ pub struct Dive {
     first_sweep: Sweep,
     messages: Messages,
     sweep_index: usize,
+    /// The dive ends at this many violated rows, which a repair can take over.
+    pub tolerated_count: usize,
     /// With the progress at which the dive ends unless it finds a better one.
     best: Option<(DivePoint, f64)>,
 }
@@ -57,7 +59,7 @@ impl Dive {
     pub fn new(equilibrium: &Equilibrium, sweep_count: usize, random: &mut impl Rng) -> Self {
         let (messages, first_sweep) =
             (equilibrium.messages.fork_messages(random), equilibrium.sweep);
-        Self { sweep_count, first_sweep, messages, sweep_index: 0, best: None }
+        Self { sweep_count, first_sweep, messages, sweep_index: 0, tolerated_count: 0, best: None }
     }
 
     fn plan_sweep(&self, progress: f64) -> Sweep {
@@ -133,7 +135,7 @@ impl Dive {
             self.best = Some((point, (progress + stall).clamp(MIN_PROGRESS, MAX_PROGRESS)));
         }
         if let Some((best, end)) = &mut self.best
-            && (is_frozen || !best.has_conflicts)
+            && (is_frozen || !best.has_conflicts || best.violation_count <= self.tolerated_count)
         {
             *end = 0.0;
         }

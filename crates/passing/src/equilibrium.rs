@@ -16,6 +16,8 @@ const HEATS: [f64; 2] = [2.0, 1.0];
 const CONFLICT_COST: f64 = 1.5;
 /// The limits of that cost, in bits. Below, the last conflicts lose their direction, and above they spread.
 const CONFLICT_BITS: (f64, f64) = (150.0, 800.0);
+/// In typical costs.
+const MAX_RAISED_TEMPERATURE: f64 = 0.12;
 /// A fleet grows while the tables freeze, and then no longer follows its price. So this share of it is
 /// reserved.
 const RESERVE: f64 = 0.04;
@@ -30,7 +32,10 @@ pub struct Equilibrium {
 
 impl Equilibrium {
     pub fn new(graph: &FactorGraph, random: &mut impl Rng) -> Self {
-        Self { messages: Messages::new(graph).fork_messages(random), sweep: plan_sweep(graph, 1.0) }
+        Self {
+            messages: Messages::new(graph).fork_messages(random),
+            sweep: plan_sweep(graph, 1.0, 0.0),
+        }
     }
 
     /// Ends at `temperature`, in typical costs.
@@ -45,7 +50,7 @@ impl Equilibrium {
         for remaining_count in (0..interval_count).rev() {
             let heat = HEATS[usize::from(graph.has_choices)]
                 .powf((2.0 * remaining_count as f64 / interval_count as f64).min(1.0));
-            let sweep = plan_sweep(graph, temperature * heat);
+            let sweep = plan_sweep(graph, temperature * heat, self.messages.get_max_premium(graph));
             let scale = self.sweep.temperature / sweep.temperature;
             let executor = threads.request_executor().await;
             self.messages.extrapolate_values(graph, &mut previous, scale, executor);
@@ -57,9 +62,13 @@ impl Equilibrium {
     }
 }
 
-fn plan_sweep(graph: &FactorGraph, temperature: f64) -> Sweep {
-    let temperature = temperature * graph.cost_scale;
-    let conflict_bits = CONFLICT_COST * graph.vehicle_cost / temperature;
+/// A scarce vehicle raises the temperature, so that a conflict still costs more.
+fn plan_sweep(graph: &FactorGraph, temperature: f64, premium: f64) -> Sweep {
+    let conflict_cost = CONFLICT_COST * (graph.vehicle_cost + premium);
+    let min_temperature =
+        (conflict_cost / CONFLICT_BITS.1).min(MAX_RAISED_TEMPERATURE * graph.cost_scale);
+    let temperature = (temperature * graph.cost_scale).max(min_temperature);
+    let conflict_bits = conflict_cost / temperature;
     Sweep {
         temperature: temperature as f32,
         max_belief: conflict_bits.max(CONFLICT_BITS.0).min(CONFLICT_BITS.1) as f32,

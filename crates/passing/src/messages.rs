@@ -135,6 +135,17 @@ impl Messages {
         Self { values, tasks, instruction_set: self.instruction_set }
     }
 
+    /// Returns the highest [`Price::get_premium`](crate::factors::Price::get_premium), or 0.
+    pub fn get_max_premium(&self, graph: &FactorGraph) -> f64 {
+        let factors = &graph.factors[graph.decoder.scopes.list.len()..];
+        let pairs = factors.iter().zip(self.tasks[1].iter().flat_map(|task| &task.1));
+        let premiums = pairs.map(|((factor, _), state)| match factor {
+            Factor::Price(price) => price.get_premium(state),
+            _ => 0.0,
+        });
+        premiums.fold(0.0, f64::max)
+    }
+
     fn iterate_scopes<'a>(
         &'a self,
         graph: &'a FactorGraph,

@@ -8,7 +8,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_clock::Instant;
 
 use shunter_model::Problem;
-use shunter_task::{Job, Solution, Submission, TaskContext, TaskKind, TaskSource};
+use shunter_task::{Assignment, Job, Solution, Submission, TaskContext, TaskKind, TaskSource};
 
 use crate::{Coroutine, Dive, DivePoint, Equilibrium, FactorGraph, Relaxation, Stocks};
 
@@ -22,11 +22,19 @@ const SWEEP_COUNTS: [[usize; 2]; 5] =
 const TEMPERATURES: [[f64; 4]; 2] = [[0.08, 0.05, 0.04, 0.06], [0.04, 0.05, 0.03, 0.04]];
 /// The share of the threads for the first dive, and for the later ones.
 const SHARES: [f32; 2] = [0.75, 0.5];
+/// Below this gap, the share falls in proportion, down to this part of itself.
+const FULL_SHARE_GAP: f64 = 0.06;
+const MIN_SHARE_FACTOR: f64 = 0.2;
+/// The best of many dives is little better than their mean. So the number of processes that dive is this
+/// multiple of the square root of all.
+const DIVER_FACTOR: f64 = 1.5;
+/// The first dive leaves one violated row in so many to the repair, and takes a quarter fewer sweeps.
+const ROWS_PER_VIOLATION: usize = 7000;
 /// A point is offered if it is at most this share of the gap above the incumbent.
 const MAX_GAP_SHARE: f64 = 0.3;
 /// The pause after a dive, as a multiple of its duration: if it beats the incumbent, if it is only
 /// offered, and otherwise. The repair, the improvement and the bound need that time.
-const PAUSE_FACTORS: [u32; 3] = [1, 2, 8];
+const PAUSE_FACTORS: [u32; 3] = [1, 3, 8];
 
 /// `None` if the problem has no usable graph.
 type DiveResult = Option<((FactorGraph, Equilibrium), DivePoint)>;
@@ -62,12 +70,22 @@ impl PassingSource {
         Some(Self { problem, job, stocks: stocks?.into(), progress: Mutex::default(), next_task })
     }
 
+    /// Returns `None` if this process is not among those that dive.
+    fn get_diver_index(&self) -> Option<usize> {
+        let Assignment { process_index, process_count, is_combiner, .. } =
+            self.job.get_assignment();
+        let stride = ((process_count as f64).sqrt() / DIVER_FACTOR).max(1.0) as usize;
+        // All other processes wait for the relaxation.
+        let is_excused = process_count > 2 && is_combiner[TaskKind::Relax];
+        (!is_excused && process_index % stride == 0).then_some(process_index / stride)
+    }
+
     fn continue_dive(
         &self,
         context: &mut dyn TaskContext,
         progress: &mut Progress,
     ) -> Option<DivePoint> {
-        let (index, process_index) = (progress.dive_count, self.job.get_assignment().process_index);
+        let (index, diver_index) = (progress.dive_count, self.get_diver_index().unwrap_or(0));
         let dive = progress.dive.get_or_insert_with(|| {
             let (problem, stocks, graph) =
                 (self.problem.clone(), self.stocks.clone(), progress.graph.take());
@@ -86,11 +104,14 @@ impl PassingSource {
                     }
                 };
                 let temperatures = TEMPERATURES[usize::from(graph.has_choices)];
-                let temperature = temperatures[(index + process_index) % temperatures.len()];
+                let temperature = temperatures[(index + diver_index) % temperatures.len()];
                 let sweep_counts =
-                    SWEEP_COUNTS[(index + process_index % 3).min(SWEEP_COUNTS.len() - 1)];
+                    SWEEP_COUNTS[(index + diver_index % 3).min(SWEEP_COUNTS.len() - 1)];
                 equilibrium.run_sweeps(&graph, sweep_counts[0], temperature, &mut threads).await;
                 let mut dive = Dive::new(&equilibrium, sweep_counts[1], &mut random);
+                if index + diver_index % 3 == 0 {
+                    dive.tolerated_count = problem.row_count() / ROWS_PER_VIOLATION;
+                }
                 let point = dive.find_point(&problem, &graph, &mut threads).await;
                 let DivePoint { score, violation_count, sweep_count, .. } = point;
                 tracing::debug!(
@@ -129,11 +150,10 @@ fn claim_share(job: &Job, share: f32) {
 
 impl TaskSource for PassingSource {
     fn get_demand(&self) -> usize {
-        let assignment = self.job.get_assignment();
-        // All other processes wait for the relaxation.
-        let is_excused = assignment.process_count > 2 && assignment.is_combiner[TaskKind::Relax];
-        let task = self.next_task.lock().filter(|task| !is_excused && Instant::now() >= task.0);
-        claim_share(&self.job, task.map_or(0.0, |task| task.1));
+        let is_diver = self.get_diver_index().is_some();
+        let task = self.next_task.lock().filter(|task| is_diver && Instant::now() >= task.0);
+        let factor = (self.job.get_relative_gap() / FULL_SHARE_GAP).clamp(MIN_SHARE_FACTOR, 1.0);
+        claim_share(&self.job, task.map_or(0.0, |task| task.1 * factor as f32));
         usize::from(task.is_some())
     }
 
@@ -180,6 +200,23 @@ mod tests {
             source.run_task(&mut context);
         }
         assert!(job.get_incumbent().is_some() && job.has_candidates());
+    }
+
+    #[test]
+    fn few_processes_of_a_cluster_dive() {
+        let job = Arc::new(Job::new(1, false, |_| {}));
+        let source = PassingSource::new(&build_circulation(1), job.clone()).unwrap();
+        for (process_count, expected) in [(1, 1), (4, 4), (9, 5), (125, 18)] {
+            let get_demand = |process_index| {
+                job.set_assignment(Assignment {
+                    process_index,
+                    process_count,
+                    ..job.get_assignment()
+                });
+                source.get_demand()
+            };
+            assert_eq!((0..process_count).map(get_demand).sum::<usize>(), expected);
+        }
     }
 
     #[test]

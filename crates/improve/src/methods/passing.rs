@@ -11,9 +11,9 @@ use crate::selection::{Selection, Selector};
 
 /// In typical costs. The best of each depends on the formulation (`journal/region-dives.md`).
 const TEMPERATURES: [f64; 2] = [0.03, 0.05];
-const BIASES: [f64; 3] = [0.0, 0.01, 0.03];
+const BIASES: [f64; 3] = [0.0, 0.015, 0.05];
 /// See [`RegionSettings::sweep_counts`].
-const SWEEP_COUNTS: [f64; 2] = [60.0, 60.0];
+const SWEEP_COUNTS: [f64; 2] = [80.0, 60.0];
 
 /// A `size` beyond that of the problem lengthens the dive.
 pub(crate) fn pass_messages(

@@ -14,7 +14,7 @@ const PROPORTIONAL_GAIN: f64 = 4.0;
 const ACTIVITY_WEIGHT: f64 = 0.3;
 /// The price of a typical term stays within this share of the cost of a conflict from its dual. A margin
 /// can be out of reach, and a higher price would then buy conflicts.
-const MAX_PREMIUM: f64 = 0.33;
+const MAX_PREMIUM: f64 = 0.45;
 const BOOST_GROWTH: f64 = 1.05;
 const MAX_BOOST: f64 = 5.0;
 /// Both in multiples of the square root of the number of typical terms in use.
@@ -42,6 +42,11 @@ impl Price {
             (total, count) = (total + usage * unit, count + usage);
         }
         Self { activities, cost, initial_price: -dual, unit: total / count }
+    }
+
+    /// Returns what a typical term costs beyond its dual.
+    pub fn get_premium(&self, state: &FactorState) -> f64 {
+        (state.price.abs() - self.initial_price.abs()) * self.unit
     }
 
     pub fn estimate_work(&self) -> usize {
