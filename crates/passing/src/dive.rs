@@ -166,36 +166,7 @@ fn rate_point(problem: &Problem, graph: &FactorGraph, mut values: Vec<f64>) -> D
 
 #[cfg(test)]
 mod tests {
-    use super::*;
-    use crate::{Coroutine, Relaxation, Stocks, testing::*};
-
-    /// Returns the point of a dive, and the objective of the relaxation.
-    fn run_dive(
-        problem: &Problem,
-        sweep_count: usize,
-        thread_count: usize,
-    ) -> Option<(DivePoint, f64)> {
-        let problem = problem.clone();
-        let mut work = Coroutine::new(|mut threads| async move {
-            let relaxation = Relaxation::solve_problem(&problem, None, &threads).await;
-            let graph = FactorGraph::new(
-                &problem,
-                Stocks::detect_chains(&problem),
-                &relaxation,
-                None,
-                &mut threads,
-            )
-            .await?;
-            let mut equilibrium = Equilibrium::new(&graph, &mut create_random(2));
-            equilibrium.run_sweeps(&graph, sweep_count, 0.06, &mut threads).await;
-            let mut dive = Dive::new(&equilibrium, sweep_count, &mut create_random(1));
-            Some((
-                dive.find_point(&problem, &graph, &mut threads).await,
-                problem.compute_objective(&relaxation.values),
-            ))
-        });
-        work.resume_work(|| Some(thread_count))?
-    }
+    use crate::testing::*;
 
     #[test]
     fn dives_are_feasible_and_reproducible_on_one_thread() {

@@ -64,3 +64,48 @@ fn build_subproblem(point: &WorkingPoint, mut columns: Vec<u32>) -> Option<Subpr
     });
     (!columns.is_empty()).then(|| Subproblem::for_repair(point, columns, None))
 }
+
+#[cfg(test)]
+mod tests {
+    use shunter_lns::Stations;
+    use shunter_model::Problem;
+
+    use super::*;
+    use crate::testing::{build_circulation, create_random};
+
+    const SETTINGS: RegionSettings =
+        RegionSettings { temperature: 0.06, sweep_counts: [60, 100], bias: 0.01 };
+
+    /// Returns a point that is good for costs without the vehicles.
+    fn find_poor_point(problem: &Problem) -> Option<WorkingPoint> {
+        let costs = problem.objective.iter().map(|cost| cost % 7.0 + 1.0);
+        let other = Problem { objective: costs.collect(), ..problem.clone() };
+        let point = WorkingPoint::new(problem, crate::testing::run_dive(&other, 200, 1)?.0.values);
+        point.is_feasible().then_some(point)
+    }
+
+    #[test]
+    fn regions_improve_a_point_and_keep_it_feasible() {
+        let mut improved_count = 0;
+        for problem in (0..6).map(build_circulation) {
+            let Some(mut point) = find_poor_point(&problem) else { continue };
+            let (stations, random) =
+                (Stations::detect_cells(&problem).unwrap(), &mut create_random(1));
+            let guide = Guide::from_point(&problem, point.get_values().to_vec());
+            let (first_objective, size) = (point.get_objective(), problem.nonzero_count() / 2);
+            for _ in 0..6 {
+                let columns = stations.select_columns(&problem, size, &[], random);
+                assert!(columns.is_sorted() && columns.len() < problem.column_count());
+                let step =
+                    search_region(&point, &guide, columns, SETTINGS, random, || false).unwrap();
+                let mut values = point.get_values().to_vec();
+                step.0.iter().for_each(|&(column, change)| values[column as usize] += change);
+                let objective = shunter_acceptance::accept_solution(&problem, &mut values).unwrap();
+                assert!(objective <= point.get_objective() + 1e-6);
+                point.set_values(&values);
+            }
+            improved_count += usize::from(point.get_objective() < first_objective - 1.0);
+        }
+        assert!(improved_count >= 3, "only {improved_count} points improved");
+    }
+}

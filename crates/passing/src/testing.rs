@@ -4,6 +4,8 @@ use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::{Problem, ProblemBuilder};
 
+use crate::{Coroutine, Dive, DivePoint, Equilibrium, FactorGraph, Relaxation, Stocks};
+
 pub const STATION_COUNT: usize = 3;
 pub const TYPE_COUNT: usize = 2;
 pub const PERIOD_COUNT: usize = 24;
@@ -112,4 +114,32 @@ pub fn damage_problem(problem: &Problem, share: f64, seed: u64) -> Problem {
         builder.add_row(problem.row_lower[row] + shift, upper + shift, entries);
     }
     builder.build()
+}
+
+/// Returns the point of a dive, and the objective of the relaxation.
+pub fn run_dive(
+    problem: &Problem,
+    sweep_count: usize,
+    thread_count: usize,
+) -> Option<(DivePoint, f64)> {
+    let problem = problem.clone();
+    let mut work = Coroutine::new(|mut threads| async move {
+        let relaxation = Relaxation::solve_problem(&problem, None, &threads).await;
+        let graph = FactorGraph::new(
+            &problem,
+            Stocks::detect_chains(&problem),
+            &relaxation,
+            None,
+            &mut threads,
+        )
+        .await?;
+        let mut equilibrium = Equilibrium::new(&graph, &mut create_random(2));
+        equilibrium.run_sweeps(&graph, sweep_count, 0.06, &mut threads).await;
+        let mut dive = Dive::new(&equilibrium, sweep_count, &mut create_random(1));
+        Some((
+            dive.find_point(&problem, &graph, &mut threads).await,
+            problem.compute_objective(&relaxation.values),
+        ))
+    });
+    work.resume_work(|| Some(thread_count))?
 }

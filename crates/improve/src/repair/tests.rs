@@ -46,3 +46,16 @@ fn repair_of_an_infeasible_problem_ends() {
     let plan = [1.0, 0.0].repeat(TRAIN_COUNT);
     assert!(repair_plan(&Problem { column_upper: plan.clone().into(), ..problem }, plan).is_none());
 }
+
+#[test]
+fn plan_above_its_fleet_limit_gives_a_solution_before_its_prices_rise() {
+    let (problem, job) = (build_fleet_problem(), Arc::new(Job::new(1, true, |_| {})));
+    job.offer_plan(10.0 * TRAIN_COUNT as f64, [1.0, 0.0].repeat(TRAIN_COUNT));
+    let repair = PlanRepair::new(&problem, job.clone());
+    let context = &mut crate::testing::TestContext::new(&problem, &job, 1);
+    for _ in 0..2 {
+        assert!(repair.run_task(context));
+    }
+    assert!(job.get_incumbent().is_some());
+    assert_eq!(repair.stage.load().as_ref().map(|stage| stage.level), Some(0));
+}
