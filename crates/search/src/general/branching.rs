@@ -40,8 +40,10 @@ const MAX_PROBE_ITERATION_COUNT: f64 = 100.0;
 const MAX_LOCKSTEP_ITERATION_COUNT: f64 = 48.0;
 /// With nodes this expensive, lockstep probing pays at every node, whatever the pseudocosts know.
 const FULL_PROBING_ITERATION_COUNT: f64 = 20.0;
-/// Below this density of the inverse, a node's own pivots are much cheaper than the dense lanes.
+/// Below this density of the inverse, a node's own pivots are much cheaper than the lanes, and it needs
+/// this many times as many.
 const FULL_PROBING_DENSITY: f64 = 0.2;
+const SPARSE_FULL_PROBING_FACTOR: f64 = 2.5;
 /// With nodes this expensive, each one estimates mobilities, also without strong branching.
 const MOBILITY_ITERATION_COUNT: f64 = 30.0;
 /// Without strong branching, a candidate without samples has to promise much more than the others.
@@ -142,12 +144,13 @@ impl Brancher {
         let has_helpers = !is_degenerate
             && self.shared.signals.idle_count.load(Relaxed) > 0
             && self.mean_node_iteration_count * relaxation.get_iteration_work() > MIN_SHARED_WORK;
+        let is_dense = relaxation.lp.get_inverse_density() >= FULL_PROBING_DENSITY;
+        let density_factor = if is_dense { 1.0 } else { SPARSE_FULL_PROBING_FACTOR };
         let is_probing_fully = self.is_top_node
             || has_helpers
             || (uses_lockstep
                 && !is_degenerate
-                && self.mean_node_iteration_count >= FULL_PROBING_ITERATION_COUNT
-                && relaxation.lp.get_inverse_density() >= FULL_PROBING_DENSITY);
+                && self.mean_node_iteration_count >= density_factor * FULL_PROBING_ITERATION_COUNT);
         let reliability =
             match (is_probing_fully, self.strong_iteration_credit > 0.0 && !is_degenerate) {
                 (true, _) => u32::MAX,

@@ -198,7 +198,12 @@ impl GeneralEngine {
         let mut root_context = RootContext { context, columns: &root.columns, sums: &sums };
         let mut exploration = explore_task(self, &mut root_context, &path, hint);
         root_context.export_branches(&mut exploration);
-        self.schedules.sums.record_task(self.relaxation.get_work(), &exploration, &self.sums);
+        self.schedules.sums.record_task(
+            self.relaxation.get_work(),
+            &exploration,
+            &self.sums,
+            self.cuts.is_some(),
+        );
         if std::mem::take(&mut self.has_ended_plunge) {
             context.retract_node();
         }

@@ -15,6 +15,9 @@ use crate::{
 /// Under a big-M row a tiny move gains as much as a large one, which would inflate the unit gain.
 const MIN_DISTANCE: f64 = 0.05;
 
+/// A branch on a sum fixes fewer columns, and its children take more pivots, so its gains count for less.
+const SUM_GAIN_FACTOR: f64 = 0.85;
+
 #[derive(Clone)]
 pub(super) struct History {
     pseudocosts: Arc<Pseudocosts>,
@@ -27,6 +30,7 @@ pub(super) struct Forecast {
     estimates: [Estimate; 2],
     overall: Estimate,
     mean_gain: f64,
+    gain_factor: f64,
     /// The expected objective gain, by [`Side`].
     pub gains: [f64; 2],
 }
@@ -98,7 +102,14 @@ impl History {
             let unit_gain = if own.sample_count > 0 { own } else { overall.unit_gain };
             f64::from(unit_gain.value) * fractional.get_distance(side).max(MIN_DISTANCE)
         });
-        Forecast { estimates, overall, mean_gain: self.pseudocosts.get_mean_gain(), gains }
+        let gain_factor = if self.is_sum(fractional.column) { SUM_GAIN_FACTOR } else { 1.0 };
+        Forecast {
+            estimates,
+            overall,
+            mean_gain: self.pseudocosts.get_mean_gain(),
+            gain_factor,
+            gains,
+        }
     }
 }
 
@@ -131,12 +142,12 @@ impl Forecast {
             let product = down.max(floor) * up.max(floor);
             product / (product + (mean * mean).max(1e-12))
         };
-        let Self { estimates: [down, up], overall, mean_gain, gains } = self;
+        let Self { estimates: [down, up], overall, mean_gain, gain_factor, gains } = self;
         let secondary =
             combine(down.inference_count, up.inference_count, overall.inference_count, 0.1)
                 + combine(down.prune_rate, up.prune_rate, overall.prune_rate, 0.1);
         let conflicts = combine(activities[0], activities[1], weights.mean_activity + 1e-3, 0.1);
-        combine(gains[0], gains[1], 2.0 * mean_gain, 1e-3)
+        combine(gain_factor * gains[0], gain_factor * gains[1], 2.0 * mean_gain, 1e-3)
             + weights.secondary_factor * (weights.conflict_weight * conflicts + 1e-4 * secondary)
     }
 

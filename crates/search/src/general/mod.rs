@@ -194,26 +194,6 @@ impl GeneralEngine {
         }
     }
 
-    /// Leaves the first node of the task open, with its optimal basis. Without a branching point, the
-    /// hint neither updates a pseudocost again nor postpones the node again.
-    fn postpone_solved_node(&mut self) -> NodeResult {
-        self.has_ended_plunge = true;
-        let hint = self.task_hint.as_ref().and_then(|hint| hint.downcast_ref::<NodeHint>());
-        let hint = hint.map(|hint| NodeHint {
-            root: Arc::downgrade(&self.root),
-            columns: self.root.model.columns.clone(),
-            sums: self.sums.layout.clone(),
-            cuts: self.cuts.clone(),
-            basis: self.relaxation.lp.get_basis(),
-            changes: match hint.fits_root(&self.root) {
-                true => hint.changes.clone(),
-                false => hint.convert_changes(&self.root.model.columns),
-            },
-            point: None,
-        });
-        NodeResult::postpone_node(self.entry.bound, hint.map(|hint| Arc::new(hint) as Hint))
-    }
-
     /// Leaves the current node open, with the hint of its parent.
     fn postpone_node(&mut self) -> NodeResult {
         let hint = match self.stack.get_depth().checked_sub(1) {

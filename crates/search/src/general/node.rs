@@ -51,9 +51,6 @@ impl GeneralEngine {
             if self.fractionals.is_empty() {
                 return self.process_integral_solution(context);
             }
-            if std::mem::take(&mut self.advance.is_postponed) {
-                return Ok(self.postpone_solved_node());
-            }
             if let Some(result) = self.branch_on_fractional(context)? {
                 return Ok(result);
             }

@@ -7,9 +7,6 @@ use shunter_tree::{Decision, Hint};
 use super::{GeneralEngine, NodeHint, node_cuts::CutSchedule, sums::SumSchedule};
 use crate::{NodeCuts, domain::Infeasible, pool::ThreadContext};
 
-/// An expensive node is not branched on while it is this many typical gains above the best queued one.
-const POSTPONEMENT_GAIN_FACTOR: f64 = 0.3;
-
 /// Shared by the threads of a formulation.
 #[derive(Default)]
 pub(super) struct Schedules {
@@ -22,8 +19,6 @@ pub(super) struct Schedules {
 pub(super) struct Advance {
     pub basis: Option<Basis>,
     pub iteration_count: u64,
-    /// Whether the node is only solved and certified, because better ones are queued.
-    pub is_postponed: bool,
     /// That of the LP before its new cuts, which the pseudocosts must not count.
     pub objective: Option<f64>,
 }
@@ -50,21 +45,13 @@ impl GeneralEngine {
             return Ok(self.import_path(path));
         }
         let mut status = self.solve_in_advance(context, path, hint);
-        // Such a node returns to the queue with its bound, and may never be taken again.
-        self.advance.is_postponed = changes_cuts
-            && status == Some(LpStatus::Optimal)
-            && self.advance.iteration_count > 0
-            && hint
-                .and_then(|hint| hint.downcast_ref::<NodeHint>())
-                .is_some_and(|hint| hint.point.is_some())
-            && self.is_far_from_best_node(self.relaxation.lp.get_objective_value());
-        if changes_cuts && status == Some(LpStatus::Optimal) && !self.advance.is_postponed {
+        if changes_cuts && status == Some(LpStatus::Optimal) {
             let start_work = self.relaxation.get_work();
             status = Some(self.run_cut_rounds(context));
             self.cut_work = self.relaxation.get_work() - start_work;
         }
         self.advance.basis = status.map(|_| self.relaxation.lp.get_basis());
-        if selects_sums && status == Some(LpStatus::Optimal) && !self.advance.is_postponed {
+        if selects_sums && status == Some(LpStatus::Optimal) {
             self.select_candidates(context, path)?;
         } else {
             self.relaxation.domain.backtrack_to_global_bounds();
@@ -72,13 +59,7 @@ impl GeneralEngine {
         Ok(self.import_path(path))
     }
 
-    fn is_far_from_best_node(&self, objective: f64) -> bool {
-        let margin = POSTPONEMENT_GAIN_FACTOR * self.shared.pseudocosts.get_mean_gain();
-        let queued_bound = self.shared.signals.queued_bound.load();
-        objective > queued_bound + margin.max(1e-5 * (1.0 + objective.abs()))
-    }
-
-    pub(super) fn are_node_cuts_due(&self) -> bool {
+    fn are_node_cuts_due(&self) -> bool {
         match self.shared.settings.node_cuts {
             NodeCuts::Never => false,
             NodeCuts::WhereExpensive => self.schedules.cuts.has_own_cuts(),

@@ -73,9 +73,12 @@ impl LockstepProber {
         let iteration_cycles = 6 * simplex.solver.factorization.count_entries()
             + 3 * simplex.working_set.estimate_pricing_cycles()
             + 20 * row_count;
+        // A sequential child also prices all columns for its certificate, once in about 30 pivots.
+        let pivot_cycles =
+            simplex.estimate_pivot_cycles() + simplex.scaled.problem.nonzero_count() as u64 / 8;
         row_count <= MAX_ROW_COUNT
             && (row_count <= SMALL_ROW_COUNT
-                || iteration_cycles as u64 <= MAX_COST_RATIO * simplex.estimate_pivot_cycles())
+                || iteration_cycles as u64 <= MAX_COST_RATIO * pivot_cycles)
     }
 
     /// Takes the basis of `simplex`, which should be optimal, as the parent. This refactorizes it.

@@ -27,6 +27,8 @@ use crate::{
 /// from the first value to the second with the share of the branches that are on sums.
 const WORK_SHARES: (f64, f64) = (0.005, 0.15);
 const CANDIDATE_COUNTS: (f64, f64) = (8.0, 64.0);
+/// Nodes that change their cuts anyway get this multiple of that work.
+const OWN_CUTS_WORK_FACTOR: f64 = 3.0;
 /// The estimated microseconds per entry, column and row for a relaxation with other sums.
 const REBUILD_WORK: (f64, f64) = (0.03, 0.2);
 /// A selection drops the sums that were not used during this multiple of that work.
@@ -57,10 +59,19 @@ impl ScheduleState {
 
 impl SumSchedule {
     /// Accounts for a task that cost `work` and has the result `exploration` on the sums `set`.
-    pub fn record_task(&self, work: f64, exploration: &Exploration, set: &SumSet) {
+    pub fn record_task(
+        &self,
+        work: f64,
+        exploration: &Exploration,
+        set: &SumSet,
+        has_own_cuts: bool,
+    ) {
         let state = &mut *self.0.lock();
         state.search_work += work;
-        state.credit += work * state.interpolate_limits(WORK_SHARES) * 1.;
+        state.credit += work
+            * if has_own_cuts { OWN_CUTS_WORK_FACTOR } else { 1.0 }
+            * state.interpolate_limits(WORK_SHARES)
+            * 1.;
         for node in exploration.subtree.nodes() {
             if let SubtreeNode::Branch(branch) = node {
                 state.branch_share += 0.02 * (f64::from(branch.is_on_sum()) - state.branch_share);
