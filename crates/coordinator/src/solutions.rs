@@ -139,15 +139,37 @@ impl Coordinator {
         objective: f64,
         values: Bytes,
     ) -> Result<bool, CoordinatorError> {
-        let job_id = run_id.job_id;
+        let (_, Some(values)) = self.decode_offer(run_id, values).await? else { return Ok(false) };
+        let outcome = self.commit_values(run_id.job_id, Some(objective), values).await?;
+        Ok(matches!(outcome, SolutionOutcome::Improved { .. } | SolutionOutcome::NotBetter))
+    }
+
+    /// Returns the encoded solution of a worker if it is feasible and has `objective`. Commits nothing.
+    pub(crate) async fn verify_offer(
+        &self,
+        run_id: RunId,
+        objective: f64,
+        values: Bytes,
+    ) -> Result<Option<Incumbent>, CoordinatorError> {
+        let (model, Some(values)) = self.decode_offer(run_id, values).await? else {
+            return Ok(None);
+        };
+        let solution = self.build_incumbent(model, None, Some(objective), values).await?.ok();
+        Ok(solution.filter(|solution| !is_bound_undercut(solution.objective, objective)))
+    }
+
+    /// Also returns the model of the run.
+    async fn decode_offer(
+        &self,
+        run_id: RunId,
+        values: Bytes,
+    ) -> Result<(BlobHash, Option<Vec<f64>>), CoordinatorError> {
         let model = self.read_local(|ledger| match ledger.has_switched_level(run_id) {
-            true => Err(LedgerError::LevelSwitched(job_id)),
-            false => Ok(ledger.get_job(job_id)?.record.get_search_model()),
+            true => Err(LedgerError::LevelSwitched(run_id.job_id)),
+            false => Ok(ledger.get_job(run_id.job_id)?.record.get_search_model()),
         })?;
         let column_count = self.load_problem(model).await?.0.column_count();
-        let Ok(values) = decode_solution(&values, column_count) else { return Ok(false) };
-        let outcome = self.commit_values(job_id, Some(objective), values).await?;
-        Ok(matches!(outcome, SolutionOutcome::Improved { .. } | SolutionOutcome::NotBetter))
+        Ok((model, decode_solution(&values, column_count).ok()))
     }
 
     /// Returns a stored base, and a small difference from it to `values`.

@@ -41,6 +41,7 @@ pub(crate) enum WorkerEvent {
 }
 
 type EventSender = mpsc::Sender<(ConnectionId, WorkerEvent)>;
+type Verification = (RunId, shunter_scheduler::Suspicion, Option<shunter_ledger::Incumbent>);
 type Commit = (Option<RunId>, Result<Reply, CoordinatorError>);
 
 /// The connections' end of the scheduler's queues.
@@ -94,7 +95,9 @@ struct Term<'a> {
     proposals: FuturesOrdered<BoxFuture<'static, Commit>>,
     solution_commits: FuturesUnordered<BoxFuture<'a, (RunId, Result<bool, CoordinatorError>)>>,
     encodings: FuturesUnordered<BoxFuture<'a, (RunId, Result<EncodedVector, CoordinatorError>)>>,
+    verifications: FuturesUnordered<BoxFuture<'a, Result<Verification, CoordinatorError>>>,
     /// The inputs of the next step.
+    verification: Option<Verification>,
     events: Vec<(ConnectionId, WorkerEvent)>,
     commits: Vec<Commit>,
     solution_verdict: Option<(RunId, bool)>,
@@ -138,6 +141,11 @@ impl<'a> Term<'a> {
                         term.scheduler.handle_encoded_vector(run_id, result?);
                     }
                 }
+                Some(result) = term.verifications.next() => {
+                    if !matches!(result, Err(CoordinatorError::Ledger(_))) {
+                        term.verification = Some(result?);
+                    }
+                }
                 Some(commit) = term.proposals.next() => term.commits.push(commit),
                 Some(event) = offers.recv() => term.events.push(event),
                 Some(event) = events.recv() => term.events.push(event),
@@ -164,6 +172,8 @@ impl<'a> Term<'a> {
             proposals: FuturesOrdered::new(),
             solution_commits: FuturesUnordered::new(),
             encodings: FuturesUnordered::new(),
+            verifications: FuturesUnordered::new(),
+            verification: None,
             events: Vec::new(),
             commits: Vec::new(),
             solution_verdict: None,
@@ -206,6 +216,9 @@ impl<'a> Term<'a> {
     fn handle_inputs(&mut self, ledger: &Ledger) -> Result<(), CoordinatorError> {
         if let Some((run_id, is_feasible)) = self.solution_verdict.take() {
             self.scheduler.handle_solution_result(run_id, is_feasible, ledger);
+        }
+        if let Some(verification) = self.verification.take() {
+            self.scheduler.handle_verification(verification, ledger);
         }
         for commit in self.commits.drain(..) {
             match commit {
@@ -255,6 +268,11 @@ impl<'a> Term<'a> {
             Output::EncodeVector(run_id, request) => {
                 let task = self.coordinator.encode_vector(request);
                 self.encodings.push(task.map(move |result| (run_id, result)).boxed());
+            }
+            Output::VerifyRefutation(run_id, suspicion, values) => {
+                let task = self.coordinator.verify_offer(run_id, suspicion.objective, values);
+                self.verifications
+                    .push(task.map(move |result| Ok((run_id, suspicion, result?))).boxed());
             }
             Output::CommitSolution(run_id, objective, values) => {
                 let commit = self.coordinator.commit_offer(run_id, objective, values);

@@ -25,6 +25,7 @@ pub enum Defect {
     DropBlockLeaf,
     RepeatSharedCost,
     CommitClaimedBound,
+    CloseOpenLeaves,
 }
 
 /// Returns whether this process runs with `defect`.

@@ -88,6 +88,12 @@ pub enum Action {
     ReleaseJob(JobId, Option<Box<CheckedStart>>),
     AppendLog(JobId, Vec<LogLine>),
     AddPooledSolution(JobId, Incumbent),
+    /// A worker has closed a leaf wrongly. The job keeps the better solution, fails and claims nothing.
+    RefuteLeaf {
+        job: JobId,
+        solution: Option<Incumbent>,
+        message: String,
+    },
 }
 
 /// New limits for a job.
@@ -246,9 +252,9 @@ impl Command {
             Action::RaiseBound(_, bound) => Vec::from_iter(bound.certificate),
             Action::CommitRoot(_, _, part) => vec![part.blob],
             Action::ArchiveAudit { archive, .. } => vec![archive.blob],
-            Action::CommitGuidedSolution(_, solution) | Action::AddPooledSolution(_, solution) => {
-                solution.list_blobs()
-            }
+            Action::CommitGuidedSolution(_, solution)
+            | Action::AddPooledSolution(_, solution)
+            | Action::RefuteLeaf { solution: Some(solution), .. } => solution.list_blobs(),
             Action::SwitchLevel(_, switch) => switch.list_blobs(),
             Action::ReleaseJob(_, Some(start)) => start.list_blobs(),
             Action::ReplicateBlob(hash) => vec![*hash],

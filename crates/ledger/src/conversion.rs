@@ -56,15 +56,20 @@ impl JobRecord {
                     JobStatus::TimeLimit | JobStatus::Cancelled | JobStatus::Failed => self.status,
                     _ => JobStatus::Unverified,
                 };
-                self.conversion = Some(Conversion::Retired(Retirement {
-                    status: std::mem::replace(&mut self.status, status),
-                    bound: std::mem::replace(&mut self.bound, f64::NEG_INFINITY),
-                    solution_count: std::mem::take(&mut self.solution_count),
-                    message: self.message.take(),
-                    is_model_reusable,
-                }));
+                self.retire_record(status, is_model_reusable);
             }
         }
+    }
+
+    /// A job with a refuted leaf is retired too.
+    pub(crate) fn retire_record(&mut self, status: JobStatus, is_model_reusable: bool) {
+        self.conversion = Some(Conversion::Retired(Retirement {
+            status: std::mem::replace(&mut self.status, status),
+            bound: std::mem::replace(&mut self.bound, f64::NEG_INFINITY),
+            solution_count: std::mem::take(&mut self.solution_count),
+            message: self.message.take(),
+            is_model_reusable,
+        }));
     }
 
     /// Undoes a retirement in a copy of the record, so that an audit can check the earlier result.

@@ -382,6 +382,17 @@ impl Job {
         self.finish_job(JobStatus::Failed, unix_ms);
     }
 
+    pub(crate) fn refute_leaf(
+        &mut self,
+        solution: Option<Incumbent>,
+        message: String,
+        unix_ms: u64,
+    ) {
+        self.record.retire_record(JobStatus::Failed, true);
+        solution.map(|solution| self.commit_solution(solution, unix_ms));
+        self.fail_job(message, unix_ms);
+    }
+
     /// Closes the leaves of a search whose incumbent is proven optimal.
     pub(crate) fn close_optimal_search(&mut self) {
         if let Some(objective) = self.record.get_objective() {

@@ -134,6 +134,9 @@ impl Ledger {
             }
             Action::RaiseBound(id, bound) => self.get_running_job_mut(id)?.root.commit_bound(bound),
             Action::Tick => {}
+            Action::RefuteLeaf { job, solution, message } => {
+                self.get_running_job_mut(job)?.refute_leaf(solution, message, unix_ms)
+            }
             Action::AddPooledSolution(id, solution) => {
                 self.get_job_mut(id, |_| true)?.add_pooled_solution(solution)
             }

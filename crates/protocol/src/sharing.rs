@@ -1,11 +1,12 @@
 //! What workers share besides the tree: the incumbent's vector, roles and the messages of tasks.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shunter_ledger::{BlobHash, RootPart};
 use shunter_policy::{Assignment, ByKind, Report, TaskKind};
+use shunter_tree::Decision;
 
 use crate::{PeerId, Topology};
 
@@ -36,6 +37,8 @@ pub enum SharingReport {
     EvaluatedBound(CertificateBound),
     /// Answers [`crate::ToWorker::EvaluateAsGuest`] if the worker cannot load that job.
     EvaluationDeclined,
+    /// Answers [`SharingUpdate::RepeatLeaf`].
+    RepeatedLeaf(RepetitionResult),
 }
 
 /// From the leader.
@@ -51,6 +54,30 @@ pub enum SharingUpdate {
     EvaluateCertificate(BlobHash),
     /// The claim of this certificate is decided, so its submission and its evaluations end.
     ReleaseCertificate(BlobHash),
+    /// The worker searches a leaf that another one has closed, on one further thread.
+    RepeatLeaf(Box<Repetition>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Repetition {
+    pub path: Vec<Decision>,
+    /// `None` asks for the number of feasible points.
+    pub cutoff: Option<f64>,
+    pub time_limit: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RepetitionResult {
+    Undecided,
+    /// The number of feasible points when counting, else 0.
+    Closed(u128),
+    /// The time limit ended a count that had found this many points.
+    PartialCount(u128),
+    /// The encoded values of a solution below the cutoff, in the original columns.
+    Solution {
+        objective: f64,
+        values: Bytes,
+    },
 }
 
 /// The bound on all feasible points that one worker has computed for a certificate.

@@ -37,6 +37,7 @@ mod workers;
 pub use assumed_state::find_state_mismatch;
 pub use clock::Time;
 pub use config::{RampUp, SchedulerConfig};
+pub use job::repetitions::Suspicion;
 pub use outbox::Output;
 pub use scheduler::Scheduler;
 pub use sharing::{EncodedVector, EncodingRequest};

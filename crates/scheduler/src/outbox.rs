@@ -18,6 +18,8 @@ pub enum Output {
     Refine(RunId, Vec<RefinementBatch>),
     /// The shell verifies and commits the solution, then calls `handle_solution_result`.
     CommitSolution(RunId, f64, Bytes),
+    /// The shell verifies the solution, then calls `handle_verification` unless the job has ended.
+    VerifyRefutation(RunId, crate::Suspicion, Bytes),
     /// The shell encodes the vector, then calls `handle_encoded_vector` unless the job has ended.
     EncodeVector(RunId, EncodingRequest),
 }

@@ -111,6 +111,9 @@ pub struct SchedulerMetrics {
     pub assigned_leaf_count: u64,
     pub released_leaf_count: u64,
     pub revoked_leaf_count: u64,
+    /// Closed leaves that another worker has searched again, and those that it has closed too.
+    pub repeated_leaf_count: u64,
+    pub confirmed_leaf_count: u64,
     /// Open leaves that the periodic reconciliation had to find. It should stay 0.
     pub recovered_leaf_count: u64,
     pub backup_count: u64,

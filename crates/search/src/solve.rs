@@ -1,7 +1,11 @@
-//! Solves a problem in this process, without a ledger: for tests and engine benchmarks.
+//! Solves a problem in this process, without a ledger: for repeated leaves, tests and engine benchmarks.
 
 use std::{
-    sync::{Arc, atomic::AtomicBool, mpsc},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+        mpsc,
+    },
     time::{Duration, Instant},
 };
 
@@ -68,10 +72,19 @@ pub struct SolveResult {
 
 /// Presolves and searches `problem`, which is exact data, on a [`SearchPool`].
 pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
+    solve_until(problem, options, &AtomicBool::new(false))
+}
+
+/// As [`solve`]. `stop` has the effect of the time limit, and also shortens presolve.
+pub(crate) fn solve_until(
+    problem: &Problem,
+    options: &SolveOptions,
+    stop: &AtomicBool,
+) -> SolveResult {
     let start = Instant::now();
     let SolveOptions { thread_count, is_counting, gap, objective_limit, .. } = *options;
     let prepare_options = PrepareOptions { is_counting };
-    let prepared = Arc::new(prepare(problem, &prepare_options, &AtomicBool::new(false)));
+    let prepared = Arc::new(prepare(problem, &prepare_options, stop));
     let (column_count, row_count) =
         (prepared.get_problem().column_count(), prepared.get_problem().row_count());
     tracing::debug!(column_count, row_count, lattice = ?prepared.get_lattice(), "presolved");
@@ -109,7 +122,7 @@ pub fn solve(problem: &Problem, options: &SolveOptions) -> SolveResult {
     let (mut policy, mut report_at) = (Policy::new(Duration::ZERO), get_report_interval(1));
     policy.record_objective_limit(rule.objective_limit);
     let mut committed_objective = None;
-    while start.elapsed() < time_limit {
+    while start.elapsed() < time_limit && !stop.load(Relaxed) {
         let now = start.elapsed();
         if now >= report_at {
             report_at = now + get_report_interval(1);

@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::AtomicBool};
 
 use bytes::Bytes;
 use shunter_ledger::{Conflict, StartOutcome};
-use shunter_protocol::{MemberStatus, SingleThreadRun, Team};
+use shunter_protocol::{MemberStatus, Repetition, RepetitionResult, SingleThreadRun, Team};
 use shunter_task::{Job, JobEvent};
 use shunter_tree::{Branch, CutoffRule, Decision, Frontier, ObjectiveLattice, Statistics};
 
@@ -13,6 +13,8 @@ pub type EventSender = tokio::sync::mpsc::UnboundedSender<SearchEvent>;
 pub type CertificateEvaluator = Box<dyn FnOnce(&[u8]) -> f64 + Send>;
 /// The same for a job that the worker does not search. It returns soon after the flag is set.
 pub type GuestEvaluator = Arc<dyn Fn(&[u8], &AtomicBool) -> f64 + Send + Sync>;
+/// Searches a closed leaf again. It returns soon after the flag is set.
+pub type LeafRepeater = Box<dyn FnOnce(&Repetition, &AtomicBool) -> RepetitionResult + Send>;
 
 #[derive(Clone, Debug)]
 pub enum SearchEvent {
@@ -130,6 +132,11 @@ pub trait Search: Send + 'static {
     fn set_team(&self, _team: &Team) {}
 
     fn create_certificate_evaluator(&self) -> CertificateEvaluator;
+
+    /// Returns `None` if this search cannot repeat a leaf now.
+    fn create_leaf_repeater(&self) -> Option<LeafRepeater> {
+        None
+    }
 
     /// Returns what receives the messages and root states of other processes.
     fn get_job(&self) -> Option<&Job> {

@@ -12,14 +12,17 @@ use std::{
 use bytes::Bytes;
 use futures::future::try_join;
 use shunter_ledger::{BlobHash, RunId};
-use shunter_protocol::{JobDescription, PackedBlob, Request, ToCoordinator, send_blob};
+use shunter_protocol::{
+    JobDescription, PackedBlob, Repetition, RepetitionResult, Request, SharingReport,
+    ToCoordinator, send_blob,
+};
 use shunter_transport::run_blocking;
 use shunter_tree::ObjectiveLattice;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    EventSender, PreparedJob, Search, SearchBackend, SearchSetup, blob_store::BlobStore,
-    lending::Resources, shell::ResourceRequest,
+    EventSender, LeafRepeater, PreparedJob, Search, SearchBackend, SearchSetup,
+    blob_store::BlobStore, lending::Resources, shell::ResourceRequest,
 };
 
 const SUBMIT_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -121,4 +124,19 @@ pub(crate) async fn start_search<B: SearchBackend>(
     tracing::debug!("started the search");
     search.iter().filter_map(Search::get_job).for_each(|job| job.set_committed_bound(bound));
     TaskResult::SearchStarted(search.map(|search| (search, thread_count)))
+}
+
+pub(crate) async fn repeat_leaf(
+    repeater: Option<LeafRepeater>,
+    repetition: Repetition,
+    run_id: RunId,
+    blobs: BlobStore,
+) {
+    let stop = StopOnDrop(Arc::default());
+    let flag = stop.0.clone();
+    let result = match repeater {
+        Some(repeater) => run_blocking(move || repeater(&repetition, &flag)).await,
+        None => RepetitionResult::Undecided,
+    };
+    blobs.send_message(ToCoordinator::Sharing(run_id, SharingReport::RepeatedLeaf(result)));
 }

@@ -26,8 +26,8 @@ mod shell;
 mod solver;
 
 pub use backend::{
-    CertificateEvaluator, EventSender, GuestEvaluator, PreparedJob, Search, SearchBackend,
-    SearchEvent, SearchSetup,
+    CertificateEvaluator, EventSender, GuestEvaluator, LeafRepeater, PreparedJob, Search,
+    SearchBackend, SearchEvent, SearchSetup,
 };
 pub use config::{WorkerConfig, WorkerError};
 pub use shell::run_worker;

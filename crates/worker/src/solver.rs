@@ -14,9 +14,9 @@ use bytes::Bytes;
 use shunter_ledger::{Conflict, StartOutcome};
 use shunter_model::{Array, DecodeError, Problem, decode_solution};
 use shunter_parallel::ThreadPool;
-use shunter_protocol::{MemberStatus, SingleThreadRun, Team};
+use shunter_protocol::{MemberStatus, Repetition, RepetitionResult, SingleThreadRun, Team};
 use shunter_search::{
-    PoolConfig, PrepareOptions, Prepared, SearchPool, Settings, explain_conflict,
+    PoolConfig, PrepareOptions, Prepared, RegionResult, SearchPool, Settings, explain_conflict,
     prepare_with_blocks,
 };
 use shunter_task::Job;
@@ -24,11 +24,14 @@ use shunter_transport::run_blocking;
 use shunter_tree::{Branch, Decision, Frontier, Statistics};
 
 use crate::{
-    CertificateEvaluator, EventSender, GuestEvaluator, PreparedJob, Search, SearchBackend,
-    SearchEvent, SearchSetup, memory::measure_memory,
+    CertificateEvaluator, EventSender, GuestEvaluator, LeafRepeater, PreparedJob, Search,
+    SearchBackend, SearchEvent, SearchSetup, memory::measure_memory,
 };
 
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A repeated leaf has its own presolve, cuts and tree.
+const REPETITION_BYTES_PER_NONZERO: u64 = 400;
+const MIN_REPETITION_BYTES: u64 = 128 << 20;
 
 #[derive(Clone, Copy, Debug, Default)]
 #[non_exhaustive]
@@ -221,6 +224,29 @@ impl Search for SolverSearch {
             let has_job_ended = || job.as_ref().is_some_and(|job| job.strong_count() == 0);
             evaluate_certificate(&prepared, certificate, thread_count, &has_job_ended)
         })
+    }
+
+    fn create_leaf_repeater(&self) -> Option<LeafRepeater> {
+        let (prepared, original) = (self.config.prepared.clone(), self.config.original.clone());
+        let required_bytes = MIN_REPETITION_BYTES
+            + REPETITION_BYTES_PER_NONZERO * prepared.get_problem().nonzero_count() as u64;
+        if measure_memory(self.memory_limit_bytes)
+            .is_some_and(|usage| usage.get_spare_bytes() < required_bytes)
+        {
+            return None;
+        }
+        Some(Box::new(move |Repetition { path, cutoff, time_limit }, stop| {
+            let repeat = || prepared.repeat_region(&original, (path, *cutoff), *time_limit, stop);
+            match catch_unwind(AssertUnwindSafe(repeat)) {
+                Ok(RegionResult::Closed(count)) => RepetitionResult::Closed(count),
+                Ok(RegionResult::PartialCount(count)) => RepetitionResult::PartialCount(count),
+                Ok(RegionResult::Solution { objective, values }) => RepetitionResult::Solution {
+                    objective,
+                    values: shunter_model::encode_solution(&values).into(),
+                },
+                Ok(RegionResult::Undecided) | Err(_) => RepetitionResult::Undecided,
+            }
+        }))
     }
 
     fn get_job(&self) -> Option<&Job> {

@@ -109,6 +109,12 @@ fn register_scheduler(registry: &mut Registry, summary: &ClusterSummary) {
         ("checkpoints", "Checkpoints from workers", metrics.checkpoint_count),
         ("checkpoint_bytes", "Estimated size of the checkpoints", metrics.checkpoint_bytes),
         ("preemptions", "Workers that left a running job for another", metrics.preemption_count),
+        (
+            "repeated_leaves",
+            "Closed leaves that another worker searched again",
+            metrics.repeated_leaf_count,
+        ),
+        ("confirmed_leaves", "Repeated leaves with the same result", metrics.confirmed_leaf_count),
         ("lost_workers", "Workers that disconnected or timed out", metrics.lost_worker_count),
         ("relayed_task_bytes", "Task messages that the leader relayed", metrics.relayed_task_bytes),
         (

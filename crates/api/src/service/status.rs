@@ -238,10 +238,10 @@ fn describe_retirement(record: &JobRecord) -> Option<String> {
         true => format!("`shunter resume {id}`"),
         false => format!("a submit with --start-job {id}"),
     };
-    Some(format!(
-        "an earlier version left this job as {status}, and its bound or proof may be wrong; \
-         a repeated solve, or {remedy}, searches again from its solution"
-    ))
+    let cause = record.message.clone().unwrap_or_else(|| {
+        format!("an earlier version left this job as {status}, and its bound or proof may be wrong")
+    });
+    Some(format!("{cause}; a repeated solve, or {remedy}, searches again from its solution"))
 }
 
 pub fn describe_start(

@@ -3,6 +3,7 @@
 mod demand;
 mod log;
 mod maintenance;
+pub(crate) mod repetitions;
 mod worker_events;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -45,6 +46,7 @@ pub(crate) struct JobScheduler {
     /// `None` until presolve is committed.
     pub run: Option<Run>,
     pub sharing: Sharing,
+    pub repetitions: repetitions::Repetitions,
     pub solutions: SolutionIntake,
     pub outbox: Outbox,
     pub log: log::JobLog,
@@ -78,6 +80,7 @@ impl JobScheduler {
                 .map(|_| Run::new(description.run_id, config, is_inherited, now)),
             description,
             sharing: Sharing::new(job, is_inherited, now),
+            repetitions: Default::default(),
             solutions: SolutionIntake::new(record.get_objective()),
             outbox,
             log: log::JobLog::default(),

@@ -99,6 +99,12 @@ impl JobScheduler {
                 run.handle_load(connection, load, context);
             }),
             ToCoordinator::Checkpoint(_, report, load) => {
+                self.repetitions.handle_checkpoint(
+                    connection,
+                    &report.batch,
+                    context,
+                    &mut self.outbox,
+                );
                 self.update_run(context, |run, context| {
                     run.add_searcher(connection, thread_count.max(load.thread_count), context.now);
                     run.handle_checkpoint(connection, report, load, context);
@@ -121,6 +127,9 @@ impl JobScheduler {
                 let values =
                     values.map(|values| (values, format!("{method} on {}", description.name)));
                 self.solutions.handle_offer(offer, values, context.now, &mut self.outbox);
+            }
+            ToCoordinator::Sharing(_, SharingReport::RepeatedLeaf(result)) => {
+                self.repetitions.handle_result(connection, result, context, &mut self.outbox)
             }
             ToCoordinator::Sharing(_, report) => self.sharing.handle_report(
                 (connection, description),
@@ -164,6 +173,7 @@ impl JobScheduler {
         );
         self.presolve.handle_departure(connection, (departure, &evidence), worker, now);
         self.sharing.remove_worker(connection, now);
+        self.repetitions.remove_worker(connection, now);
         self.start_assignees.retain(|_, assignee| *assignee != connection);
         self.update_run(context, |run, context| {
             run.remove_worker(

@@ -97,6 +97,17 @@ impl Scheduler {
         self.update_current_run(run_id, ledger, |job, _| job.handle_solution_result(is_feasible));
     }
 
+    /// Handles the end of an [`Output::VerifyRefutation`]. `solution` is `None` if it is infeasible.
+    pub fn handle_verification(
+        &mut self,
+        (run_id, suspicion, solution): (RunId, crate::Suspicion, Option<shunter_ledger::Incumbent>),
+        ledger: &Ledger,
+    ) {
+        self.update_current_run(run_id, ledger, |job, _| {
+            job.repetitions.handle_verification(run_id.job_id, suspicion, solution, &mut job.outbox)
+        });
+    }
+
     /// Handles the end of an [`Output::EncodeVector`].
     pub fn handle_encoded_vector(&mut self, run_id: RunId, vector: EncodedVector) {
         if let Some(job) =

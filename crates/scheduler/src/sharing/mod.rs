@@ -82,6 +82,8 @@ impl Sharing {
                 self.team.confirmations.handle_evaluation(connection, result, outbox)
             }
             SharingReport::EvaluationDeclined => self.team.confirmations.handle_decline(connection),
+            // The job passes it to its repetitions.
+            SharingReport::RepeatedLeaf(_) => {}
             SharingReport::RestartTree => self.team.request_restart(connection),
             SharingReport::Messages(messages) => self.messages.queue_batch(connection, messages),
             SharingReport::LinkFailed(peer) => {

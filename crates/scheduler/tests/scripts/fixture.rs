@@ -144,6 +144,15 @@ impl Fixture {
                         self.scheduler.handle_outcomes(run_id, outcomes, &self.ledger);
                     }
                 }
+                Output::VerifyRefutation(run_id, suspicion, values) => {
+                    let solution = (values == "feasible").then_some(shunter_ledger::Incumbent {
+                        objective: suspicion.objective,
+                        column_count: 1,
+                        base_blob: None,
+                        difference: values,
+                    });
+                    self.scheduler.handle_verification((run_id, suspicion, solution), &self.ledger);
+                }
                 Output::CommitSolution(..) | Output::EncodeVector(..) => {
                     unreachable!("no script offers a solution")
                 }

@@ -8,3 +8,4 @@ mod fixture;
 mod holdings;
 mod load;
 mod progress;
+mod repetitions;

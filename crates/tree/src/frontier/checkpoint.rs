@@ -1,5 +1,7 @@
 //! Turns the changes of a frontier into refinements, and gives leaves back to the pool.
 
+use shunter_defects::{Defect, is_enabled};
+
 use ordered_float::OrderedFloat;
 use rustc_hash::FxHashSet;
 
@@ -150,6 +152,8 @@ impl Frontier {
             self.remove_node(key);
         }
         let subtree = Subtree::try_from(preorder).expect("a frontier holds full binary trees");
+        let subtree =
+            if is_enabled(Defect::CloseOpenLeaves) { close_some_leaves(&subtree) } else { subtree };
         checkpoint.refinements.push(Refinement { leaf_id, subtree, cutoff: self.cutoff.value });
     }
 
@@ -166,4 +170,15 @@ impl Frontier {
             self.mark_changed(key);
         }
     }
+}
+
+/// Implements [`Defect::CloseOpenLeaves`], on every fourth open leaf.
+fn close_some_leaves(subtree: &Subtree) -> Subtree {
+    let mut nodes = subtree.nodes().to_vec();
+    let open_nodes = nodes.iter_mut().filter(|node| matches!(node, SubtreeNode::Open { .. }));
+    open_nodes
+        .skip(1)
+        .step_by(4)
+        .for_each(|node| *node = SubtreeNode::Closed { solution_count: 0 });
+    Subtree::try_from(nodes).expect("the shape is unchanged")
 }

@@ -77,7 +77,9 @@ impl<S: Search> Session<S> {
             SharingUpdate::Topology(topology) => {
                 self.sharing.router.get_or_insert_default().set_topology(*topology)
             }
-            SharingUpdate::EvaluateCertificate(_) | SharingUpdate::ReleaseCertificate(_) => {}
+            SharingUpdate::EvaluateCertificate(_)
+            | SharingUpdate::ReleaseCertificate(_)
+            | SharingUpdate::RepeatLeaf(_) => {}
             SharingUpdate::Messages(messages) => {
                 messages.iter().for_each(|message| self.deliver_message(message))
             }

@@ -27,6 +27,8 @@ pub(super) struct JobState<S> {
     pub description: JobDescription,
     known_since: Instant,
     pub presolve_task: Option<AbortOnDropHandle<Option<ToCoordinator>>>,
+    /// Its result is only for the leader that has asked.
+    repetition_task: Option<AbortOnDropHandle<()>>,
     tasks: JoinSet<TaskResult<S>>,
     root_states: RootStates,
     certificates: Certificates,
@@ -110,6 +112,19 @@ impl<B: SearchBackend> Shell<B> {
             (ToWorker::Sharing(SharingUpdate::ReleaseCertificate(blob)), Some(job)) => {
                 job.certificates.release_certificate(blob)
             }
+            (ToWorker::Sharing(SharingUpdate::RepeatLeaf(repetition)), Some(job)) => {
+                let repeater = job
+                    .session
+                    .as_ref()
+                    .and_then(|session| session.get_search().create_leaf_repeater());
+                let task = job_tasks::repeat_leaf(
+                    repeater,
+                    *repetition,
+                    job.description.run_id,
+                    self.blobs.clone(),
+                );
+                job.repetition_task = Some(AbortOnDropHandle::new(tokio::spawn(task)));
+            }
             (ToWorker::RepairStart(hash), Some(job)) => {
                 let start = self.blobs.get_blob(hash);
                 job.tasks.spawn(async move { TaskResult::StartFetched(hash, start.await) });
@@ -190,6 +205,7 @@ impl<B: SearchBackend> Shell<B> {
             description,
             known_since,
             presolve_task: None,
+            repetition_task: None,
             tasks,
             events,
             session: None,
@@ -315,6 +331,7 @@ impl<S: Search> JobState<S> {
     /// A new leader has another topology, and has to learn of lent threads.
     pub fn handle_connection(&mut self) {
         self.peers.close_links();
+        self.repetition_task = None;
         self.lending.iter_mut().for_each(LendingHandle::repeat_grant);
     }
 
