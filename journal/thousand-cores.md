@@ -16,3 +16,7 @@ One machine holds at most four workers of 8 threads, which are one group. So the
 - Heuristics still took 74 to 91% of the thread time, so the allocation by marginal gain does not yet work at this size.
 - On `held_out_f` the schedule is the longest stage, and 19,637 task messages were dropped.
 - The first schedule of `consist` came later than before: 18.7 s against 13.9 s on 32 cores.
+
+## Second run: the question
+
+Claims are now served in order, the root LP has its worker, and moves merge on their own threads. Do those three remove the symptoms above on 125 workers, and which stage is the longest then?
