@@ -44,6 +44,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Checking the promises from outside](fault-checks.md)
 - [Scenarios for restores, requests and progress](fault-scenarios.md)
 - [The first-order LP engine](first-order.md)
+- [The time to the first schedule](first-schedule.md)
 - [Commands that changed files that were not theirs](foreign-files.md)
 - [A tree at full size](full-size-tree.md)
 - [What a gap target may prune](gap-target.md)
@@ -92,11 +93,13 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Ramp-up: doubling, racing, or both](ramp-up.md)
 - [A verified solution waited for two LPs, and was lost at the time limit](re-solve-withholds-solution.md)
 - [Recovery barrier](recovery-barrier.md)
+- [Cores on the reduced costs](reduced-cost-cores.md)
 - [Logical constraints, relaxed rows and change penalties](reformulation.md)
 - [Strict models that ended as `failed`](refused-leaves.md)
 - [Cut loops in regions](region-loops.md)
 - [A suspected regression of `--relax-rows` was variation between runs](relaxed-rows-gap.md)
 - [The missing cuts of line planning](relaxing-substitution.md)
+- [Repeating closed leaves on another worker](repeated-leaves.md)
 - [Roles and events](roles-and-events.md)
 - [A stronger root from many cut loops](root-generations.md)
 - [A root that uses a whole cluster, and threads by marginal gain](root-pipeline.md)
@@ -467,6 +470,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A disk that was not emptied cancelled a restore](unemptied_disk_cancels_restore.md)
 - [A repeated solve failed if only `--fix` bounded an indicator](unfixed_check_fails_stored_job.md)
 - [An I/O error on one blob made the whole directory unreadable](unreadable_blob_hides_all_jobs.md)
+- [Unrelated rows delay the status `infeasible` by 10 s](unrelated_rows_delay_infeasible_status.md)
 - [Three ordinary files were refused](unused_column_named_like_keyword_refused.md)
 - [`up` deleted the process ids of running nodes](up_deletes_ids_of_running_nodes.md)
 - [The upgrade discarded the tree of a job with a scaled row](upgrade_discards_tree_of_scaled_row.md)

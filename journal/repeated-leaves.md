@@ -25,3 +25,7 @@ Three one-thread workers, one of them with a seeded defect. Single runs of 20 to
 **Wrong guess:** that an early prune is a detectable defect. Nearly every leaf that it closes has no better solution, so the claim is true. Only a false claim can be refuted.
 The same defect gave gen-ip002 a wrong `optimal` in 0.3 s, before any repetition. In one of the two undetected minimizations the incumbent was optimal; the other had only two repetitions.
 A uniform sample almost always picks a tiny leaf, and all 266 of them on 19 models without a defect were confirmed.
+
+## False alarms
+
+A false refutation would end a healthy job. With the chosen sample at 50% of the time, 18 public models had 287 repetitions: 285 confirmed, 2 undecided and none refuted.
