@@ -46,12 +46,14 @@ pub struct FactorGraph {
     pub(crate) has_choices: bool,
 }
 
-/// Makes a dive stay near a point.
+/// Makes the dive of a region stay near a point.
 #[derive(Clone, Copy)]
 pub struct Bias<'a> {
     pub values: &'a [f64],
     /// The charge for each group that differs from `values`, in typical costs.
     pub cost: f64,
+    /// The typical cost in the whole problem. In a region, the totals of the fleets would dominate it.
+    pub cost_scale: f64,
 }
 
 struct GraphBuilder<'a> {
@@ -78,7 +80,9 @@ impl FactorGraph {
         bias: Option<Bias<'_>>,
         threads: &mut Threads,
     ) -> Option<Self> {
-        let cost_scale = shunter_first_order::estimate_cost_scale(problem, &relaxation.values);
+        let estimate_scale =
+            || shunter_first_order::estimate_cost_scale(problem, &relaxation.values);
+        let cost_scale = bias.map_or_else(estimate_scale, |bias| bias.cost_scale);
         let mut numbers = relaxation.values.iter().chain(&relaxation.reduced_costs);
         if !cost_scale.is_normal() || numbers.any(|number| !number.is_finite()) {
             return None;
@@ -128,7 +132,7 @@ impl FactorGraph {
             scopes.list.iter().filter(is_choice).filter(|scope| scope.groups.len() > 1).count();
         let has_choices = choice_count as f64 > MIN_CHOICE_SHARE * scopes.list.len() as f64;
         let GraphBuilder { factors, peers, priced_masks, row_prices, .. } = builder;
-        tracing::debug!(
+        tracing::trace!(
             cost_scale,
             vehicle_cost,
             has_choices,
@@ -198,12 +202,12 @@ impl GraphBuilder<'_> {
 
     /// Returns the charge for the pattern of `group` that has `changes`.
     fn compute_bias(&self, group: usize, changes: &[i8]) -> f64 {
-        let Some(Bias { values, cost }) = self.bias else { return 0.0 };
+        let Some(Bias { values, cost, cost_scale }) = self.bias else { return 0.0 };
         let columns = self.groups.columns.get_list(group).iter().map(|&column| column as usize);
         let is_changed = columns.zip(changes).any(|(column, &change)| {
             (self.groups.base_values[column] + f64::from(change) - values[column]).abs() > 0.5
         });
-        f64::from(is_changed) * cost * self.cost_scale
+        f64::from(is_changed) * cost * cost_scale
     }
 
     /// Returns the first slot of `factor`.

@@ -4,6 +4,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use shunter_first_order::estimate_cost_scale;
 use shunter_lns::{Fusion, Guide, GuidedRelaxation, Move, Subproblem, WorkingPoint};
 use shunter_propagate::Domain;
 
@@ -31,12 +32,13 @@ pub fn search_region(
     let subproblem = build_subproblem(point, columns)?;
     let GuidedRelaxation { values, duals, .. } = GuidedRelaxation::new(&subproblem, point, guide);
     let (problem, start) = (subproblem.problem.clone(), subproblem.start_values.clone());
+    let cost_scale = estimate_cost_scale(point.get_problem(), guide.get_values());
     let mut dive_random = Xoshiro256PlusPlus::from_rng(random);
     let mut work = Coroutine::new(|mut threads| async move {
         // The graph has no cuts.
         let iterate = (&values[..], &duals[..problem.row_count()]);
         let relaxation = Relaxation::solve_problem(&problem, Some(iterate), &threads).await;
-        let bias = Some(Bias { values: &start, cost: settings.bias });
+        let bias = Some(Bias { values: &start, cost: settings.bias, cost_scale });
         let stocks = Stocks::detect_chains(&problem);
         let graph = FactorGraph::new(&problem, stocks, &relaxation, bias, &mut threads).await?;
         let RegionSettings { temperature, sweep_counts, .. } = settings;

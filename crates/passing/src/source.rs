@@ -19,7 +19,7 @@ const COLUMNS_PER_THREAD: usize = 4000;
 const SWEEP_COUNTS: [[usize; 2]; 5] =
     [[250, 150], [400, 300], [600, 600], [800, 1200], [1200, 2400]];
 /// In typical costs, without and with [`FactorGraph::has_choices`]. Dives and processes take turns.
-const TEMPERATURES: [[f64; 4]; 2] = [[0.08, 0.05, 0.04, 0.06], [0.04, 0.05, 0.03, 0.04]];
+const TEMPERATURES: [[f64; 4]; 2] = [[0.08, 0.1, 0.08, 0.05], [0.04, 0.05, 0.03, 0.04]];
 /// The share of the threads for the first dive, and for the later ones.
 const SHARES: [f32; 2] = [0.75, 0.5];
 /// Below this gap, the share falls in proportion, down to this part of itself.
