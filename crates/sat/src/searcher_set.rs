@@ -7,7 +7,7 @@ use crate::{
     strategy::StrategyKind,
 };
 
-/// This many searchers take turns even on one thread.
+/// This many searchers take turns even on one thread, by default.
 const MIN_SEARCHER_COUNT: usize = 3;
 
 enum Slot {
@@ -33,6 +33,7 @@ pub(crate) struct SearcherSet {
     /// The searchers have these strategies in turn.
     kinds: &'static [StrategyKind],
     slots: Vec<Slot>,
+    min_count: usize,
 }
 
 impl SearcherSet {
@@ -42,7 +43,11 @@ impl SearcherSet {
         thread_count: usize,
     ) -> Self {
         let slots = (0..thread_count.max(MIN_SEARCHER_COUNT)).map(|_| Slot::Unused).collect();
-        Self { portfolio, mean_lbd: 0.0, kinds, slots }
+        Self { portfolio, mean_lbd: 0.0, kinds, slots, min_count: MIN_SEARCHER_COUNT }
+    }
+
+    pub fn with_min_count(self, min_count: usize) -> Self {
+        Self { min_count, ..self }
     }
 
     pub fn count_live_searchers(&self) -> usize {
@@ -65,10 +70,8 @@ impl SearcherSet {
             }
             _ => None,
         };
-        let (_, index) = live_slots
-            .take(MIN_SEARCHER_COUNT.max(running_count + 1))
-            .filter_map(rank_slot)
-            .min()?;
+        let (_, index) =
+            live_slots.take(self.min_count.max(running_count + 1)).filter_map(rank_slot).min()?;
         let searcher = match std::mem::replace(&mut slots[index], Slot::Running) {
             Slot::Paused(searcher) => Some(searcher),
             _ => None,

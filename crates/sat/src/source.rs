@@ -15,11 +15,13 @@ use crate::{
     formula::{Formula, RowPrices},
     gossip::Gossip,
     portfolio::{NANOSECONDS_PER_WORK, Portfolio},
-    pricing::Pricer,
+    pricing::{Pricer, Relaxation},
     proof::ProofStore,
     searcher_set::{SearcherSet, Turn},
     strategy::StrategyKind::{self, *},
-    suitability::{Progress, Suitability, classify_problem, compute_local_share},
+    suitability::{
+        Progress, Suitability, classify_problem, compute_local_share, compute_pricing_share,
+    },
 };
 
 /// The work of one task.
@@ -36,6 +38,11 @@ const PRICED_KINDS: [StrategyKind; 3] = [CoreGuided, CoreGuided, Descent];
 const PLAIN: usize = 0;
 const PRICED: usize = 1;
 const LOCAL: usize = 2;
+const PRICING: usize = 3;
+/// A later relaxation discards the lemmas of the priced portfolio, and so has to gain this fraction of the gap.
+const MIN_REPRICING_GAIN: f64 = 0.15;
+/// The source claims the largest share of an account, and this fraction of the others.
+const MINOR_SHARE_FACTOR: f64 = 0.35;
 /// A gap that falls to this fraction is progress.
 const PROGRESS_GAP_RATIO: f64 = 0.8;
 
@@ -59,11 +66,11 @@ enum PricerSlot {
 }
 
 struct SourceState {
-    /// Indexed by [`PLAIN`], [`PRICED`] and [`LOCAL`].
-    accounts: [Account; 3],
+    /// Indexed by [`PLAIN`], [`PRICED`], [`LOCAL`] and [`PRICING`], which has no searchers.
+    accounts: [Account; 4],
     pricer: PricerSlot,
-    /// The work of the priced account from which the pricer continues.
-    pricer_due_work: u64,
+    /// The latest result of the pricer, until it is compiled.
+    relaxation: Option<Relaxation>,
     /// The bound with which the priced portfolio has started.
     priced_start_bound: Option<f64>,
     useful_thread_count: usize,
@@ -72,6 +79,7 @@ struct SourceState {
 enum Task {
     Search(usize, Turn),
     Price(Option<Box<Pricer>>),
+    Compile(Relaxation),
 }
 
 impl SourceState {
@@ -80,17 +88,37 @@ impl SourceState {
         sets.map(|set| set.portfolio.get_bound()).fold(f64::NEG_INFINITY, f64::max)
     }
 
-    fn start_task(&mut self, index: usize) -> Option<Task> {
-        let account = &mut self.accounts[index];
-        if index == PRICED && (account.searchers.is_none() || account.work >= self.pricer_due_work)
-        {
-            match std::mem::replace(&mut self.pricer, PricerSlot::Absent) {
-                PricerSlot::Unused => return Some(Task::Price(None)),
-                PricerSlot::Paused(pricer) => return Some(Task::Price(Some(pricer))),
-                PricerSlot::Absent => {}
-            }
+    /// Returns whether the relaxation proves enough more than all cores so far.
+    fn is_relaxation_due(&self) -> bool {
+        let bound = self.get_best_bound();
+        let priced = self.accounts[PRICED].searchers.as_ref();
+        let gap = priced
+            .map_or(0.0, |set| (set.portfolio.get_threshold() - bound).min(bound.abs() + 10.0));
+        self.relaxation.as_ref().is_some_and(|relaxation| {
+            relaxation.bound > bound + (MIN_REPRICING_GAIN * gap).max(1e-6)
+        })
+    }
+
+    fn count_tasks(&self, index: usize) -> usize {
+        let searcher_count =
+            self.accounts[index].searchers.as_ref().map_or(0, SearcherSet::count_live_searchers);
+        match index {
+            PRICING => usize::from(!matches!(self.pricer, PricerSlot::Absent)),
+            PRICED => searcher_count.max(usize::from(self.is_relaxation_due())),
+            _ => searcher_count,
         }
-        Some(Task::Search(index, account.searchers.as_mut()?.start_turn()?))
+    }
+
+    fn start_task(&mut self, index: usize) -> Option<Task> {
+        match index {
+            PRICING => match std::mem::replace(&mut self.pricer, PricerSlot::Absent) {
+                PricerSlot::Unused => Some(Task::Price(None)),
+                PricerSlot::Paused(pricer) => Some(Task::Price(Some(pricer))),
+                PricerSlot::Absent => None,
+            },
+            PRICED if self.is_relaxation_due() => self.relaxation.take().map(Task::Compile),
+            _ => Some(Task::Search(index, self.accounts[index].searchers.as_mut()?.start_turn()?)),
+        }
     }
 
     /// A task is charged one slice at its start, so that concurrent threads divide by the shares too.
@@ -128,7 +156,7 @@ impl SatisfySource {
         let state = SourceState {
             accounts: Default::default(),
             pricer: PricerSlot::Absent,
-            pricer_due_work: 0,
+            relaxation: None,
             priced_start_bound: None,
             useful_thread_count: 0,
         };
@@ -169,11 +197,12 @@ impl SatisfySource {
         let threshold = sets[PLAIN].portfolio.get_threshold();
         if sets.iter().any(|set| set.portfolio.is_exhausted()) {
             sets.iter_mut().for_each(|set| set.retire_searchers());
-            state.pricer = PricerSlot::Absent;
+            (state.pricer, state.relaxation) = (PricerSlot::Absent, None);
         }
         let job_bound = self.job.get_bound().max(self.job.get_assignment().job_bound);
         let job_bound = job_bound.max(state.get_best_bound());
-        let mut live_count = 0;
+        let task_counts = [PLAIN, PRICED, LOCAL, PRICING].map(|index| state.count_tasks(index));
+        let priced_lbd = state.accounts[PRICED].searchers.as_ref().map_or(0.0, |set| set.mean_lbd);
         for (index, account) in state.accounts.iter_mut().enumerate() {
             let set = account.searchers.as_ref();
             let own_bound = set.map_or(f64::NEG_INFINITY, |set| set.portfolio.get_bound());
@@ -194,25 +223,26 @@ impl SatisfySource {
                 relaxation_bound: self.job.get_relaxation().map(|relaxation| relaxation.bound),
                 threshold,
             };
-            let has_pricer = index == PRICED && !matches!(state.pricer, PricerSlot::Absent);
-            let task_count = set.map_or(usize::from(has_pricer), SearcherSet::count_live_searchers);
             account.share = match index {
-                _ if task_count == 0 => 0.0,
+                _ if task_counts[index] == 0 => 0.0,
                 LOCAL => compute_local_share(progress.stagnant_work),
+                PRICING => compute_pricing_share(account.work, priced_lbd),
                 _ => progress.compute_share(),
             };
-            live_count += task_count;
         }
-        let [plain, priced, local] = state.accounts.each_ref().map(|account| account.share);
-        let share = plain.max(priced) + 0.25 * plain.min(priced) + local;
-        state.useful_thread_count =
-            live_count.min(1 + (2.0 * share * self.job.thread_count as f64) as usize);
+        let shares = state.accounts.each_ref().map(|account| account.share);
+        let max_share = shares.into_iter().fold(0.0, f64::max);
+        let share = max_share + MINOR_SHARE_FACTOR * (shares.iter().sum::<f64>() - max_share);
+        state.useful_thread_count = task_counts
+            .iter()
+            .sum::<usize>()
+            .min(1 + (2.0 * share * self.job.thread_count as f64) as usize);
         self.job.set_minimum_share(TaskKind::Satisfy, TaskKind::Satisfy, share as f32);
     }
 
     fn start_task(&self) -> Option<Task> {
         let state = &mut *self.state.lock();
-        let mut indices = [PLAIN, PRICED, LOCAL];
+        let mut indices = [PLAIN, PRICED, LOCAL, PRICING];
         indices.sort_by(|&first, &second| {
             state.accounts[first].virtual_time.total_cmp(&state.accounts[second].virtual_time)
         });
@@ -261,32 +291,32 @@ impl SatisfySource {
         self.claim_threads(state);
     }
 
-    /// A relaxation replaces the priced portfolio if it proves more than all cores so far.
     fn run_pricer(&self, context: &mut dyn TaskContext, pricer: Option<Box<Pricer>>) {
         let started_at = Instant::now();
         let mut pricer = pricer.unwrap_or_else(|| Pricer::new(&self.presolved).into());
-        let replacement = pricer
-            .advance_stage(&self.presolved, &|| context.should_stop())
-            .filter(|relaxation| relaxation.bound > self.state.lock().get_best_bound() + 1e-6)
-            .and_then(|relaxation| {
-                let portfolio = self.create_portfolio(Some(relaxation.prices))?;
-                tracing::debug!(
-                    relaxation.bound,
-                    "priced the objective of the conflict-driven search"
-                );
-                Some((portfolio.with_phases(&relaxation.values), relaxation.bound))
-            });
+        let relaxation = pricer.advance_stage(&self.presolved, &|| context.should_stop());
         let work = (started_at.elapsed().as_nanos() / NANOSECONDS_PER_WORK as u128) as u64;
         let state = &mut *self.state.lock();
-        state.record_work(PRICED, work);
-        state.pricer_due_work = state.accounts[PRICED].work + work.max(4 * SLICE_WORK);
-        if let Some((portfolio, bound)) = replacement {
-            state.accounts[PRICED].searchers =
-                Some(SearcherSet::new(portfolio.into(), &PRICED_KINDS, self.job.thread_count));
-            state.priced_start_bound = Some(bound);
-        }
+        state.record_work(PRICING, work);
+        state.relaxation = relaxation.or(state.relaxation.take());
         if !pricer.is_finished {
             state.pricer = PricerSlot::Paused(pricer);
+        }
+        self.claim_threads(state);
+    }
+
+    fn replace_priced_portfolio(&self, Relaxation { bound, prices, values }: Relaxation) {
+        tracing::debug!(bound, "pricing the objective of the conflict-driven search");
+        let portfolio =
+            self.create_portfolio(Some(prices)).map(|portfolio| portfolio.with_phases(&values));
+        let state = &mut *self.state.lock();
+        if let Some(portfolio) = portfolio {
+            // With a fraction of a thread, only a single searcher gets far enough.
+            let searchers =
+                SearcherSet::new(portfolio.into(), &PRICED_KINDS, self.job.thread_count)
+                    .with_min_count(1);
+            (state.accounts[PRICED].searchers, state.priced_start_bound) =
+                (Some(searchers), Some(bound));
         }
         self.claim_threads(state);
     }
@@ -301,6 +331,7 @@ impl TaskSource for SatisfySource {
         match self.start_task() {
             Some(Task::Search(account_index, turn)) => self.run_turn(context, account_index, turn),
             Some(Task::Price(pricer)) => self.run_pricer(context, pricer),
+            Some(Task::Compile(relaxation)) => self.replace_priced_portfolio(relaxation),
             None => self.claim_threads(&mut self.state.lock()),
         }
     }

@@ -21,6 +21,7 @@ const MAX_DECAY: f64 = 4.0;
 /// As [`TRIAL_SHARE`] and [`TRIAL_WORK`], for the local searches.
 const LOCAL_SHARE: f64 = 0.1;
 const LOCAL_WORK: f64 = 1e9;
+const PRICING_SHARE: f64 = 0.15;
 /// The share of a priced formula that leads only by its relaxation, until it has gained this fraction of the gap.
 const STALLED_SHARE: f64 = 0.1;
 const MIN_PRICED_GAIN: f64 = 0.1;
@@ -103,6 +104,12 @@ pub(crate) struct Progress {
 /// Returns the share of the local searches, whose last solution was `stagnant_work` ago.
 pub(crate) fn compute_local_share(stagnant_work: u64) -> f64 {
     LOCAL_SHARE / (1.0 + stagnant_work as f64 / LOCAL_WORK).powi(2)
+}
+
+/// Returns the share of the relaxation after `work`. Cuts are of no use to a priced search with a high `mean_lbd`.
+pub(crate) fn compute_pricing_share(work: u64, mean_lbd: f64) -> f64 {
+    PRICING_SHARE / (1.0 + work as f64 / TRIAL_WORK).powi(2)
+        * (MAX_PROMISING_LBDS[0] / mean_lbd).min(1.0).powi(2)
 }
 
 impl Progress {

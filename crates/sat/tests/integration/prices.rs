@@ -3,14 +3,14 @@
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_generate::random::{RandomOptions, generate_random_model};
-use shunter_model::{Problem, ProblemBuilder};
+use shunter_model::Problem;
 use shunter_relax::{Limits, Simplex};
 use shunter_sat::{RowPrices, StrategyKind::*};
 
 use crate::{
     context::{create_portfolio, run_portfolio},
     enumeration::check_against_enumeration,
-    problems::{generate_logical_problem, generate_selection_problem},
+    problems::{build_cancellation_problem, generate_logical_problem, generate_selection_problem},
 };
 
 fn solve_duals(problem: &Problem) -> Vec<f64> {
@@ -41,24 +41,9 @@ fn priced_problems_match_enumeration() {
 
 #[test]
 fn duals_prove_a_pigeonhole_bound_that_no_resolution_reaches() {
-    let (driver_count, mut builder) = (40, ProblemBuilder::default());
-    for _ in 0..driver_count + 2 {
-        let entries = Vec::from_iter(
-            (0..driver_count).map(|_| (builder.add_column(0.0, 0.0, 1.0, true), 1.0)),
-        );
-        let cancellation = builder.add_column(1.0, 0.0, 1.0, true);
-        builder.add_row(1.0, 1.0, entries.into_iter().chain([(cancellation, 1.0)]));
-    }
-    for driver in 0..driver_count {
-        builder.add_row(
-            0.0,
-            1.0,
-            (0..driver_count + 2).map(|train| (train * (driver_count + 1) + driver, 1.0)),
-        );
-    }
-    let problem = builder.build();
+    let (problem, optimum) = build_cancellation_problem(40);
     let prices = RowPrices::new(&problem, &solve_duals(&problem), problem.row_count());
     let portfolio = create_portfolio(&problem, Some(prices), usize::MAX).unwrap();
     let result = run_portfolio(&problem, &portfolio, &[CoreGuided]);
-    assert_eq!((result.objective, result.get_bound()), (2.0, 2.0));
+    assert_eq!((result.objective, result.get_bound()), (optimum, optimum));
 }

@@ -107,3 +107,23 @@ pub fn generate_selection_problem(seed: u64, group_size: usize) -> Problem {
     }
     builder.build()
 }
+
+/// Each of `driver_count + 2` trains has a driver of its own or is cancelled. Returns the problem and its optimum.
+pub fn build_cancellation_problem(driver_count: usize) -> (Problem, f64) {
+    let mut builder = ProblemBuilder::default();
+    for _ in 0..driver_count + 2 {
+        let entries = Vec::from_iter(
+            (0..driver_count).map(|_| (builder.add_column(0.0, 0.0, 1.0, true), 1.0)),
+        );
+        let cancellation = builder.add_column(1.0, 0.0, 1.0, true);
+        builder.add_row(1.0, 1.0, entries.into_iter().chain([(cancellation, 1.0)]));
+    }
+    for driver in 0..driver_count {
+        builder.add_row(
+            0.0,
+            1.0,
+            (0..driver_count + 2).map(|train| (train * (driver_count + 1) + driver, 1.0)),
+        );
+    }
+    (builder.build(), 2.0)
+}

@@ -6,7 +6,10 @@ use shunter_presolve::{Mode, Options, presolve};
 use shunter_sat::SatisfySource;
 use shunter_task::{Assignment, Job, JobEvent, Message, TaskKind, TaskSource};
 
-use crate::{context::Context, problems::build_sequencing_problem};
+use crate::{
+    context::Context,
+    problems::{build_cancellation_problem, build_sequencing_problem},
+};
 
 fn create_job(process_index: usize) -> (Arc<Job>, mpsc::Receiver<JobEvent>) {
     let (sender, events) = mpsc::channel();
@@ -47,4 +50,19 @@ fn received_clauses_change_no_answer_even_if_they_are_damaged() {
         }));
         assert!(!payloads.is_empty(), "process 0 has sent no clause");
     }
+}
+
+#[test]
+fn source_prices_an_objective_that_needs_counting() {
+    let (problem, optimum) = build_cancellation_problem(40);
+    let presolved =
+        presolve(&problem, &Options::new(Mode::ColumnPreserving), &false.into()).unwrap();
+    let presolved = Arc::new(presolved);
+    let source =
+        SatisfySource::new(presolved.clone(), Job::new(1, true, |_| {}).into(), None).unwrap();
+    let mut context = Context::new(&presolved.problem, 0);
+    for _ in (0..100).take_while(|_| source.get_demand() > 0) {
+        source.run_task(&mut context);
+    }
+    assert_eq!(context.get_bound(), optimum);
 }
