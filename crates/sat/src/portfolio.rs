@@ -180,6 +180,8 @@ impl Portfolio {
         let (mut solver, mut random) =
             (Solver::new(&self.formula, proof), Xoshiro256PlusPlus::seed_from_u64(seed));
         self.witness.iter().for_each(|witness| solver.set_witness(witness));
+        // Frequent restarts slow the moves of an ejection.
+        let variant = if kind == StrategyKind::Ejection { 0 } else { variant };
         solver.set_parameters(Parameters::select_variant(variant));
         solver.set_phases(&self.phases);
         solver.reset_order(|sequence| {

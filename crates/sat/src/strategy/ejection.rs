@@ -16,6 +16,8 @@ use crate::{
 
 /// The unit of the Luby sequence of the conflicts after which a move drops an assumption without a core.
 const EJECTION_CONFLICT_COUNT: u64 = 20;
+/// Without a guide, even loose goals take some conflicts.
+const UNGUIDED_CONFLICT_COUNT: u64 = 200;
 
 /// The assumption `term.view <= limit`.
 struct Goal {
@@ -33,7 +35,9 @@ pub(super) struct Ejection {
     /// The number of terms that a move improves.
     batch_size: usize,
     move_count: u64,
-    /// The goals dropped without a core.
+    /// The moves since the last improvement.
+    failure_count: u64,
+    /// The goals that the current move has dropped without a core.
     ejection_count: usize,
     search_start_work: u64,
     is_in_move: bool,
@@ -50,6 +54,7 @@ impl Ejection {
             current: None,
             batch_size: 1,
             move_count: 0,
+            failure_count: 0,
             ejection_count: 0,
             search_start_work: 0,
             is_in_move: false,
@@ -67,6 +72,7 @@ impl Ejection {
         }
         self.terms.shuffle(slice.random);
         self.goals.clear();
+        self.ejection_count = 0;
         let mut improved_count = 0;
         for &term in &self.terms {
             let lower = slice.solver.get_root_lower(term.view);
@@ -98,7 +104,9 @@ impl Ejection {
         solver.set_assumptions(
             self.goals.iter().map(|goal| Literal::at_most(goal.term.view, goal.limit)),
         );
-        solver.limit_conflicts(EJECTION_CONFLICT_COUNT * compute_luby_term(self.move_count));
+        let is_unguided = self.move_count == 1 || self.current.is_none();
+        let unit = if is_unguided { UNGUIDED_CONFLICT_COUNT } else { EJECTION_CONFLICT_COUNT };
+        solver.limit_conflicts(unit * compute_luby_term(1 + self.failure_count));
         self.search_start_work = solver.work;
         solver.work += 20 * self.goals.len() as u64;
     }
@@ -152,6 +160,7 @@ impl Ejection {
     fn finish_move(&mut self, has_improved: bool) {
         self.batch_size =
             if has_improved { 2 * self.batch_size } else { self.batch_size.div_ceil(2) };
+        self.failure_count = if has_improved { 0 } else { self.failure_count + 1 };
         self.is_in_move = false;
     }
 }
@@ -195,8 +204,8 @@ impl Strategy for Ejection {
                     open_goals.map(|entry| (entry.0 > 0, rank_term(entry.1.term), entry.0)),
                 );
                 ranked.sort_unstable();
-                // A later move restores a goal for less than the conflicts that the first one spends on it.
-                let extra_count = if self.move_count == 1 { self.ejection_count / 2 } else { 0 };
+                // A later move restores a goal for less than the conflicts that this one would spend on it.
+                let extra_count = self.ejection_count / 2;
                 self.ejection_count += 1 + extra_count;
                 for _ in 0..=extra_count {
                     self.relax_goal(solver, ranked.pop().map(|entry| entry.2));
