@@ -12,8 +12,8 @@ use shunter_relax::{Limits, LpStatus, Simplex};
 
 use crate::formula::RowPrices;
 
-/// A solve returns to the scheduler after this time.
-const SOLVE_DURATION: Duration = Duration::from_millis(700);
+/// A stage returns to the scheduler after this time.
+const TASK_DURATION: Duration = Duration::from_millis(700);
 /// The work of one stage of cuts, in estimated microseconds.
 const STAGE_WORK: f64 = 3e5;
 /// The stage that adds less than this fraction to the gain of the earlier ones is the last.
@@ -50,6 +50,8 @@ impl Pricer {
         should_stop: &dyn Fn() -> bool,
     ) -> Option<Relaxation> {
         let Self { simplex, bounds, .. } = self;
+        let deadline = Instant::now() + TASK_DURATION;
+        let should_pause = || Instant::now() >= deadline || should_stop();
         let status = if self.is_solved {
             let Presolved { cliques, implications, is_implied_integer, .. } = presolved;
             let problem = simplex.get_problem().clone();
@@ -59,11 +61,9 @@ impl Pricer {
                 ..RootLoopOptions::default()
             };
             Separator::new(&problem, cliques, implications, is_implied_integer)
-                .run_root_loop(simplex, &options, should_stop, &mut |_| true)
+                .run_root_loop(simplex, &options, &should_pause, &mut |_| true)
                 .status
         } else {
-            let deadline = Instant::now() + SOLVE_DURATION;
-            let should_pause = || Instant::now() >= deadline || should_stop();
             simplex.solve(&Limits { should_stop: Some(&should_pause), ..Limits::default() })
         };
         self.is_solved = status == LpStatus::Optimal;
@@ -74,7 +74,7 @@ impl Pricer {
         let bound = simplex.get_objective_value();
         if let (Some(first), Some(last)) = (bounds.first(), bounds.last()) {
             let min_gain = (MIN_STAGE_GAIN * (last - first)).max(1e-7 * (1.0 + bound.abs()));
-            self.is_finished = bound - last < min_gain && !should_stop();
+            self.is_finished = bound - last < min_gain && !should_pause();
         }
         bounds.push(bound);
         let duals = simplex.get_row_duals().to_vec();

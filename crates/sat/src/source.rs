@@ -41,6 +41,7 @@ const LOCAL: usize = 2;
 const PRICING: usize = 3;
 /// A later relaxation discards the lemmas of the priced portfolio, and so has to gain this fraction of the gap.
 const MIN_REPRICING_GAIN: f64 = 0.15;
+const UNCUT_TRIAL_WORK: u64 = 800_000_000;
 /// The source claims the largest share of an account, and this fraction of the others.
 const MINOR_SHARE_FACTOR: f64 = 0.35;
 /// A gap that falls to this fraction is progress.
@@ -99,11 +100,18 @@ impl SourceState {
         })
     }
 
+    /// Cuts wait until the search has tried the duals without them.
+    fn is_pricer_due(&self) -> bool {
+        let is_in_trial =
+            self.count_tasks(PRICED) > 0 && self.accounts[PRICED].work < UNCUT_TRIAL_WORK;
+        !is_in_trial && !matches!(self.pricer, PricerSlot::Absent)
+    }
+
     fn count_tasks(&self, index: usize) -> usize {
         let searcher_count =
             self.accounts[index].searchers.as_ref().map_or(0, SearcherSet::count_live_searchers);
         match index {
-            PRICING => usize::from(!matches!(self.pricer, PricerSlot::Absent)),
+            PRICING => usize::from(self.is_pricer_due()),
             PRICED => searcher_count.max(usize::from(self.is_relaxation_due())),
             _ => searcher_count,
         }
@@ -111,6 +119,7 @@ impl SourceState {
 
     fn start_task(&mut self, index: usize) -> Option<Task> {
         match index {
+            PRICING if !self.is_pricer_due() => None,
             PRICING => match std::mem::replace(&mut self.pricer, PricerSlot::Absent) {
                 PricerSlot::Unused => Some(Task::Price(None)),
                 PricerSlot::Paused(pricer) => Some(Task::Price(Some(pricer))),
