@@ -67,7 +67,12 @@ def test_stale_token_on_the_leader_refuses_clients(directory, is_control):
 
 def test_rolling_restart_replaces_token(directory):
     with Cluster(directory) as cluster:
-        leader_id = cluster.bootstrap_cluster()["leader_id"]
+        # A running replica loads a changed token, so the leader keeps the old one only in a copy.
+        old_directory = shutil.copytree(cluster.config_path.parent, directory / "old")
+        for replica_id in cluster.replica_ids:
+            cluster.start_coordinator(replica_id, config_path=old_directory / "cluster.toml")
+        require_success(cluster.run_command("bootstrap"))
+        leader_id = cluster.wait_until_healthy()["leader_id"]
         (cluster.config_path.parent / "credentials/api.token").write_text("0123456789abcdef" * 4)
         for replica_id in set(cluster.replica_ids) - {leader_id}:
             cluster.stop_node(replica_id)
