@@ -20,3 +20,7 @@ One machine holds at most four workers of 8 threads, which are one group. So the
 ## Second run: the question
 
 Claims are now served in order, the root LP has its worker, and moves merge on their own threads. Do those three remove the symptoms above on 125 workers, and which stage is the longest then?
+
+## Third run: the question
+
+How much sooner do 1,000 cores reach the 10-minute gap of 32 cores of the same machines and the same code? What does the loss of the leader, a head and a fifth of the workers cost at the peak?
