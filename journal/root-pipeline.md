@@ -88,7 +88,4 @@ Only unit tests cover these rules.
 - A tree with nodes gets 60% of the weight that no kind earns. bab6 had 21 nodes where all threads do 2,315.
 - The rounds pause while they prove only the column bounds, as on the real weeks.
 
-## Next
-
-On rail03, 54% of the rows with a fractional column are equations with exactly two of them, and the dense simplex of the split windows takes 27% of the time.
-Contracting those rows would make a window several times cheaper, or reach further.
+[dual-polishing.md](dual-polishing.md) and [overlapping-divisions.md](overlapping-divisions.md) continue this entry. They correct its guesses about the primal weight and the overlap.

@@ -1,7 +1,7 @@
 //! Merges the fractional columns that tight rows force to move together.
 //!
 //! A fractional path through a network is a chain of rows with two fractional columns each. As one column,
-//! it takes no room in a window (`journal/lattice-splits.md`).
+//! it takes no room in a window (`journal/overlapping-divisions.md`).
 
 use rustc_hash::FxHashMap;
 use shunter_model::SparseMatrix;
