@@ -18,6 +18,7 @@ const CUT_LENGTH_LIMIT: usize = 300;
 const ENCLOSED_SHARE: f64 = 0.55;
 /// Limits those rows for each row of the region, because one long row can enclose the whole model.
 const MAX_ENCLOSED_FACTOR: usize = 3;
+const MAX_BOUNDARY_CHANGE: f64 = 0.1;
 
 /// The form in which a region travels.
 #[derive(Clone, Serialize, Deserialize)]
@@ -181,6 +182,7 @@ impl Region {
         let mut lp = CutLp::new(&Problem { objective, ..problem.clone() }, cuts);
         packed.iterate.load_into(&mut lp.solver);
         lp.solver.disable_periodic_certification();
+        limit_boundary_columns(&mut lp, model, &map.columns);
         Self {
             separator: separator
                 .restrict_to(&rows, &map.columns, |column| map.get_position(column))
@@ -195,6 +197,28 @@ impl Region {
     pub fn pack_cut(&self, cut: &Cut) -> PackedCut {
         let indices = cut.indices.iter().map(|&index| self.columns[index as usize]).collect();
         PackedCut::pack_cut(&Cut { indices, values: cut.values.clone(), ..*cut })
+    }
+}
+
+/// Keeps the integer columns of outside rows near their values, in the LP only. Otherwise a degenerate region
+/// evades its cuts at no cost, and its later steps separate points that the whole LP never reaches. The LP may
+/// become infeasible, so its primal weight is damped (`journal/overlapping-divisions.md`).
+fn limit_boundary_columns(lp: &mut CutLp, model: &Problem, columns: &[u32]) {
+    let CutLp { model: region, solver, .. } = lp;
+    let distance = MAX_BOUNDARY_CHANGE;
+    for (index, &column) in columns.iter().enumerate() {
+        if region.is_integer[index]
+            && region.get_column(index).len() < model.get_column(column as usize).len()
+        {
+            let value = solver.get_primal_values()[index];
+            let lower = region.column_lower[index].max(value - distance);
+            solver.set_column_bounds(
+                index,
+                lower,
+                region.column_upper[index].min(value + distance),
+            );
+            solver.set_weight_damping(true);
+        }
     }
 }
 
@@ -232,6 +256,20 @@ mod tests {
             );
             let change = lp.solver.get_progress().primal_objective - objective;
             assert!(change.abs() < 1e-4 * root.get_bound().get_value(), "change {change}");
+        }
+    }
+
+    #[test]
+    fn boundary_limits_the_lp_of_a_region_but_not_the_bounds_that_its_cuts_assume() {
+        let RootFixture { root, separator, mut random } = RootFixture::new();
+        let (model, values) = (&root.lp.model, root.lp.solver.get_primal_values());
+        let regions = pack_regions(&root.lp, &[partition_rows(model, values, 200, &mut random)]);
+        let Region { lp, columns, .. } = Region::unpack_region(&regions[0], model, &separator);
+        let (problem, upper) = (lp.solver.get_problem(), lp.solver.get_column_upper());
+        assert!((0..columns.len()).any(|index| upper[index] < problem.column_upper[index]));
+        for (index, &column) in columns.iter().enumerate() {
+            assert_eq!(problem.column_lower[index], model.column_lower[column as usize]);
+            assert_eq!(problem.column_upper[index], model.column_upper[column as usize]);
         }
     }
 
