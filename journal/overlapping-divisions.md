@@ -59,6 +59,20 @@ The gain of four rounds with 3 s of separation each (two with 10 s on rail03); t
 
 Contraction is at the edge of the noise. The large blocks became a method of their own, which earns its time, in place of split windows of 800 rows.
 
+## A limited boundary
+
+On rail03, the Lagrangian of a region rose by at most 0.03 in a dozen steps, while the whole LP gained over 1 from the cuts of eleven regions. Several regions ran out of cuts. So their LPs
+evade the cuts through the boundary at no cost, and drift to points that the whole LP never reaches. The integer columns of outside rows now stay within 0.1 of their values, in the LP only.
+
+| Gain of the bound | Free | 0.3 | 0.1 (chosen) | 0.03 to 0.05 | 0.01 | 0.001 |
+|---|---:|---:|---:|---:|---:|---:|
+| `consist`, three rounds of 6 steps with fixed methods | 36,022 | 38,588 | 39,826 | 38,966 | | |
+| rail03 from -887.1, three rounds of 2 s | 2.42 | | 2.74 | | 2.72 | 2.00 |
+| rail03 from -883.4, two rounds of 14 steps | 0.98 | | | 2.27 | | |
+
+The limited runs also damp the primal weight of the region, which was not measured apart. After 20 s on one thread, rail01 and `rail` were slightly ahead, and `hiring`, `refueling` and
+`outsourcing` within 0.02%. [region-loops.md](region-loops.md) had found no gain from such a limit; its regions may have had too few steps to drift. This change came after the run below.
+
 ## On 1,000 cores
 
 One run each of commit `649badcc` on 125 workers with 8 threads, against commit `14d0dfcf`. It also has the polished duals and a new placement of the threads, so this does not separate their gains.
