@@ -32,6 +32,8 @@ pub struct Findings {
     pub resumed_count: usize,
     /// The work limit of a sub-MIP per second of its time limit.
     pub work_rate: f64,
+    /// Time limits grow with the load of the machine. This limit on them grows with each sub-MIP instead.
+    max_seconds: f64,
     problem: Problem,
     random: Xoshiro256PlusPlus,
 }
@@ -72,6 +74,8 @@ impl TaskContext for Findings {
         self.resumed_count +=
             usize::from(sub_mip.tree.is_some_and(|tree| tree.subtree.nodes().len() > 1));
         let seconds = (sub_mip.deadline.unwrap() - Instant::now()).as_secs_f64();
+        let seconds = seconds.min(self.max_seconds);
+        self.max_seconds *= 1.2;
         let (seed, work_limit) = (self.random.random(), self.work_rate * (seconds + 1e-3));
         let should_cancel = |_: &dyn TaskContext| {
             sub_mip.should_cancel.is_some_and(|should_cancel| should_cancel(self))
@@ -121,6 +125,7 @@ impl Cluster {
             incumbent: None,
             resumed_count: 0,
             work_rate: f64::INFINITY,
+            max_seconds: 0.1,
             problem: problem.clone(),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
         };
