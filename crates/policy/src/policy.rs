@@ -79,9 +79,9 @@ impl<Id: Copy + Ord> Policy<Id> {
 
     pub fn remove_process(&mut self, id: Id, now: Duration) {
         let Some(index) = self.indices.remove(&id) else { return };
-        self.members.swap_remove(index);
+        let member = self.members.swap_remove(index);
         self.indices.extend(self.members.get(index).map(|moved| (moved.id, index)));
-        self.roles.remove_member(id, now);
+        self.roles.remove_member(&member, now);
         self.is_update_urgent = true;
     }
 

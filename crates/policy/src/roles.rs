@@ -1,6 +1,6 @@
 //! Elects the combiner of each kind by the processor time that the processes really get.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use crate::{ByKind, Report, TaskKind, get_report_interval};
 
@@ -10,6 +10,10 @@ const REPLACEMENT_FACTOR: f64 = 1.9;
 /// so a process that keeps crashing stops taking roles.
 const FIRST_PROBATION: Duration = Duration::from_secs(10);
 const MAX_PROBATION: Duration = Duration::from_secs(600);
+/// About the work that a lost combiner has not published, and the start of its successor.
+const HANDOVER_COST: Duration = Duration::from_secs(10);
+/// The number of lost processes from which lifetimes are predicted.
+const LIFETIME_COUNT: usize = 32;
 /// The weight of the earlier reports in the measured speed of a process.
 const SPEED_DECAY: f64 = 0.7;
 /// The same where idle reserved cores lower the speed. It averages over many serial phases.
@@ -77,14 +81,23 @@ pub(crate) struct Roles<Id> {
     probation: Duration,
     /// The processes that joined before the latest loss are not on probation.
     lost_at: Duration,
+    /// Those of the latest lost processes.
+    lifetimes: VecDeque<Duration>,
 }
 
 impl<Id: Copy + Eq> Roles<Id> {
     pub fn new() -> Self {
-        Self { combiners: ByKind::default(), probation: Duration::ZERO, lost_at: Duration::ZERO }
+        Self {
+            combiners: ByKind::default(),
+            probation: Duration::ZERO,
+            lost_at: Duration::ZERO,
+            lifetimes: VecDeque::new(),
+        }
     }
 
-    pub fn remove_member(&mut self, id: Id, now: Duration) {
+    pub fn remove_member(&mut self, &Member { id, joined_at, .. }: &Member<Id>, now: Duration) {
+        self.lifetimes.truncate(LIFETIME_COUNT - 1);
+        self.lifetimes.push_front(now - joined_at);
         let roles = self.combiners.values_mut().filter_map(|role| role.take_if(|held| *held == id));
         if roles.count() > 0 {
             self.probation = (2 * self.probation).clamp(FIRST_PROBATION, MAX_PROBATION);
@@ -99,12 +112,17 @@ impl<Id: Copy + Eq> Roles<Id> {
                 member.estimate_capacity(members.len(), now)
                     / (1.0 + self.sum_load(member.id, kind))
             };
-            let get_rank = |member| (!self.is_on_probation(member, now), get_capacity(member));
+            let holder = members.iter().find(|member| Some(member.id) == self.combiners[kind]);
+            // A move costs as much before a loss as after it, so lifetimes count only for a vacant role.
+            let get_efficiency =
+                |member| if holder.is_none() { self.estimate_efficiency(member, now) } else { 1.0 };
+            let get_rank = |member| {
+                (!self.is_on_probation(member, now), get_capacity(member) * get_efficiency(member))
+            };
             // Among equals, the earliest member wins.
             let ranked = members.iter().map(|member| (get_rank(member), member.id));
             let best = ranked.reduce(|best, next| if next.0 > best.0 { next } else { best });
             let Some(((is_trusted, capacity), id)) = best else { return };
-            let holder = members.iter().find(|member| Some(member.id) == self.combiners[kind]);
             if holder.is_none_or(|holder| {
                 is_trusted && capacity >= REPLACEMENT_FACTOR * get_capacity(holder)
             }) {
@@ -114,6 +132,19 @@ impl<Id: Copy + Eq> Roles<Id> {
         self.combiners[Separate] = self.combiners[Relax];
         self.combiners[PassMessages] = self.combiners[Construct];
         self.combiners[Satisfy] = self.combiners[Construct];
+    }
+
+    /// Returns the share of its time in a new role that `member` is expected to spend on new work.
+    /// A process that is much older than all lost ones is taken for a stable one.
+    fn estimate_efficiency(&self, member: &Member<Id>, now: Duration) -> f64 {
+        let age = now - member.joined_at;
+        let remaining = self.lifetimes.iter().filter_map(|lifetime| lifetime.checked_sub(age));
+        let duration = match (remaining.clone().count(), self.lifetimes.iter().max()) {
+            (_, None) => return 1.0,
+            (0, Some(&longest)) => age.saturating_sub(2 * longest),
+            (count, _) => remaining.sum::<Duration>() / count as u32,
+        };
+        (duration + HANDOVER_COST / 10).div_duration_f64(duration + HANDOVER_COST)
     }
 
     fn is_on_probation(&self, member: &Member<Id>, now: Duration) -> bool {

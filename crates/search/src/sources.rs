@@ -128,7 +128,7 @@ pub(crate) fn create_sources(shared: &Shared, state: &State) -> Option<SourceTab
         Some(Arc::new(LazySource { kind, problem, job, separation, source: OnceLock::new() }) as _)
     };
     let sources = ByKind::from_fn(create_lazy_source);
-    Some(SourceTable::new(job, sources, is_unraced(problem)))
+    Some(SourceTable::new(job, sources, problem))
 }
 
 pub(crate) fn are_sources_due(shared: &Shared, state: &State) -> bool {

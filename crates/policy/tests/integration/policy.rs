@@ -223,3 +223,19 @@ fn the_improvement_has_a_claim_from_each_gain_until_it_stalls() {
         assert_eq!(fixture.assignments[0].1.shares[Improve].claim > 0.0, has_claim);
     }
 }
+
+#[test]
+fn a_vacant_role_goes_to_the_process_that_is_likely_to_live_longest() {
+    for (stable_ids, max_move_count) in [(&[][..], 10), (&[100], 0)] {
+        let (mut fixture, report) = (Fixture::new(), create_report(8, 1.0));
+        // Process `id` lives from step `25 * id` to step `25 * id + 75`.
+        let mut run_period = |period: u32| {
+            let ids = (period.saturating_sub(2)..=period).chain(stable_ids.iter().copied());
+            period.checked_sub(3).inspect(|&id| fixture.policy.remove_process(id, fixture.now));
+            fixture.run_steps(25, &Vec::from_iter(ids.map(|id| (id, report))))
+        };
+        let combiners = Vec::from_iter((0..30).map(&mut run_period));
+        let move_count = combiners[10..].windows(2).filter(|pair| pair[0] != pair[1]).count();
+        assert!(move_count <= max_move_count, "{combiners:?}");
+    }
+}

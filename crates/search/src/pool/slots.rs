@@ -17,7 +17,7 @@ const RESERVATION_WAIT: Duration = Duration::from_millis(3);
 /// threads than [`MIN_SPARING_THREAD_COUNT`] has none to spare, and uses the first value.
 const EXCLUSIVE_JOB_DURATIONS: (Duration, Duration) =
     (Duration::from_secs(2), Duration::from_secs(90));
-pub(super) const MIN_SPARING_THREAD_COUNT: usize = 4;
+const MIN_SPARING_THREAD_COUNT: usize = 4;
 /// On a model with many rows, the work of the tree lends its core after this time.
 const LENDING_DELAY: Duration = Duration::from_millis(200);
 

@@ -3,13 +3,17 @@
 use std::{sync::Arc, time::Duration};
 
 use shunter_clock::Instant;
+use shunter_model::Problem;
 use shunter_policy::{ByKind, Share, Slot, TaskKind, ThreadAllocator, Usage};
 use shunter_task::Job;
 
-use super::{Activity, State, ThreadContext, slots::MIN_SPARING_THREAD_COUNT};
+use super::{Activity, State, ThreadContext};
+use crate::sources::{is_large, is_unraced};
 
 /// The demands of the sources are polled at most this often, and after each of their tasks.
 const DEMAND_INTERVAL: Duration = Duration::from_millis(5);
+/// The highest claims of the simplex root of a small model, and of a large one.
+const ROOT_SHARES: [f32; 2] = [0.6, 0.25];
 
 /// A [`shunter_task::TaskSource`] that can see the state of the pool.
 pub(crate) trait PoolSource: Send + Sync {
@@ -24,6 +28,7 @@ pub(crate) struct SourceTable {
     pub reserved_duration: Duration,
     /// See [`crate::sources::is_unraced`].
     pub is_unraced: bool,
+    is_large: bool,
     sources: ByKind<Option<Arc<dyn PoolSource>>>,
     job: Arc<Job>,
     demands: ByKind<usize>,
@@ -38,12 +43,13 @@ impl SourceTable {
     pub fn new(
         job: Arc<Job>,
         sources: ByKind<Option<Arc<dyn PoolSource>>>,
-        is_unraced: bool,
+        problem: &Problem,
     ) -> Self {
         Self {
             allocator: ThreadAllocator::new(job.thread_count),
             reserved_duration: Duration::ZERO,
-            is_unraced,
+            is_unraced: is_unraced(problem),
+            is_large: is_large(problem),
             sources,
             job,
             demands: ByKind::default(),
@@ -52,6 +58,16 @@ impl SourceTable {
             usage: ByKind::default(),
             node_count: 0,
             started_at: Instant::now(),
+        }
+    }
+
+    /// A root is serial. A small model depends on it, and a large one first serves the other claims.
+    fn claim_root_thread(&mut self) {
+        let share = &mut self.shares[TaskKind::Tree];
+        share.claim =
+            ROOT_SHARES[usize::from(self.is_large)].min(1.0 / self.job.thread_count as f32);
+        if !self.is_large {
+            share.claim_rank = 0;
         }
     }
 
@@ -132,10 +148,10 @@ impl State {
             true => usize::MAX,
             false => table.allocator.get_task_count(TaskKind::Tree) + job_count,
         };
-        // A root is serial, so it gets a whole thread of those that the other claims leave.
-        let has_root_thread = table.is_unraced && !can_tree_grow;
-        table.shares[TaskKind::Tree].claim = f32::from(has_root_thread)
-            / table.job.thread_count.max(MIN_SPARING_THREAD_COUNT) as f32;
+        table.shares[TaskKind::Tree].claim = 0.0;
+        if !can_tree_grow {
+            table.claim_root_thread();
+        }
         table.allocator.advance_time(now);
         table.allocator.set_usable_thread_count(self.memory.get_usable_thread_count());
         table.allocator.set_demands(table.demands, table.shares);
