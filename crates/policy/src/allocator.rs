@@ -322,12 +322,11 @@ impl ThreadAllocator {
             let min_excess = if is_in_debt { TOLERANCE } else { shortage.min_excess };
             kind != TaskKind::Tree && excess[kind] >= min_excess
         });
-        let yields_until = Some(self.now + YIELD_DURATION);
         let is_shrinkable = |(kind, state): &(TaskKind, &mut KindState)| {
             can_give[*kind] && state.reserved_count > 0 && excess[*kind] < 1.0
         };
         if let Some((_, state)) = self.kinds.iter_mut().find(is_shrinkable) {
-            state.yields_until = yields_until;
+            state.yields_until = Some(self.now + YIELD_DURATION);
             return;
         }
         let (min_delay, max_delay) = PREEMPTION_DELAYS;
@@ -358,7 +357,10 @@ impl ThreadAllocator {
                 None => state.credit < 0.0 && self.now >= task.started_at + min_delay,
             };
         if task.is_preempted {
-            state.yields_until = yields_until;
+            // A reserved kind would else take the thread back at once, and be preempted again.
+            let duration =
+                if shortage.is_slice_due { min_delay + YIELD_DURATION } else { YIELD_DURATION };
+            state.yields_until = Some(self.now + duration);
             state.min_turn = state.min_turn.max(2 * (self.now - task.started_at)).min(max_delay);
         }
     }

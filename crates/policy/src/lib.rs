@@ -10,6 +10,7 @@ mod allocator;
 mod assignment;
 pub mod by_kind;
 mod gains;
+mod lifetimes;
 mod memory;
 mod placement;
 mod policy;

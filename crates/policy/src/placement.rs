@@ -61,7 +61,11 @@ impl ClusterShares {
 
     /// Returns the shares of a process without a placed stage.
     pub fn get_shares(&self) -> ByKind<Share> {
-        let mut shares = self.weights.map(|_, weight| Share { weight, ..Share::default() });
+        let mut shares = self.weights.map(|_, weight| Share {
+            weight,
+            is_claim_allowed: true,
+            ..Share::default()
+        });
         let order = self.schedule.get_claim_order();
         (0..).zip(order).for_each(|(rank, kind)| shares[kind].claim_rank = rank);
         if self.is_relaxation_leading {
@@ -74,9 +78,19 @@ impl ClusterShares {
         shares
     }
 
-    /// Returns the shares of the process of `assignment`, which has `thread_count` threads.
-    pub fn place_stages(&self, assignment: &Assignment, thread_count: usize) -> ByKind<Share> {
+    /// Returns the shares of the process of `assignment`, which has `thread_count` threads. It is expected to be
+    /// lost before the end of each claimed stage that `is_too_long`.
+    pub fn place_stages(
+        &self,
+        assignment: &Assignment,
+        thread_count: usize,
+        is_too_long: ByKind<bool>,
+    ) -> ByKind<Share> {
         let mut shares = self.get_shares();
+        // A dive saves nothing before its end.
+        for kind in [Construct, PassMessages] {
+            shares[kind].is_claim_allowed = self.schedule != Schedule::Good || !is_too_long[kind];
+        }
         if assignment.process_count == 1 {
             return shares;
         }
@@ -90,13 +104,13 @@ impl ClusterShares {
             shares[Relax].weight *= ratio;
         } else if self.is_relaxation_leading {
             // The first processes run the leading dives.
-            let is_diving = assignment.first_thread_index < DIVING_THREAD_COUNT;
-            let has_others = assignment.cluster_thread_count >= 2 * DIVING_THREAD_COUNT;
-            shares[Separate].reserved = match self.schedule {
-                _ if !is_diving => (1.0 - self.heuristic_share).max(bound_share),
-                Schedule::Good if !has_others => bound_share,
-                _ => 0.0,
-            };
+            let diving_count = DIVING_THREAD_COUNT.min(assignment.cluster_thread_count / 2);
+            let is_spared = self.schedule != Schedule::Good || diving_count == DIVING_THREAD_COUNT;
+            if assignment.first_thread_index >= diving_count {
+                shares[Separate].reserved = (1.0 - self.heuristic_share).max(bound_share);
+            } else if !is_spared {
+                shares[Separate].reserved = bound_share;
+            }
         }
         shares
     }

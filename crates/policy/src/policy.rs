@@ -142,7 +142,11 @@ impl<Id: Copy + Ord> Policy<Id> {
                 tree_age_seconds: 0.0,
                 job_age_seconds: 0.0,
             };
-            assignment.shares = cluster_shares.place_stages(&assignment, member.thread_count);
+            assignment.shares = cluster_shares.place_stages(
+                &assignment,
+                member.thread_count,
+                self.roles.lifetimes.find_long_stages(member.get_age(now)),
+            );
             first_thread_index += member.thread_count;
             (member.id, assignment)
         };

@@ -1,8 +1,8 @@
 //! Elects the combiner of each kind by the processor time that the processes really get.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
-use crate::{ByKind, Report, TaskKind, get_report_interval};
+use crate::{ByKind, Report, TaskKind, get_report_interval, lifetimes::Lifetimes};
 
 /// A change of the combiner repeats work, so a process needs this multiple of its capacity.
 const REPLACEMENT_FACTOR: f64 = 1.9;
@@ -10,10 +10,6 @@ const REPLACEMENT_FACTOR: f64 = 1.9;
 /// so a process that keeps crashing stops taking roles.
 const FIRST_PROBATION: Duration = Duration::from_secs(10);
 const MAX_PROBATION: Duration = Duration::from_secs(600);
-/// About the work that a lost combiner has not published, and the start of its successor.
-const HANDOVER_COST: Duration = Duration::from_secs(10);
-/// The number of lost processes from which lifetimes are predicted.
-const LIFETIME_COUNT: usize = 32;
 /// The weight of the earlier reports in the measured speed of a process.
 const SPEED_DECAY: f64 = 0.7;
 /// The same where idle reserved cores lower the speed. It averages over many serial phases.
@@ -27,6 +23,8 @@ pub(crate) struct Member<Id> {
     pub id: Id,
     pub thread_count: usize,
     pub claims: ByKind<f32>,
+    /// When each current claim began.
+    claimed_at: ByKind<Option<Duration>>,
     joined_at: Duration,
     reported_at: Duration,
     cpu_seconds: f64,
@@ -41,6 +39,7 @@ impl<Id> Member<Id> {
             id,
             thread_count: 0,
             claims: ByKind::default(),
+            claimed_at: ByKind::default(),
             joined_at: now,
             reported_at: now,
             cpu_seconds,
@@ -58,8 +57,14 @@ impl<Id> Member<Id> {
         self.thread_seconds = SPEED_DECAY * self.thread_seconds + f64::from(thread_seconds);
         let speed = compute_speed(report.cpu_seconds.into(), thread_seconds.into());
         self.long_term_speed = speed + LONG_TERM_SPEED_DECAY * (self.long_term_speed - speed);
+        self.claimed_at = (self.claimed_at)
+            .map(|kind, time| (report.claims[kind] > 0.0).then(|| time.unwrap_or(now)));
         (self.thread_count, self.claims, self.reported_at) =
             (report.thread_count, report.claims, now);
+    }
+
+    pub fn get_age(&self, now: Duration) -> Duration {
+        now - self.joined_at
     }
 
     /// Returns the cores that the process is worth.
@@ -81,8 +86,7 @@ pub(crate) struct Roles<Id> {
     probation: Duration,
     /// The processes that joined before the latest loss are not on probation.
     lost_at: Duration,
-    /// Those of the latest lost processes.
-    lifetimes: VecDeque<Duration>,
+    pub lifetimes: Lifetimes,
 }
 
 impl<Id: Copy + Eq> Roles<Id> {
@@ -91,13 +95,14 @@ impl<Id: Copy + Eq> Roles<Id> {
             combiners: ByKind::default(),
             probation: Duration::ZERO,
             lost_at: Duration::ZERO,
-            lifetimes: VecDeque::new(),
+            lifetimes: Lifetimes::default(),
         }
     }
 
-    pub fn remove_member(&mut self, &Member { id, joined_at, .. }: &Member<Id>, now: Duration) {
-        self.lifetimes.truncate(LIFETIME_COUNT - 1);
-        self.lifetimes.push_front(now - joined_at);
+    pub fn remove_member(&mut self, member: &Member<Id>, now: Duration) {
+        let claim_durations = member.claimed_at.map(|_, time| now - time.unwrap_or(now));
+        self.lifetimes.record_loss(member.get_age(now), claim_durations);
+        let id = member.id;
         let roles = self.combiners.values_mut().filter_map(|role| role.take_if(|held| *held == id));
         if roles.count() > 0 {
             self.probation = (2 * self.probation).clamp(FIRST_PROBATION, MAX_PROBATION);
@@ -114,8 +119,13 @@ impl<Id: Copy + Eq> Roles<Id> {
             };
             let holder = members.iter().find(|member| Some(member.id) == self.combiners[kind]);
             // A move costs as much before a loss as after it, so lifetimes count only for a vacant role.
-            let get_efficiency =
-                |member| if holder.is_none() { self.estimate_efficiency(member, now) } else { 1.0 };
+            let get_efficiency = |member: &Member<Id>| {
+                if holder.is_none() {
+                    self.lifetimes.estimate_efficiency(member.get_age(now))
+                } else {
+                    1.0
+                }
+            };
             let get_rank = |member| {
                 (!self.is_on_probation(member, now), get_capacity(member) * get_efficiency(member))
             };
@@ -132,19 +142,6 @@ impl<Id: Copy + Eq> Roles<Id> {
         self.combiners[Separate] = self.combiners[Relax];
         self.combiners[PassMessages] = self.combiners[Construct];
         self.combiners[Satisfy] = self.combiners[Construct];
-    }
-
-    /// Returns the share of its time in a new role that `member` is expected to spend on new work.
-    /// A process that is much older than all lost ones is taken for a stable one.
-    fn estimate_efficiency(&self, member: &Member<Id>, now: Duration) -> f64 {
-        let age = now - member.joined_at;
-        let remaining = self.lifetimes.iter().filter_map(|lifetime| lifetime.checked_sub(age));
-        let duration = match (remaining.clone().count(), self.lifetimes.iter().max()) {
-            (_, None) => return 1.0,
-            (0, Some(&longest)) => age.saturating_sub(2 * longest),
-            (count, _) => remaining.sum::<Duration>() / count as u32,
-        };
-        (duration + HANDOVER_COST / 10).div_duration_f64(duration + HANDOVER_COST)
     }
 
     fn is_on_probation(&self, member: &Member<Id>, now: Duration) -> bool {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::ByKind;
 
 /// The reservations leave the rest of this fraction to the other kinds, so that none stops.
-const MAX_RESERVED_FRACTION: f32 = 0.97;
+const MAX_RESERVED_FRACTION: f32 = 0.99;
 /// Of the threads that the earlier claims have left, a claim gets at most this fraction, or its own share.
 const MAX_CLAIMED_FRACTION: f32 = 0.7;
 
@@ -16,6 +16,8 @@ pub struct Share {
     pub reserved: f32,
     /// The fraction of the threads for work whose gain comes late.
     pub claim: f32,
+    /// Whether the claim of the source counts in this process.
+    pub is_claim_allowed: bool,
     /// Claims are served from the lowest rank on. Serial stages end sooner in turn than side by side.
     pub claim_rank: u8,
     /// The relative share of the remaining threads.
@@ -25,7 +27,7 @@ pub struct Share {
 impl Share {
     /// Adds the `claim` of a source to that of the policy.
     pub fn apply_claim(self, claim: f32) -> Self {
-        Self { claim: claim.max(self.claim), ..self }
+        if self.is_claim_allowed { Self { claim: claim.max(self.claim), ..self } } else { self }
     }
 }
 

@@ -239,3 +239,22 @@ fn a_vacant_role_goes_to_the_process_that_is_likely_to_live_longest() {
         assert!(move_count <= max_move_count, "{combiners:?}");
     }
 }
+
+#[test]
+fn a_dive_that_outlasts_the_workers_loses_its_claim_once_there_is_a_schedule() {
+    for (claim, objective, is_allowed) in
+        [(0.75, 1000.0, false), (0.75, 9000.0, true), (0.0, 1000.0, true)]
+    {
+        let mut fixture = Fixture { objective: Some(objective), ..Fixture::new() };
+        let mut report = create_report(8, 1.0);
+        report.claims[PassMessages] = claim;
+        for id in 0..3 {
+            fixture.run_steps(50, &[(id, report)]);
+            fixture.policy.remove_process(id, fixture.now);
+        }
+        fixture.run_steps(10, &[(3, report)]);
+        assert_eq!(fixture.assignments[0].1.shares[PassMessages].is_claim_allowed, is_allowed);
+        fixture.run_steps(50, &[(3, report)]);
+        assert!(fixture.assignments[0].1.shares[PassMessages].is_claim_allowed);
+    }
+}

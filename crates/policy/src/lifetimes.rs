@@ -1,0 +1,64 @@
+//! Predicts from the lost processes what a process of a given age can still finish (`journal/worker-churn.md`).
+
+use std::{collections::VecDeque, time::Duration};
+
+use crate::ByKind;
+
+/// About the work that a lost combiner has not published, and the start of its successor.
+const HANDOVER_COST: Duration = Duration::from_secs(10);
+const MAX_LOSS_COUNT: usize = 32;
+/// Fewer losses say nothing about the stages that fit into a lifetime.
+const MIN_LOSS_COUNT: usize = 3;
+/// A stage is too long if half of the lost processes had claimed threads for it during this share of their lives.
+const UNFINISHED_LIFE_SHARE: f64 = 0.7;
+
+struct Loss {
+    lifetime: Duration,
+    /// How long each claim had lasted.
+    claim_durations: ByKind<Duration>,
+}
+
+#[derive(Default)]
+pub(crate) struct Lifetimes {
+    /// The latest one first.
+    losses: VecDeque<Loss>,
+}
+
+impl Lifetimes {
+    pub fn record_loss(&mut self, lifetime: Duration, claim_durations: ByKind<Duration>) {
+        self.losses.truncate(MAX_LOSS_COUNT - 1);
+        self.losses.push_front(Loss { lifetime, claim_durations });
+    }
+
+    /// Returns the share of its time in a new role that a process of `age` is expected to spend on new work.
+    /// One that is much older than all lost ones is taken for a stable one.
+    pub fn estimate_efficiency(&self, age: Duration) -> f64 {
+        let Some(longest) = self.get_longest_lifetime() else { return 1.0 };
+        let remaining = self.losses.iter().filter_map(|loss| loss.lifetime.checked_sub(age));
+        let duration = match remaining.clone().count() {
+            0 => age.saturating_sub(2 * longest),
+            count => remaining.sum::<Duration>() / count as u32,
+        };
+        (duration + HANDOVER_COST / 10).div_duration_f64(duration + HANDOVER_COST)
+    }
+
+    /// Returns for each kind whether a process of `age` is likely to be lost before the end of its claimed stage.
+    /// Only the losses of processes that lived at least half as long as the longest count.
+    pub fn find_long_stages(&self, age: Duration) -> ByKind<bool> {
+        let longest = self.get_longest_lifetime().unwrap_or_default();
+        let losses = self.losses.iter().filter(|loss| 2 * loss.lifetime >= longest);
+        let loss_count = losses.clone().count();
+        ByKind::from_fn(|kind| {
+            let is_unfinished = |loss: &&Loss| {
+                loss.claim_durations[kind] >= loss.lifetime.mul_f64(UNFINISHED_LIFE_SHARE)
+            };
+            age < longest
+                && loss_count >= MIN_LOSS_COUNT
+                && 2 * losses.clone().filter(is_unfinished).count() >= loss_count
+        })
+    }
+
+    fn get_longest_lifetime(&self) -> Option<Duration> {
+        self.losses.iter().map(|loss| loss.lifetime).max()
+    }
+}
