@@ -29,8 +29,8 @@ impl Schedule {
 const LEADING_RELAX_SHARES: (f32, f32) = (0.25, 0.7);
 /// The claim of the neighbourhood search. Its first seconds on a new schedule have the best rate of any kind.
 const IMPROVEMENT_SHARE: f32 = 0.25;
-/// Regions do not displace the dives on this many threads, unless the cluster has few others.
-const DIVING_THREAD_COUNT: usize = 40;
+/// Regions displace no dive on a good schedule, if at most this share of the processes dive.
+const MAX_SPARED_SHARE: f64 = 0.25;
 
 /// What the policy has decided for the whole cluster.
 pub(crate) struct ClusterShares {
@@ -87,9 +87,13 @@ impl ClusterShares {
         is_too_long: ByKind<bool>,
     ) -> ByKind<Share> {
         let mut shares = self.get_shares();
-        // A dive saves nothing before its end.
-        for kind in [Construct, PassMessages] {
-            shares[kind].is_claim_allowed = self.schedule != Schedule::Good || !is_too_long[kind];
+        // The best of many dives gains little over the best of a few, and none saves anything before its end.
+        let process_count = assignment.process_count as f64;
+        let diver_count = 1.0 + process_count.sqrt().ceil();
+        let is_diver = (assignment.process_index as f64) < diver_count;
+        if self.schedule == Schedule::Good {
+            shares[Construct].is_claim_allowed = !is_too_long[Construct];
+            shares[PassMessages].is_claim_allowed = is_diver && !is_too_long[PassMessages];
         }
         if assignment.process_count == 1 {
             return shares;
@@ -103,10 +107,9 @@ impl ClusterShares {
             shares[Relax].reserved = (ratio * bound_share.max(self.relax_claim)).min(1.0);
             shares[Relax].weight *= ratio;
         } else if self.is_relaxation_leading {
-            // The first processes run the leading dives.
-            let diving_count = DIVING_THREAD_COUNT.min(assignment.cluster_thread_count / 2);
-            let is_spared = self.schedule != Schedule::Good || diving_count == DIVING_THREAD_COUNT;
-            if assignment.first_thread_index >= diving_count {
+            let is_spared =
+                self.schedule != Schedule::Good || diver_count <= MAX_SPARED_SHARE * process_count;
+            if !is_diver {
                 shares[Separate].reserved = (1.0 - self.heuristic_share).max(bound_share);
             } else if !is_spared {
                 shares[Separate].reserved = bound_share;

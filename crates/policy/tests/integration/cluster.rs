@@ -147,6 +147,15 @@ fn regions_get_most_of_a_large_cluster_at_once_but_leave_the_leading_dives() {
 }
 
 #[test]
+fn few_workers_of_a_large_cluster_repeat_the_dives_on_a_good_schedule() {
+    let mut cluster = Cluster::new(125, 8);
+    cluster.processes.iter_mut().for_each(|process| process.claims[Improve] = 0.0);
+    cluster.run_steps(5.0);
+    let divers = cluster.processes.iter().filter(|process| process.count_threads(PassMessages) > 2);
+    assert_eq!(divers.count(), 12);
+}
+
+#[test]
 fn regions_get_threads_of_a_small_cluster_despite_all_claims() {
     let mut cluster = Cluster::new(4, 8);
     cluster.run_steps(5.0);

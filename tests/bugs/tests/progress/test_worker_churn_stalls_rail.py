@@ -9,9 +9,9 @@ from support.commands import run_shunter
 from support.cpu_time import IDLE_TIMEOUT_SECONDS, read_cpu_seconds
 
 VARIABLE_COUNT = 100_000
-#: One for each worker. They correspond to 30 to 60 s at 400,000 variables.
-LIFETIME_CPU_SECONDS = [8, 11, 15]
-GAP = 0.15
+#: One for each worker. They are too short for two dives and the first LP side by side.
+LIFETIME_CPU_SECONDS = [4, 5, 7]
+GAP = 0.1
 CPU_SECONDS = 240
 
 
