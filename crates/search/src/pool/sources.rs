@@ -13,7 +13,7 @@ use crate::sources::{is_large, is_unraced};
 /// The demands of the sources are polled at most this often, and after each of their tasks.
 const DEMAND_INTERVAL: Duration = Duration::from_millis(5);
 /// The highest claims of the simplex root of a small model, and of a large one.
-const ROOT_SHARES: [f32; 2] = [0.6, 0.25];
+const ROOT_SHARES: [f32; 2] = [0.75, 0.25];
 
 /// A [`shunter_task::TaskSource`] that can see the state of the pool.
 pub(crate) trait PoolSource: Send + Sync {
