@@ -117,6 +117,10 @@ impl RepairedDive {
                 tracing::debug!(count, time = ?attempt.started_at.elapsed(), "unsettled columns");
                 // The dive would take about this long again to give the repair an easier point.
                 attempt.stall_timeout = match count > 0 && count <= self.unsettled_limit {
+                    // A first dive is short, and further epochs rarely give an easier point.
+                    true if attempt.job.get_incumbent().is_none() && attempt.is_urgent => {
+                        dive_time / 3
+                    }
                     true => dive_time / 8,
                     false => attempt.started_at.elapsed() / 4,
                 };

@@ -47,16 +47,19 @@ enum RepairEnd {
 impl Attempt<'_> {
     /// Rounds `values`, repairs them and submits the result. Returns its objective.
     pub fn repair_point(&mut self, values: &[f64]) -> Option<f64> {
-        let prices =
-            Arc::new(match self.job.get_relaxation().filter(|_| self.capped_problem.is_none()) {
-                Some(root) => Prices::new(self.problem, &root.problem, &root.duals, values),
-                None => Prices::new(
-                    self.problem,
-                    self.problem,
-                    &vec![0.0; self.problem.row_count()],
-                    values,
-                ),
-            });
+        // Before the first round the duals can be far off, and their losses would outweigh every repair.
+        let root = self.job.get_relaxation().filter(|root| {
+            self.capped_problem.is_none() && (root.round_count > 0 || !self.is_urgent)
+        });
+        let prices = Arc::new(match root {
+            Some(root) => Prices::new(self.problem, &root.problem, &root.duals, values),
+            None => Prices::new(
+                self.problem,
+                self.problem,
+                &vec![0.0; self.problem.row_count()],
+                values,
+            ),
+        });
         let start = self.structure.round_point(self.problem, values);
         let style = match self.is_urgent && !self.has_useful_incumbent() {
             true => RepairStyle::draw_quick_style(self.structure, self.context.get_random()),
