@@ -16,10 +16,12 @@ const MAX_ROW_COUNT: usize = 20_000;
 const BYTES_PER_NONZERO: u64 = 64;
 const TASK_DURATION: Duration = Duration::from_millis(100);
 /// The claim right after a success. It halves once the searches have taken as many thread-seconds as before
-/// that success, plus `TRIAL_SECONDS`. Below `FULL_CLAIM_GAP`, it is lower in proportion.
+/// that success, plus a trial. Below `FULL_CLAIM_GAP`, it is lower in proportion.
 const MAX_SHARE: f64 = 0.65;
-const TRIAL_SECONDS: f64 = 10.0;
 const FULL_CLAIM_GAP: f64 = 0.015;
+/// A trial has the first number of thread-seconds, plus the second times the relative gap. The tree often
+/// closes a small gap sooner.
+const TRIAL_SECONDS: (f64, f64) = (1.0, 15.0);
 /// With a higher claim, the other dives would only displace the searches.
 const LEADING_SHARE: f32 = 0.2;
 /// A success closes this share of the gap.
@@ -77,8 +79,10 @@ impl ElasticTasks {
             Stage::Searching { .. } => self.job.thread_count,
         };
         let Usage { seconds, success_seconds } = *self.usage.lock();
-        let ratio = (seconds - success_seconds) / (success_seconds + TRIAL_SECONDS);
-        let factor = (compute_gap(&self.job) / FULL_CLAIM_GAP).clamp(0.0, 1.0);
+        let gap = compute_gap(&self.job).clamp(0.0, 1.0);
+        let trial_seconds = TRIAL_SECONDS.0 + TRIAL_SECONDS.1 * gap;
+        let ratio = (seconds - success_seconds) / (success_seconds + trial_seconds);
+        let factor = (gap / FULL_CLAIM_GAP).min(1.0);
         (demand, (factor * MAX_SHARE / (1.0 + ratio * ratio)) as f32)
     }
 
