@@ -20,10 +20,25 @@ the claims were scaled down together. The dive also waited up to 3 s for the fir
 | `consist` | 22.1 s | 14.0 s |
 | `roster`, `refueling` | Over 25 s | Over 20 s |
 
+## On 1,000 cores
+
+One run each, with 125 workers: `consist` had a schedule after 9.8 s instead of 18.7 s, rail03 after 5.0 s and `refueling` after 13.8 s. On `consist`, the searches started after
+4 s, the dives took 1.6 to 2.1 s, and the first successful repair 2.9 s.
+
+Of the first repairs, 59 of 100 ended after 0.6 s with nearly all of their 7,000 to 10,000 violations. That did not recur on one machine, with any style or thread count. The likely cause is the
+first published iterate, whose bound is negative: its reduced costs priced the moves. A first repair now ignores duals from before the first round. **This is not confirmed in a cluster.**
+The other repairs timed out with about 200 violations while they still progressed, so their timeout is now a third of the dive's time instead of an eighth.
+
+## A dive that starts too early
+
+Without the wait, the first dive on rail03 started from an infeasible iterate and then repeated the relaxation with a long warm-up. On 4 loaded threads it held three of them for 67 s, and the first round
+ended after 45 s. A single process now skips that warm-up, and later quick dives wait for the first round. Once the job has a solution and that round, a failed dive that began without it starts again.
+
 ## What failed
 
 - **Tuning.** 515 random settings at 50,000 variables, and 74 at full size, varied the epochs, the penalties, the primal weight, the margin and the weights of the repair.
   Most values changed the time by under 10%. Margins of 13 to 25% suit `consist` and `refueling`, and anything above 10% harms `partition`, so the processes use several.
 - **Wrong guess:** that the dive was the long part. On `consist` it takes 4 s and the repair 10 s, of which 7 s remove an excess of 190 locomotives. The repair spends the whole margin on its
   first, easy rows, because a fleet row costs nothing until it is violated. `roster` and `partition` end in the same way.
+- **Potentials only for the last 500 violations** did not combine the strengths of the two styles: rail03 took 18.5 s, against 5.0 s with potentials throughout.
 - On a machine whose memory was saturated by other work, 8 threads made the dive 2.4 times and the repair 2 times faster than one.

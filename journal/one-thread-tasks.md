@@ -27,3 +27,8 @@ message passing. The work clock showed 15 s after 18.5 s.
 - A small model leaves the tasks once it has a solution, so that its tree keeps the whole thread. The alternative was not measured.
 - The reported bound can still differ, because offers are committed by the system clock. Log messages read the clock, so another
   log level can give another plan.
+
+## With message passing and ordered claims
+
+`generate rail --variables 20000 --seed 7` on one core of a loaded machine, after 30 s: 3.09% and 4.07% with one thread, and 2.63% and 3.02% with two. A third seed had 5.2% after 40 s on one thread.
+So one thread is still behind. It spends its first 2 to 3 s on the simplex root, and has a schedule after 2.6 to 3.9 s instead of 0.5 s. Two runs to a gap of 6% wrote identical plans.

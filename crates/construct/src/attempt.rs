@@ -40,8 +40,8 @@ pub struct Attempt<'a> {
     pub ends_at_incumbent: bool,
     /// Whether the time of a first solution counts more than its objective.
     pub is_urgent: bool,
-    /// Whether the relaxation needs a slack that `problem` lacks.
-    pub is_slack_missing: &'a dyn Fn() -> bool,
+    /// Whether the relaxation needs a slack that `problem` lacks, or has become a better start than the dive had.
+    pub is_start_outdated: &'a dyn Fn() -> bool,
     /// Whether chains improve each solution.
     pub is_polished: bool,
     pub get_thread_limit: &'a dyn Fn() -> usize,
@@ -72,7 +72,7 @@ impl<'a> Attempt<'a> {
             stall_timeout: Duration::MAX,
             ends_at_incumbent: false,
             is_urgent: false,
-            is_slack_missing: &|| false,
+            is_start_outdated: &|| false,
             is_polished: true,
             get_thread_limit: &|| MAX_THREAD_COUNT,
             on_dive_objective: &|_| {},
@@ -89,7 +89,8 @@ impl<'a> Attempt<'a> {
     /// Returns whether a dive with other settings would use the threads better.
     pub fn is_dive_obsolete(&self) -> bool {
         let has_failed = (1..self.problem.row_count()).contains(&self.fewest_violations);
-        (self.is_urgent && self.has_useful_incumbent()) || (has_failed && (self.is_slack_missing)())
+        (self.is_urgent && self.has_useful_incumbent())
+            || (has_failed && (self.is_start_outdated)())
     }
 
     pub fn should_stop(&self) -> bool {

@@ -91,6 +91,11 @@ impl RepairedDive {
         }
     }
 
+    /// Returns whether the dive started without a solved relaxation.
+    pub fn is_cold(&self) -> bool {
+        self.settings.cold_epoch_count > 0
+    }
+
     /// Returns whether the violations do not fall with the unsettled columns. They then stem from a
     /// relaxation that had not converged, and the pulls keep it from converging.
     pub fn has_infeasible_start(&self) -> bool {

@@ -317,10 +317,14 @@ impl<State> Portfolio<State> {
                 None => is_due || careful.running_count > 0,
                 Some(count) => count == 0,
             };
+        let awaits_relaxation = quick.finished_count > 0
+            && status.are_cuts_expected
+            && status.round_count.is_none_or(|count| count == 0);
         // The first quick dive can have paid dearly for its margins, so its success ends nothing.
         if status.gap > QUICK_DIVE_GAP
             && quick.running_count == 0
             && !is_superseded
+            && !awaits_relaxation
             && (quick.fewest_violations != Some(0) || quick.finished_count == 1)
             && quick.finished_count < MAX_QUICK_DIVE_COUNT
         {

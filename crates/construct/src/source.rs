@@ -196,12 +196,19 @@ impl TaskSource for ConstructionSource {
         let index = usize::from(strict.is_some());
         let structure = self.structures[index].get_or_init(|| ChainStructure::new(problem));
         let ends_at_incumbent = !method.follows_objective();
+        let has_round = || job.get_relaxation().is_some_and(|root| root.round_count > 0);
+        let is_cold = method == Method::QuickDive
+            && self.soft_rows.is_none()
+            && plan.state.as_ref().map_or(!has_round(), RepairedDive::is_cold);
         let mut attempt = Attempt {
             effort,
             ends_at_incumbent,
             is_urgent: !matches!(method, Method::CarefulDive | Method::Start)
                 && status.gap > TRIVIAL_GAP,
-            is_slack_missing: &|| strict.is_some() && self.is_slack_used(),
+            is_start_outdated: &|| {
+                (strict.is_some() && self.is_slack_used())
+                    || (is_cold && has_round() && job.get_incumbent().is_some())
+            },
             get_thread_limit: &|| self.get_thread_limit(method),
             on_dive_objective: &|objective| {
                 if method == Method::CarefulDive && attempt_index == 0 {
@@ -245,7 +252,13 @@ fn run_method(attempt: &mut Attempt, plan: &mut Plan<RepairedDive>) -> Option<f6
             let dive = plan.state.take().unwrap_or_else(|| create_dive(attempt, plan, variant, 1));
             let dive = plan.state.insert(dive);
             let objective = dive.find_solution(attempt);
-            if objective.is_some() || !dive.has_infeasible_start() {
+            // A long warm-up would take the threads of the relaxation, and only repeat its work.
+            let awaits_relaxation = plan.method == Method::QuickDive
+                && plan.index == 0
+                && dive.is_cold()
+                && attempt.capped_problem.is_none()
+                && attempt.job.get_assignment().process_count == 1;
+            if objective.is_some() || !dive.has_infeasible_start() || awaits_relaxation {
                 return objective;
             }
             (plan.state, attempt.fewest_violations) = (None, problem.row_count());
