@@ -33,6 +33,7 @@ The other repairs timed out with about 200 violations while they still progresse
 
 Without the wait, the first dive on rail03 started from an infeasible iterate and then repeated the relaxation with a long warm-up. On 4 loaded threads it held three of them for 67 s, and the first round
 ended after 45 s. A single process now skips that warm-up, and later quick dives wait for the first round. Once the job has a solution and that round, a failed dive that began without it starts again.
+Continuations of a repair with one violated row then kept the feasibility dive waiting for 28 s, so that dive now goes first.
 
 ## What failed
 

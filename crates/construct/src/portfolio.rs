@@ -238,7 +238,7 @@ impl<State> Portfolio<State> {
             return None;
         } else if status.has_incumbent {
             return self.choose_improving_method(status);
-        } else if self.is_continuation_due(status) {
+        } else if self.is_continuation_due(status) && !self.is_feasibility_dive_overdue() {
             return Some(Method::Continuation);
         }
         let get_usage = |&(method, share): &(Method, f64)| {
@@ -288,6 +288,13 @@ impl<State> Portfolio<State> {
             .filter(|(method, _)| can_start(*method))
             .min_by(|first, second| get_usage(first).total_cmp(&get_usage(second)))
             .map(|&(method, _)| method)
+    }
+
+    /// Continuations can follow each other without end, so they wait while no dive runs and this one is untried.
+    fn is_feasibility_dive_overdue(&self) -> bool {
+        let [quick, feasibility] = [Method::QuickDive, Method::FeasibilityDive]
+            .map(|method| self.records[method as usize]);
+        quick.running_count + feasibility.running_count + feasibility.finished_count == 0
     }
 
     fn is_continuation_due(&self, status: JobStatus) -> bool {
@@ -368,6 +375,19 @@ mod tests {
         assert_eq!(portfolio.get_demand(JobStatus { has_tree: true, ..later }), 0);
         let plan = portfolio.start_attempt(later).unwrap();
         assert!(plan.effort > 1.0 && plan.failed_dive_count == 1);
+    }
+
+    #[test]
+    fn an_untried_feasibility_dive_precedes_a_continuation() {
+        let (mut portfolio, mut status) = (
+            Portfolio::<()>::default(),
+            JobStatus { has_incumbent: false, lane_count: 1, ..STATUS },
+        );
+        for expected in [Method::QuickDive, Method::FeasibilityDive, Method::Continuation] {
+            assert_eq!(portfolio.start_attempt(status).unwrap().method, expected);
+            portfolio.finish_attempt(expected, Duration::from_secs(1), Outcome::Finished(2));
+            status.violation_count = Some(2);
+        }
     }
 
     #[test]
