@@ -181,7 +181,7 @@ impl TaskSource for ConstructionSource {
     }
 
     fn run_task(&self, context: &mut dyn TaskContext) {
-        if self.elastic_tasks.is_preparation_due() {
+        if self.elastic_tasks.is_preparation_due() && !self.job.has_start() {
             return self.elastic_tasks.run_task(context);
         }
         let (job, status) = (&self.job, self.get_status());
