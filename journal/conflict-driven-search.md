@@ -68,6 +68,10 @@ guided the first ejection move and so replaced phase saving. CP-SAT 9.15 had 500
 | Relaxing the cores that it meets | 590 | 602, 603 |
 | Not kept: phases instead of the guide; new activities for each move | 581; 566 | |
 
+A whole job on the week without 73% of the drivers still reached only 459 trains in 60 s. The first move dropped goals after 20 conflicts each, fewer than any complete assignment
+needs, and later moves took their limits from a Luby sequence that never restarted. With 200 conflicts in the first move, a sequence that restarts at each improvement, several goals dropped
+at once in every move, and only rare restarts, the job reached 596. Those four were not measured apart, and the first run had about twice the machine load.
+
 Relaxing every core delayed the solutions of weighted models (neos-1456979: 274 against 195; rococoB10-011000: 29,105 against 22,364), so only cores of equal weights are relaxed.
 
 The greedy cover of the cost terms by cliques took large cliques of one driver before the small cliques of trains. With 70% of the drivers removed, its bound was 16 trains above
@@ -92,3 +96,11 @@ It adds nothing to ejection on a short-staffed week (603 trains after 25 s eithe
 behind the job on five of five mixed models. On the priced objective it fails too (27,648 on radiationm18-12-05).
 
 Local searches have an account of their own, because the share by bounds gave them nothing wherever the LP leads.
+
+## Stagnation
+
+On neos-3656078-kumeu the cores lead with a bound that hardly moves, and the job's gap rose from 2.8% to 11.6% when the search was added. A leading share now falls to a quarter while the gap
+stays within 20%, unless the rows are logical. Its effect on that model is not measured. csched008, neos-662469 and peg-solitaire-a3, which the version without this search had solved
+in 29 to 43 s, were still open after 60 s on a loaded machine.
+
+The conflict search of the tree ends once this source covers the same problem. It stays for continuous and unbounded columns, for one thread, and for the first second of a small model.

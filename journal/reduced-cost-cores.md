@@ -33,6 +33,10 @@ the first core would have to refute the optimal face, which needs counting again
 ## What failed
 
 - **Descent and ejection on the priced objective.** Descent found no solution on five of eight models. Ejection found none on four of six, and worse ones than the core-guided search on the others.
+- **One account for the LP and its search.** On 2 threads puriri stayed open for 25 s, although the search alone needs 1 s. The LP had used up the trial, three searchers shared a fraction
+  of a thread, a gain of 1% of the gap by cuts discarded their lemmas, and one stage of cuts held the thread for 7 s. With all four changed it took 9 and 16 s. On 8 threads two of three seeds
+  are still open at 15 s, with the optimal solution. A guess: the tree's bound overtakes that of the LP, and the share falls before the first core.
+- **Phases from the LP solution** are in use, but showed no effect on puriri: 15,600 to 19,500 conflicts against 9,300 to 23,700 without, on three seeds.
 - **Wrong guess: that short-staffed weeks need LP or matching bounds.** The LP spreads each shift over its possible first trains, and sees no shortage:
 
 | Week without | Best schedule | Cores | LP of the cliques | With conflicts that need a case split | Whole LP |
