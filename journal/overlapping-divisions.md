@@ -88,6 +88,13 @@ One run each of commit `649badcc` on 125 workers with 8 threads, against commit 
 On `consist` the LP is now the serial limit, at 4 ms an iteration. Its first round ran 12,900 iterations for a lag of 1%, which the first cuts make irrelevant; it now has 3,700.
 The primal weight could only fall during a separation, and ended at 35 where one machine has 80; a settled one is now restored. Neither change has run on a cluster.
 
+## Whole jobs on 8 threads
+
+These gains do not reach a job on one small machine in its first minute. With the code of `64c77665` on a loaded machine, the construction claimed 5 to 7 threads and the LP got 1 to 3. The first useful bound came
+after about 43 s on both rail03 and `consist`, where the LP alone needs 3 to 7 s on 8 threads. After 110 s the bounds were -890.7 and 9,776,955, and the gaps 18% and 21%, mostly from the schedules.
+
+With three one-thread workers that each live for 30 to 60 s, full-size `rail` had a bound after 11 s and 9,923,055 after 120 s. An earlier run had none after 360 s.
+
 ## What failed
 
 | Idea | Result |
