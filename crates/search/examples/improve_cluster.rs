@@ -2,7 +2,8 @@
 //! Messages and commits take fixed delays. See `journal/column-ownership.md` for more threads than cores.
 
 use std::{
-    path::PathBuf,
+    collections::HashMap,
+    path::{Path, PathBuf},
     sync::{Arc, mpsc},
     time::Duration,
 };
@@ -17,6 +18,10 @@ use shunter_model::{Array, Model, Problem, Sense, read_model};
 use shunter_search::{PoolConfig, SearchPool, prepare, run_with_task_context};
 use shunter_task::*;
 
+/// As in the product.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const MESSAGE_DELAY: Duration = Duration::from_millis(5);
 const THREAD_STACK_BYTES: usize = 16 << 20;
 
@@ -27,6 +32,9 @@ struct Arguments {
     /// Writes `input` instead, after `--seconds` for the relaxation of this model and as many for dives.
     #[arg(long)]
     model: Option<PathBuf>,
+    /// With `--model`: a feasible solution with a name and a value on each line, which replaces the dive.
+    #[arg(long)]
+    start: Option<PathBuf>,
     #[arg(long, default_value_t = 1)]
     workers: usize,
     /// For each worker.
@@ -111,9 +119,26 @@ fn run_source(
     });
 }
 
-fn create_input(original: Problem, duration: Duration) -> anyhow::Result<Input> {
+fn read_start(path: &Path, model: &Model) -> anyhow::Result<Vec<f64>> {
+    let text = std::fs::read_to_string(path)?;
+    let entries = text.lines().filter_map(|line| line.split_once(' '));
+    let values: HashMap<_, f64> =
+        entries.map(|(name, value)| Ok((name, value.parse()?))).collect::<anyhow::Result<_>>()?;
+    Ok(model
+        .column_names
+        .iter()
+        .map(|name| values.get(name.as_str()).copied().unwrap_or(0.0))
+        .collect())
+}
+
+fn create_input(
+    original: Problem,
+    start: Option<Vec<f64>>,
+    duration: Duration,
+) -> anyhow::Result<Input> {
     let prepared = Arc::new(prepare(&original, &Default::default(), &false.into()));
     let (problem, job) = (prepared.get_problem().clone(), Arc::new(Job::new(2, true, |_| {})));
+    let start = start.map(|values| prepared.reduce_solution(&values));
     let (cutoff_rule, settings) = Default::default();
     let config = PoolConfig {
         job: Some(job.clone()),
@@ -132,14 +157,12 @@ fn create_input(original: Problem, duration: Duration) -> anyhow::Result<Input> 
     let job = Arc::new(Job::new(1, true, |_| {}));
     job.set_relaxation(relaxation.clone());
     job.record_bound(relaxation.bound);
-    run_source(
-        &ConstructionSource::new(&problem, job.clone()),
-        &problem,
-        &job,
-        Instant::now() + duration,
-        0,
-    );
-    let dive = job.get_incumbent().context("no solution within --seconds")?;
+    let find_dive = || {
+        let source = ConstructionSource::new(&problem, job.clone());
+        run_source(&source, &problem, &job, Instant::now() + duration, 0);
+        job.get_incumbent().map(|best| best.values.to_vec())
+    };
+    let dive = start.or_else(find_dive).context("no solution within --seconds")?;
     let blobs = [problem, relaxation.problem.clone()].map(|problem| {
         let list_names = |count| (0..count).map(|index: usize| index.to_string()).collect();
         let (column_names, row_names) =
@@ -147,7 +170,7 @@ fn create_input(original: Problem, duration: Duration) -> anyhow::Result<Input> 
         Model { name: String::new(), sense: Sense::Minimize, problem, column_names, row_names }
             .encode_blob()
     });
-    Ok((blobs, [dive.values.to_vec(), relaxation.values.clone(), relaxation.duals.clone()]))
+    Ok((blobs, [dive, relaxation.values.clone(), relaxation.duals.clone()]))
 }
 
 /// Delivers messages and commits solutions until `arguments.seconds`.
@@ -207,7 +230,9 @@ fn main() -> anyhow::Result<()> {
         .init();
     let duration = Duration::from_secs_f64(arguments.seconds);
     if let Some(path) = &arguments.model {
-        let input = create_input(read_model(path, None)?.problem, duration)?;
+        let model = read_model(path, None)?;
+        let start = arguments.start.as_ref().map(|path| read_start(path, &model)).transpose()?;
+        let input = create_input(model.problem, start, duration)?;
         return Ok(std::fs::write(&arguments.input, postcard::to_stdvec(&input)?)?);
     }
     let mut input: Input = postcard::from_bytes(&std::fs::read(&arguments.input)?)?;
