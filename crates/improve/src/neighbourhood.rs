@@ -29,6 +29,10 @@ const FOLLOW_UP_PROBABILITY: f64 = 0.6;
 const MAX_DURATION_RATIO: f64 = 6.0;
 const MIN_TIMEOUT_SECONDS: f64 = 2.0;
 
+/// An attempt ends once other threads have closed this share of the gap of its start, as a new dive does. Its
+/// result would be a repeat or a conflict.
+const OBSOLETE_GAP_SHARE: f64 = 0.5;
+
 const MAX_CREDITED_GAP_SHARE: f64 = 0.1;
 
 /// The immutable inputs of a search.
@@ -76,8 +80,17 @@ impl NeighbourhoodSearch<'_> {
         let timeout = (MAX_DURATION_RATIO * strategy.expected_seconds).max(MIN_TIMEOUT_SECONDS);
         let (problem, deadline) =
             (start.get_problem(), started_at + Duration::from_secs_f64(timeout));
-        let context =
-            &mut RegionContext { parent: context, problem, deadline, should_cancel: None };
+        let bound = self.selector.guide.objective.filter(|&bound| bound < start.get_objective());
+        let obsolete_objective = bound.map_or(f64::NEG_INFINITY, |bound| {
+            start.get_objective() - OBSOLETE_GAP_SHARE * (start.get_objective() - bound)
+        });
+        let is_obsolete = |_: &dyn TaskContext| lineage.get_objective() < obsolete_objective;
+        let context = &mut RegionContext {
+            parent: context,
+            problem,
+            deadline,
+            should_cancel: Some(&is_obsolete),
+        };
         let mut step = self.find_move(context, lineage, &start, strategy).unwrap_or_default();
         let found_gain = start.estimate_gain(&step);
         if strategy.size >= MIN_REBASED_SIZE && !step.0.is_empty() {

@@ -139,6 +139,11 @@ impl Update<'_> {
         // The incumbent reaches the main lineage without this, and as a move it would be large.
         if self.job.get_incumbent().is_none_or(|best| best.objective != *objective) {
             self.fuse_solution(values);
+            // Each process then recombines the incumbent with other solutions than the others do.
+            let main_objective = self.main.get_objective();
+            if objective - main_objective < main_objective - self.job.get_bound() {
+                self.population.add_donor(values);
+            }
         }
         let assignment = self.job.get_assignment();
         let message =
