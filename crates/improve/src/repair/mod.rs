@@ -39,6 +39,8 @@ const STAGE_TIME_PER_THREAD: Duration = Duration::from_millis(600);
 const MAX_LEVEL: i32 = 4;
 /// The chains start after this many stage times at the latest, and may take as long again.
 const ROW_STAGE_COUNT: u32 = 3;
+/// A violation is expected to cost this share of its price, which is about one typical cost for an ordinary row.
+const REPAIR_COST_SHARE: f64 = 0.05;
 /// Sub-MIPs of this size surround a sample of the columns that the repair has changed.
 const POLISHING_SIZE: usize = 4000;
 const MAX_POLISHING_COUNT: usize = 300;
@@ -109,7 +111,7 @@ impl PlanRepair {
     pub fn get_time_share(&self, objective: f64) -> f64 {
         match &*self.stage.load() {
             Some(stage) if stage.lineage.get_objective() < objective => 1.0,
-            Some(stage) if stage.get_plan_objective() >= objective => 0.125,
+            Some(stage) if estimate_repaired_objective(stage) >= objective => 0.125,
             _ => 0.5,
         }
     }
@@ -341,6 +343,11 @@ impl PlanRepair {
             self.job.offer_candidate(Solution { objective, values: values.into() });
         }
     }
+}
+
+fn estimate_repaired_objective(stage: &Stage) -> f64 {
+    let objective = stage.get_plan_objective();
+    objective + REPAIR_COST_SHARE * (stage.lineage.get_objective() - objective)
 }
 
 fn sum_excess(stage: &Stage, point: &WorkingPoint) -> f64 {
