@@ -31,6 +31,9 @@ use crate::{
     time_share::TimeShare,
 };
 
+#[cfg(test)]
+mod tests;
+
 /// The pause of a background loop. It adds to the latency of each move twice.
 const POLL_INTERVAL: Duration = Duration::from_millis(4);
 
@@ -278,40 +281,5 @@ impl TaskSource for ImproveSource {
         }
         let share = search.repair.get_time_share(main.get_objective());
         search.repair_share.record_task(started_at.elapsed(), is_repair, share);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::testing::*;
-
-    #[test]
-    fn threads_reach_the_optimum_without_a_relaxation() {
-        let (problem, job) = (build_assignment_problem(300), Arc::new(Job::new(3, true, |_| {})));
-        let source = ImproveSource::new(&problem, job.clone());
-        assert_eq!(source.get_demand(), 0);
-        job.set_incumbent(create_solution(&problem, |_| false));
-        assert_eq!(source.get_demand(), 3);
-        let is_optimal = || job.get_incumbent().unwrap().objective == 2700.0;
-        let run_tasks = |seed| {
-            let context = &mut TestContext::new(&problem, &job, seed);
-            (0..100_000).take_while(|_| !is_optimal()).for_each(|_| source.run_task(context));
-        };
-        std::thread::scope(|scope| {
-            (0..3).for_each(|seed| _ = scope.spawn(move || run_tasks(seed)))
-        });
-        assert!(is_optimal());
-    }
-
-    #[test]
-    fn incumbent_that_presolve_removed_causes_no_demand() {
-        let (problem, job) = (build_assignment_problem(3), Arc::new(Job::new(1, true, |_| {})));
-        let source = ImproveSource::new(&problem, job.clone());
-        job.set_incumbent(Solution { objective: 40.0, values: [0.0; 6].into() });
-        source.run_task(&mut TestContext::new(&problem, &job, 0));
-        assert_eq!(source.get_demand(), 0);
-        job.set_incumbent(create_solution(&problem, |_| false));
-        assert_eq!(source.get_demand(), 1);
     }
 }
