@@ -80,7 +80,11 @@ impl TaskContext for Findings {
         let should_cancel = |_: &dyn TaskContext| {
             sub_mip.should_cancel.is_some_and(|should_cancel| should_cancel(self))
         };
-        let sub_mip = SubMip { should_cancel: Some(&should_cancel), work_limit, ..*sub_mip };
+        let mut sub_mip = SubMip { should_cancel: Some(&should_cancel), work_limit, ..*sub_mip };
+        // Under load the deadline would come first, and the limits would double until one search solves the block.
+        if work_limit.is_finite() {
+            (sub_mip.deadline, sub_mip.solved_deadline) = (None, None);
+        }
         run_with_task_context(seed, |context| context.solve_sub_mip(&sub_mip))
     }
 
