@@ -20,7 +20,8 @@ const CONVERGENCE_ROUND_COUNT: f64 = 15.0;
 const CONVERGENCE_WORK: f64 = 1e6;
 const CONVERGENCE_SHARE: f64 = 0.005;
 
-const FAST_GAIN_SHARE: f64 = 0.04;
+/// No budget ends a concurrent loop while the last third of its rounds closes this share of the gap.
+const FAST_GAIN_SHARE: f64 = 0.012;
 
 /// The LP objective before the first round and after each round.
 pub struct Progress(Vec<f64>);

@@ -25,10 +25,6 @@ const LOOKAHEAD: usize = 6;
 /// In lockstep, the lookahead grows with the mean iteration count of a node.
 const LOCKSTEP_LOOKAHEAD_PER_ITERATION: f64 = 0.17;
 const MAX_LOCKSTEP_LOOKAHEAD: f64 = 12.0;
-/// Where probes cover less than half of a child's iterations, a top node solves the children of this many
-/// of the best candidates. That chooses better than probing more candidates.
-const FINALIST_COUNT: usize = 3;
-const MAX_FINALIST_ITERATION_COUNT: f64 = 600.0;
 /// The strong branching iterations that each node iteration earns.
 const STRONG_ITERATION_RATIO: f64 = 0.5;
 /// The strong branching iterations that a pool may spend in advance.
@@ -58,6 +54,8 @@ const DEGENERATE_SECONDARY_FACTOR: f64 = 100.0;
 /// ahead. Each node iteration earns the credit for that, so a restarted tree begins with plenty.
 const TOP_DEPTH: usize = 10;
 const TOP_LOOKAHEAD: usize = 40;
+/// Probes that end long before the optimum of a child rank more candidates no better than the mobility does.
+const TRUNCATED_TOP_LOOKAHEAD: usize = 16;
 const TOP_ITERATION_RATIO: f64 = 0.5;
 /// About the iterations of one such node.
 const MIN_TOP_CREDIT: f64 = 3000.0;
@@ -196,23 +194,9 @@ impl Brancher {
         if !self.ranking.is_empty() {
             self.ranking.sort_unstable_by(|first, second| second.0.total_cmp(&first.0));
             let work = relaxation.get_work();
-            let mut plan = self.plan_probes(uses_lockstep);
-            let mut is_tightened =
+            let plan = self.plan_probes(uses_lockstep);
+            let is_tightened =
                 self.branch_strongly(relaxation, state, plan, &mut best, activity, context);
-            if (self.is_top_node || has_helpers)
-                && matches!(is_tightened, Ok(false))
-                && self.ranking.len() > 1
-                && self.mean_node_iteration_count > 2.0 * plan.iteration_limit as f64
-            {
-                let iteration_limit =
-                    (2.0 * self.mean_node_iteration_count).min(MAX_FINALIST_ITERATION_COUNT) as u64;
-                let lookahead = FINALIST_COUNT + self.shared.signals.idle_count.load(Relaxed);
-                plan = ProbePlan { uses_lockstep: false, iteration_limit, lookahead };
-                self.ranking.truncate(lookahead);
-                best.score = f64::NEG_INFINITY;
-                is_tightened =
-                    self.branch_strongly(relaxation, state, plan, &mut best, activity, context);
-            }
             let iteration_count =
                 (relaxation.get_work() - work) / relaxation.get_iteration_work() + 2.0;
             if self.is_top_node {
@@ -273,7 +257,11 @@ impl Brancher {
         } else {
             (MAX_PROBE_ITERATION_COUNT, LOOKAHEAD)
         };
-        let lookahead = if self.is_top_node { TOP_LOOKAHEAD } else { lookahead };
+        let lookahead = match self.is_top_node {
+            true if mean > max_iteration_count => TRUNCATED_TOP_LOOKAHEAD,
+            true => TOP_LOOKAHEAD,
+            false => lookahead,
+        };
         ProbePlan {
             uses_lockstep,
             iteration_limit: (2.0 * mean).clamp(10.0, max_iteration_count) as u64,
@@ -281,9 +269,9 @@ impl Brancher {
         }
     }
 
-    /// Returns whether the probed `fractional` replaced `best`, and appends it to `ranking`.
+    /// Returns whether the probed `fractional` replaced `best`.
     fn update_best(
-        &mut self,
+        &self,
         best: &mut Best,
         fractional: Fractional,
         children: [Child; 2],
@@ -293,7 +281,6 @@ impl Brancher {
             self.history.get_forecast(fractional, self.history.get_overall_estimate());
         forecast.gains = children.each_ref().map(|child| child.gain);
         let score = self.compute_score(fractional, &forecast, activity);
-        self.ranking.push((score, fractional));
         let is_better = score > best.score;
         if is_better {
             let child_bounds = children.each_ref().map(|child| child.bound);
@@ -307,8 +294,7 @@ impl Brancher {
         is_better
     }
 
-    /// Probes `ranking`, replaces it with the probed candidates and their new scores, and updates `best`.
-    /// Returns whether it tightened the domain.
+    /// Probes `ranking` and updates `best`. Returns whether it tightened the domain.
     fn branch_strongly(
         &mut self,
         relaxation: &mut Relaxation,
@@ -321,7 +307,7 @@ impl Brancher {
         let (history, objective) = (self.history.clone(), relaxation.lp.get_objective_value());
         let prober = Prober { history, objective, iteration_limit, uses_lockstep };
         let candidates: Vec<Fractional> =
-            self.ranking.drain(..).map(|(_, fractional)| fractional).collect();
+            self.ranking.iter().map(|&(_, fractional)| fractional).collect();
         let mut groups = candidates.chunks(prober.get_group_size());
         let work = (candidates.len().min(LOOKAHEAD) as u64 * prober.iteration_limit) as f64
             * relaxation.get_iteration_work();
@@ -362,7 +348,6 @@ impl Brancher {
                 break;
             }
         }
-        self.ranking.sort_unstable_by(|first, second| second.0.total_cmp(&first.0));
         best.child_bounds = best.child_bounds.map(|bound| bound.max(node_bound));
         changes.iter().try_for_each(|&change| relaxation.domain.apply_change(change))?;
         if let Some(state) = restart.map(|start| self.adopt_warm_start(start)) {
