@@ -127,11 +127,16 @@ def test_root_bound_is_confirmed_in_exact_arithmetic(run_command, tmp_path):
 def test_branches_on_sums_are_confirmed(run_command, tmp_path):
     """The export appends a column and an equation for each sum."""
     model_path, export_path = tmp_path / "model.mps", tmp_path / "audit.jsonl"
-    run_command("generate", "rail", "--variables", "4000", "--output", model_path)
-    job_id = run_command("submit", model_path, "--audit")["job_id"]
-    deadline = time.monotonic() + 300
+    deadline, seed, is_finished = time.monotonic() + 300, -1, True
     while True:
+        # A tree that closes between two checkpoints exports no branch, so the next model follows.
+        if is_finished:
+            seed += 1
+            options = ["--variables", str(4000 + 1000 * seed), "--seed", str(seed)]
+            run_command("generate", "rail", *options, "--output", model_path)
+            job_id = run_command("submit", model_path, "--audit")["job_id"]
         time.sleep(0.5)
+        is_finished = run_command("status", job_id)["phase"] == "finished"
         run_command("audit", job_id, "--output", export_path)
         export = read_export(export_path)
         if export.refinements and has_branch_on_sum(export):
