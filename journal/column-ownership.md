@@ -32,4 +32,6 @@ cores, a preloaded `clock_gettime` returned the processor time of the process di
   On `consist`, nearly every thread started the untried dive at once, which took 35 to 40% of the time for under 3% of the gain in the last runs. Limiting that is the next step.
 - Merging in the heads was not built: it adds a delay, and the combiner still applies every surviving move. The log line `merged moves` shows whether the combiner is saturated.
 
+[merging-at-scale.md](merging-at-scale.md) continues from here.
+
 An update of the point has absolute values, not a move, so a duplicate is harmless, and a loss ends with the next incumbent.
