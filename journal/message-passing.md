@@ -20,6 +20,9 @@ Full-size figures are single runs. N is the nominal number of sweeps.
 | `hiring` 20,000 | 1,512,981 in 80 core-s; bound 1,470,244 | | 1,477,000 with 11 violated rows in 14 s |
 | `rail` 20,000 | 488,936 in 80 core-s | | 500,000 in 8 s; 488,800 in 31 s |
 
+**Correction.** The dives in this entry miscounted their fleets, and an objective with an exceeded fleet omits about 5,900 for each further vehicle. So
+10,554,107 understates the full-size result, which was about 10,690,000. [dive-equilibrium.md](dive-equilibrium.md) has the cause, and continues from here.
+
 ## Design
 
 | Decision | Reason |
@@ -58,6 +61,5 @@ Full-size figures are single runs. N is the nominal number of sweeps.
 ## Open
 
 - A full-size sweep takes 40 to 110 ms, against an estimate of 20 ms for `consist`. Before prefetching, half of the time waited for memory.
-- Dives on regions of a few stations would let each region take the best of many, which gained 0.8% at 20,000.
 - The first stocks of a cycle are searched only within 12 bits of the best one.
 - A certified bound with pricing over all patterns was not tried. The prototype suggests at most 0.4%.
