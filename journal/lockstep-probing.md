@@ -52,3 +52,27 @@ went from 0.361 to 0.323 and wall time from 0.47 to 0.45 s.
 - The column limit does cause rare false cutoffs (air05), which fail certification and cost a sequential probe.
 - Lanes that finish early stay idle, so with 7 pivots per child on average (rail, limit 48) there is no gain. Refilling
   lanes was not tried.
+
+## Large LPs
+
+The lanes were limited to 2,500 rows, so germanrr and bab6 probed one child at a time. Now only the basic variables that move get a row and an entry in the updates, and an estimate
+of both costs replaces the limit. Milliseconds for 32 children of the root with 48 pivots each, in single runs on a loaded machine:
+
+| Model | Rows | Sequential | Lockstep |
+|---|---:|---:|---:|
+| germanrr with cuts | 5,676 | 868 | 98 |
+| bab6 with cuts | 19,571 | 1,879 | 413 |
+| bab5 | 4,844 | 171 | 42 |
+| mzzv11 | 7,658 | 193 | 100 |
+
+Four defects had hidden much of the gain, also on small LPs:
+
+| Defect | Effect | Remedy |
+|---|---|---|
+| A rebuilt LP forgot the density of its inverse | Most nodes with new sums did not use the lanes | The density is inherited |
+| A lane cannot reject a row with a wrong weight | With unknown weights, a third of the gain on dc1c; with exact ones, 96% | Weights that are far from a random projection are replaced |
+| The perturbation was 2e-6 | The duals certified nothing on germanrr, and a quarter of the gain on dc1c | With a hundredth of it, 60% and 97%. It is now a fiftieth |
+| Pivots that were rounding noise | 10% of the lanes of dc1c failed, and were repeated sequentially | A tolerance of 1e-5 times the norm of the row leaves 1% |
+
+Floors on the updated weights helped the lanes under wrong weights. In the simplex method they tripled the pivots of long solves, because a weight that is too high is never corrected. Neither has them.
+A fifth of the candidate columns made bab6 2.5 times faster, but doubled its estimated gains, which then certified nothing.

@@ -52,3 +52,12 @@ then took 12, 13 and 17 s, but that build also has conflict learning and local r
 
 - Strong branching for the top of the tree on many machines. The race after a restart uses them for that top instead.
 - A late process still solves its own root before it adopts the published one.
+
+## Loops that gain fast
+
+The first loop of bab6 ended at its work limit with half of its gain to come. Each later one ended at its deadline, and the merge then repeated its pivots. Now no budget ends a concurrent loop while the
+last third of its rounds closes 1.2% of the gap, and a merge starts from the LP of the process's best loop. With both, and a share of 4%, the simplex root of bab6 passed -285,700 after 25 s on
+8 threads, instead of 52 s. That build also had faster pricing and a stronger first-order root. The share of 1.2% gave germanrr a dual gap of 0.336% instead of 0.351%, and dc1c 0.317% instead of 0.308%.
+
+One loop that never ends was not built: the LP of bab6 stalls for many rounds, and a new seed ends that. While [nodes have their own cuts](node-cuts.md), a generation follows at once only after a gain of 5%.
+Pauses four times as long changed nothing beyond the noise.

@@ -100,3 +100,16 @@ designed, not built: a woken row has no weight, and the first two rows above sho
   against their alternatives.
 - An explicit dense inverse was estimated, not built: at most 1.5 times faster below 350 rows, slower above 500, and
   1 MB per saved state.
+
+## Pricing by codes
+
+Under dense cuts, pricing was 30% of a pivot, and read 12 bytes an entry from the shared cache. Most rows have few distinct values, so an entry is now a two-byte code for a row and a value,
+and a pivot multiplies each pair once. Microseconds per pivot in children of the root, single runs on a loaded machine:
+
+| germanrr | bab6 | dc1c | blp-ar98 | nsrand-ipx | ds | bab5 | swath3 |
+|---|---|---|---|---|---|---|---|
+| 610 to 481 | 813 to 659 | 183 to 151 | 81 to 65 | 78 to 60 | 108 to 102 | 121 to 122 | 54 to 64 |
+
+A dense block at the end of the factors was not built: the last 128 pivots hold a third of their entries on dc1c, and 4% on germanrr. There, most of L is 3,000 degenerate
+basic columns under variable upper bounds, which each pivot passes three times. Parking those with their rows is the next step. With 32 such solves at once on another machine, germanrr had under half of its
+node rate, so memory traffic is the likely limit.

@@ -67,3 +67,34 @@ The last two rows are losses, whose cause is not established.
 
 Pricing took up to 30% of a node, and sifting was sized by the rows, of which most are slack. It now keeps 3 columns for each basic column.
 With 3 or 4, children of the root took 0.3 to 0.85 times as long on five wide models. With 2, core2536-691 needed three times the pivots.
+
+## How many candidates to probe
+
+At the roots of six models, 200 candidates each were solved to the end. The gains have a heavy tail. Below is the geometric mean of both gains of the chosen branch, in percent
+of the gap, averaged over random halves of the best 100 by mobility. A probe has 40 pivots.
+
+| Model | First by mobility | Best probe of 8 | Of 16 | Of 50 | Best 3 of 16, solved | All 50 solved |
+|---|---:|---:|---:|---:|---:|---:|
+| germanrr | 1.4 | 4.7 | 5.1 | 5.2 | 5.5 | 6.2 |
+| dc1c | 3.8 | 3.7 | 3.8 | 2.4 | 3.9 | 3.9 |
+| blp-ar98 | 2.9 | 2.4 | 2.4 | 2.6 | 3.2 | 3.3 |
+| nsrand-ipx | 0.6 | 3.1 | 3.1 | 3.3 | 3.2 | 3.3 |
+| n3div36 | 3.3 | 6.6 | 6.7 | 6.6 | 7.1 | 7.7 |
+
+The columns for 50 probes and for 3 solved candidates also weigh the probes by mobility. The tree had probed over 100 candidates at a node. It now stops after 12 without a better one, and after 16 at
+the top if the probes are truncated. For the same reason, **strong branching across processes was not built**: more candidates add little.
+
+Solving the best three at the top of the tree looked worthwhile here, and lost in whole jobs, because the other threads wait for those nodes. Without it and with the shorter
+lookahead, 8 threads had 595 nodes of dc1c instead of 333 after 60 s, and a dual gap of 0.177% on blp-ar98 instead of 0.216%. germanrr had 0.370% instead of 0.351%.
+
+## Sums against columns
+
+One thread, 70 s, the optimum as a cutoff. The gains of a sum count with a factor:
+
+| Factor | rococoB10-011000 | seymour1 | rmatr100-p10 | germanrr | bab5 | n3div36 |
+|---|---:|---:|---:|---:|---:|---:|
+| 1 | 16.5% | 29 s | 42 s | 0.367% | 0.40% | 61 s |
+| 0.7 | 15.6% | 26 s | 41 s | 0.385% | 0.47% | 0.46% |
+| 0.4 | 16.3% | 26 s | 43 s | 0.392% | 0.68% | 0.76% |
+
+The factor is 0.85, which lies between the runs. It does not remove the loss on the first three models: without any sums, 15 s gave gaps of 22.4%, 0.24% and 4.0% against 22.6%, 0.35% and 5.0%.
