@@ -27,6 +27,9 @@ impl Schedule {
 
 /// While the relaxation has the best bound, it claims the share that it has earned, within these limits.
 const LEADING_RELAX_SHARES: (f32, f32) = (0.25, 0.7);
+/// Before its first rounds, any gap looks large and the dives lack their guide. So beside any solution, those rounds
+/// get this share ahead of the dives.
+const EARLY_RELAX_SHARE: f32 = 0.45;
 /// The claim of the neighbourhood search. Its first seconds on a new schedule have the best rate of any kind.
 const IMPROVEMENT_SHARE: f32 = 0.25;
 /// Regions displace no dive on a good schedule, if at most this share of the processes dive.
@@ -39,6 +42,7 @@ pub(crate) struct ClusterShares {
     pub relax_claim: f32,
     /// Whether the job's bound waits for the next round of cuts.
     pub is_relaxation_leading: bool,
+    pub has_solution: bool,
     pub schedule: Schedule,
     /// Whether the neighbourhood search still gains, on a schedule that no running dive is likely to replace.
     pub is_improvement_due: bool,
@@ -53,6 +57,7 @@ impl ClusterShares {
             weights: crate::gains::get_initial_weights(),
             relax_claim: 0.0,
             is_relaxation_leading: true,
+            has_solution: false,
             schedule: Schedule::MissingOrTrivial,
             is_improvement_due: false,
             heuristic_share: 1.0,
@@ -71,6 +76,15 @@ impl ClusterShares {
         if self.is_relaxation_leading {
             let (min_share, max_share) = LEADING_RELAX_SHARES;
             shares[Relax].claim = self.get_earned_share().clamp(min_share, max_share);
+        }
+        if self.has_solution && self.schedule != Schedule::Good && self.relax_claim > 0.0 {
+            // The rank is that after `Satisfy`, and equal ranks are served in the order of `TaskKind`.
+            shares[Relax] = Share {
+                claim: EARLY_RELAX_SHARE,
+                is_claim_allowed: false,
+                claim_rank: 1,
+                ..shares[Relax]
+            };
         }
         if self.is_improvement_due {
             shares[Improve].claim = IMPROVEMENT_SHARE;

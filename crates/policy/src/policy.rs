@@ -123,6 +123,7 @@ impl<Id: Copy + Ord> Policy<Id> {
             relax_claim: relax_index
                 .map_or(0.0, |&index| self.members[index].claims[TaskKind::Relax]),
             is_relaxation_leading: self.gains.is_relaxation_leading(),
+            has_solution: objective.is_some(),
             schedule,
             is_improvement_due: self.gains.is_improvement_gaining()
                 && (schedule == Schedule::Good || !is_diving),

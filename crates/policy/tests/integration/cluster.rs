@@ -58,6 +58,7 @@ impl Process {
 struct Cluster {
     policy: Policy<usize>,
     processes: Vec<Process>,
+    objective: Option<f64>,
     now: Duration,
     report_at: Duration,
 }
@@ -82,6 +83,7 @@ impl Cluster {
         Self {
             policy: Policy::new(Duration::ZERO),
             processes: (0..process_count).map(create_process).collect(),
+            objective: Some(1000.0),
             now: Duration::ZERO,
             report_at: Duration::ZERO,
         }
@@ -112,7 +114,7 @@ impl Cluster {
             report.usage[Relax].bound = 900.0;
             self.policy.handle_report(id, &report, self.now);
         }
-        for (id, assignment) in self.policy.poll_assignments(900.0, Some(1000.0), self.now) {
+        for (id, assignment) in self.policy.poll_assignments(900.0, self.objective, self.now) {
             self.processes[id].assignment = assignment;
         }
     }
@@ -179,5 +181,16 @@ fn endless_tasks_share_fewer_threads_than_there_are_claims() {
             let expected = expected * seconds.values().sum::<f64>();
             assert!((0.5 * expected..expected + 20.0).contains(&seconds[kind]), "{seconds:?}");
         }
+    }
+}
+
+#[test]
+fn the_first_rounds_yield_only_to_the_search_for_a_first_solution() {
+    for (objective, expected) in [(None, 1..=2), (Some(9000.0), 3..=4), (Some(1400.0), 3..=4)] {
+        let mut cluster = Cluster { objective, ..Cluster::new(1, 8) };
+        cluster.processes[0].claims[Relax] = 0.6;
+        cluster.run_steps(10.0);
+        let thread_count = cluster.processes[0].count_threads(Relax);
+        assert!(expected.contains(&thread_count), "{thread_count} with {objective:?}");
     }
 }
