@@ -45,7 +45,7 @@ On line planning (blp-ar98, nsrand-ipx) the search ends 16 to 38% above the opti
 
 ## ds is open
 
-ds partitions 656 rows by 67,000 columns. Its relaxation has 57 and its optimum 93.5; an uncovered row costs 8.26, and the whole solver reaches about 290.
+ds partitions 656 rows by 67,000 columns. Its relaxation has 57 and its optimum 93.5; an uncovered row costs 8.26, and the whole solver reaches 250 to 300.
 
 | Method | Best |
 |---|---:|
@@ -54,3 +54,20 @@ ds partitions 656 rows by 67,000 columns. Its relaxation has 57 and its optimum 
 | A beam search for the columns that leave each open row the most alternatives, 4 settings of 17 to 25 s | 425 |
 
 The beam search loses only 5 rows among the first 500, and 35 among the rest. Untried: exact cover on neighbourhoods with bit sets and moves on plateaus, and 4-flip neighbourhoods.
+
+## Whole jobs
+
+Single runs with default options on 4 threads of a loaded machine, with a seed that tuning did not use. HiGHS accepted the solutions of the first five. nsr8k and t1722 were set aside before tuning.
+
+| Model | Seconds | Objective | Above the best known value | Proven gap |
+|---|---:|---:|---:|---:|
+| dolom1 | 60 | 6,620,117 | 0.16% | 0.73% |
+| dc1c | 60 | 1,779,759 | 0.67% | 0.96% |
+| `generate pairings --trips 4000 --seed 7` | 30 | 1,791 | | 1.40%; 2.81% after 11 s |
+| ds | 120 | 247.3 | 164% | 76% |
+| triptim3 | 90 | 15.007 | 10.9% | 9.9% |
+| nsr8k | 60 | 18,131,645 | 0.87% | 3.31% |
+| t1722 | 60 | 116,252 | 6.7% | 11.9% |
+
+dc1c and the two set-aside models gained little or nothing: 8 threads had 1,779,792, 18,090,948 and 117,175 without these dives. triptim3 does not have their structure, and depends on luck:
+another seed on an earlier commit was 0.04% above its best known value after 56 s. Its first solution came after 24 to 26 s in both runs, against 2 s in the previous release. The cause is not known.

@@ -43,3 +43,18 @@ Continuations of a repair with one violated row then kept the feasibility dive w
   first, easy rows, because a fleet row costs nothing until it is violated. `roster` and `partition` end in the same way.
 - **Potentials only for the last 500 violations** did not combine the strengths of the two styles: rail03 took 18.5 s, against 5.0 s with potentials throughout.
 - On a machine whose memory was saturated by other work, 8 threads made the dive 2.4 times and the repair 2 times faster than one.
+
+## Where it ended
+
+The target of 5 s is missed. Single runs of `solve` on 8 threads at a load average of 70 on 32 cores, in seconds from the start of the command, with seed 1 of each formulation:
+
+| Model | Search starts | First schedule | Before |
+|---|---:|---:|---:|
+| `integrated` | 3.5 | 7.4 | 19.8 |
+| `rail` | 3.1 | 7.6 | None in 22 |
+| `connection` | 5.8 | 8.4 | 16.8 |
+| `partition` | 4.4 | 15.3 | None in 22 |
+| `consist` | 2.4 | 20.4 | None in 22 |
+| `roster`, `refueling`, `districts` | 3.2 to 3.9 | None in 22 | None in 22 |
+
+The gains include the [order of claims](thread-placement.md). Untried: a min-cost flow for the excess of a fleet, and dives on the original model during presolve.
