@@ -21,6 +21,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A conflict-driven search for rosters](conflict-driven-search.md)
 - [Conflict learning and the conflict search](conflict-learning.md)
 - [A first schedule whatever the formulation](construction.md)
+- [Noise in continuous columns made the search refuse its own moves](continuous-noise.md)
 - [Jobs of earlier versions: continue or retire](converted-jobs.md)
 - [What the numerical fixes cost on the MIPLIB models](cost-on-public-models.md)
 - [Improving the covering part of a large schedule](covering-search.md)
@@ -37,9 +38,12 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [When the dense engine is used](dense-selection.md)
 - [The systemd units gave up, and the Slurm script left its cache](deployment-files.md)
 - [Differential testing](differential-testing.md)
+- [Dives start from an equilibrium](dive-equilibrium.md)
 - [The threads of a dive](dive-threads.md)
 - [From a first-order solution to a schedule](diving.md)
+- [The lag of the first-order bound](dual-polishing.md)
 - [Two live processes with one replica id](duplicate-replicas.md)
+- [Dives for crew models with side constraints](elastic-dives.md)
 - [Tiny violations decided answers](exact-completion.md)
 - [Checking the promises from outside](fault-checks.md)
 - [Scenarios for restores, requests and progress](fault-scenarios.md)
@@ -62,10 +66,12 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Cuts below the root, restarts, and node LPs](local-roots.md)
 - [Strong branching in lockstep](lockstep-probing.md)
 - [A margin beside a number with 4 or 5 decimal places](margins.md)
+- [Merging on 1,000 cores, and what the surplus threads gain](merging-at-scale.md)
 - [Message passing over patterns and stocks](message-passing.md)
 - [Model readers](model-readers.md)
 - [Uploading a model](model-upload.md)
 - [Dives as a neighbourhood method](neighbourhood-dives.md)
+- [Cuts at expensive nodes](node-cuts.md)
 - [Cheaper trees: plunges, kernels and branching](node-selection.md)
 - [Objective levels in place of the default penalty](objective-levels.md)
 - [One completion replaces eleven passes](one-completion.md)
@@ -73,6 +79,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [One refinement operation at every level](one-refinement-operation.md)
 - [Tasks on one thread](one-thread-tasks.md)
 - [The ledger's open tree: speed, snapshots and stalls](open-tree.md)
+- [More bound in each round of cuts](overlapping-divisions.md)
 - [A job's own solution was refused as a cutoff, as fixings or as a start](own-solution-round-trip.md)
 - [Rows that exclude two binaries](pair-rows.md)
 - [Presolve on several threads](parallel-presolve.md)
@@ -96,6 +103,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Cores on the reduced costs](reduced-cost-cores.md)
 - [Logical constraints, relaxed rows and change penalties](reformulation.md)
 - [Strict models that ended as `failed`](refused-leaves.md)
+- [Dives on regions of stations](region-dives.md)
 - [Cut loops in regions](region-loops.md)
 - [A suspected regression of `--relax-rows` was variation between runs](relaxed-rows-gap.md)
 - [The missing cuts of line planning](relaxing-substitution.md)
@@ -133,9 +141,11 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Weekly models on 1,000 cores](thousand-cores.md)
 - [The run on 1,000 machines](thousand-machines.md)
 - [Many small workers on one machine](thread-lending.md)
+- [Reservations, ordered claims and turns](thread-placement.md)
 - [`--time-limit` omitted the preparation and counted a stalled disk; a factorization ignored the stop](time-limit-accounting.md)
 - [Tolerances in presolve, propagation and cuts](tolerances.md)
 - [The tree-size estimate, restarts, and probing on many machines](tree-size.md)
+- [Workers that live for 30 to 60 s](worker-churn.md)
 - [Failures count against the worker first](worker-failures.md)
 - [The memory of a worker](worker-memory.md)
 
@@ -350,6 +360,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Python's `wait_for_job` could return a running job](python_wait_returns_running_job.md)
 - [A small LP file kept a parser busy for minutes](quadratic_lp_line_blocks_all_submits.md)
 - [Every attempt of a `replica add` was refused, and the replica became a voter](queued_refusal_overrides_replica_add.md)
+- [A raised cluster version stopped the admission of workers](raised_version_stops_admission.md)
 - [A strict rule solved large components in rational arithmetic](rational_completion_of_large_component_stalls_job.md)
 - [A job was `queued` 4.4 s after its deadline](read_shows_job_past_its_deadline.md)
 - [`/readyz` succeeded on a replica that had missed a restore](readyz_succeeds_after_missed_restore.md)
@@ -484,6 +495,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A schedule of 4 jobs in whole seconds was not solved in 11 million nodes](wide_integer_slack_stalls_dense_engine.md)
 - [The violations of many rows undid a margin of 1e-5](wider_ray_undoes_strict_inequality.md)
 - [New workers left a window tree alone for 90 s](window_tree_pauses_after_worker_restart.md)
+- [Short-lived one-thread workers never gave a large model a bound](worker_churn_stalls_rail.md)
 - [After an outage, a worker did not log that it was refused](worker_hides_refusal_after_outage.md)
 - [A restart of the idle worker changed the result of a one-thread job](worker_restart_changes_one_thread_result.md)
 - [Workers and clients never learned of new replicas](workers_orphaned_after_replica_replacement.md)

@@ -9,7 +9,7 @@ One machine holds at most four workers of 8 threads, which are one group. So the
 
 ## First run
 
-[The benchmarks](../docs/benchmarks/full-size.md#1000-cores) have the figures, and `root-pipeline.md` the stages of the root. The run of this code on 32 cores is still missing.
+Commit `14d0dfcf` had these gaps after 72 s: `consist` 4.69%, rail03 2.37%, `held_out_e` 12.38% and `held_out_f` 8.00%. `root-pipeline.md` has the stages of the root.
 
 - The leader is no longer a bottleneck. It relayed at most 55 KB, where it had relayed up to 2.4 GB.
 - On `consist` and rail03 the schedule is good after 30 s, and the bound is the longest stage. The root had 3 or 4 of its worker's 8 threads, and on `consist` at most 106 threads separated.
@@ -17,10 +17,26 @@ One machine holds at most four workers of 8 threads, which are one group. So the
 - On `held_out_f` the schedule is the longest stage, and 19,637 task messages were dropped.
 - The first schedule of `consist` came later than before: 18.7 s against 13.9 s on 32 cores.
 
-## Second run: the question
+## Second run
 
-Claims are now served in order, the root LP has its worker, and moves merge on their own threads. Do those three remove the symptoms above on 125 workers, and which stage is the longest then?
+**Question.** Claims are now served in order, the root LP has its worker, and moves merge on their own threads. Do those three remove the symptoms above, and which stage is the longest then?
 
-## Third run: the question
+Commit `649badcc`, 65 s each, gaps at 30 and 60 s: `consist` 12.2 and 2.89%; rail03 1.63 and 1.10%; `refueling` 9.99 and 6.46%; `held_out_f` 12.2 and 10.4%. No message was dropped.
+The symptoms were gone. Message passing now held 75% of every worker on `refueling`, so later only 18 of 125 workers dive. The logs of `held_out_f` were read after this run. They showed the same
+claim, and a challenger that stayed ahead without being adopted; both were then looked for in the logs of the other models. So that formulation is no longer entirely unseen.
 
-How much sooner do 1,000 cores reach the 10-minute gap of 32 cores of the same machines and the same code? What does the loss of the leader, a head and a fifth of the workers cost at the peak?
+## Third run
+
+**Question.** How much sooner do 1,000 cores reach the 10-minute gap of 32 cores of the same machines and the same code? What does the loss of the leader, a head and a fifth of the workers cost at the peak?
+
+[The benchmarks](../docs/benchmarks/full-size.md#32-and-1000-cores) have the figures. Most of the gain since the first run is in the algorithms, and 32 cores have it too.
+
+| Model | The longest stage on 1,000 cores |
+|---|---|
+| `consist` | The first dive of message passing, which ends after 28 s on any number of machines. Then the rounds of the bound, whose LP has one machine |
+| rail03 | The bound. The optimal schedule is there after 50 s, and the tree has no node at 100 s |
+| `held_out_e` | The schedule |
+| `held_out_f` | One jump of the schedule from 14% to 8%, between 75 and 90 s on both sizes. It is a serial stage or a timer, and is not diagnosed |
+| `refueling` | The schedule. On 32 cores it falls by 8% in one step at 55 s, probably from a dive. On 1,000 no such step came in 65 s |
+
+**Wrong guess:** that fewer diving workers lose nothing, because equal dives saturate. `refueling` had 6.46% at 60 s when all workers dived, and 7.92% with 18. Other changes lie between those runs, and each is a single run.
