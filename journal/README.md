@@ -144,6 +144,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Reservations, ordered claims and turns](thread-placement.md)
 - [`--time-limit` omitted the preparation and counted a stalled disk; a factorization ignored the stop](time-limit-accounting.md)
 - [Tolerances in presolve, propagation and cuts](tolerances.md)
+- [The tree of a large model waits for its memory](tree-memory.md)
 - [The tree-size estimate, restarts, and probing on many machines](tree-size.md)
 - [Workers that live for 30 to 60 s](worker-churn.md)
 - [Failures count against the worker first](worker-failures.md)

@@ -34,6 +34,8 @@ pub struct MemoryController {
     /// `None` before the first measurement.
     usable_thread_count: Option<usize>,
     max_open_node_count: usize,
+    /// Up to the limit, at the latest measurement.
+    free_bytes: f64,
 }
 
 impl MemoryController {
@@ -43,11 +45,13 @@ impl MemoryController {
             thread_bytes: thread_bytes.max(1) as f64,
             usable_thread_count: None,
             max_open_node_count: usize::MAX,
+            free_bytes: f64::INFINITY,
         }
     }
 
     /// Takes one of a periodic series of measurements, and the current size of the frontier.
     pub fn handle_usage(&mut self, usage: MemoryUsage, open_node_count: usize) {
+        self.free_bytes = usage.get_free_bytes(1.0);
         self.max_open_node_count = match usage.get_free_bytes(FRONTIER_FRACTION) < 0.0 {
             true => (open_node_count.min(self.max_open_node_count) / 20 * 19)
                 .max(MIN_OPEN_NODES_PER_THREAD * self.thread_count),
@@ -72,6 +76,10 @@ impl MemoryController {
     /// Returns how many threads may run. Those with a higher index are parked.
     pub fn get_usable_thread_count(&self) -> usize {
         self.usable_thread_count.unwrap_or(usize::MAX).min(self.thread_count)
+    }
+
+    pub fn has_free_bytes(&self, byte_count: usize) -> bool {
+        self.free_bytes >= byte_count as f64
     }
 
     pub fn get_max_open_node_count(&self) -> usize {

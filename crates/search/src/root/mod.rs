@@ -20,6 +20,7 @@ mod integer_rays;
 mod knapsack;
 mod large;
 mod local;
+mod memory;
 mod model;
 mod portable;
 mod race;
@@ -242,6 +243,7 @@ fn add_cuts(
 ) -> Result<Option<Arc<RootModel>>, RootEnd> {
     relaxation.fix_by_reduced_costs(context.get_threshold())?;
     let shared = context.shared;
+    memory::wait_for_tree_memory(context);
     cuts::separate_cuts(context, input, &mut relaxation, None, &mut |lp, domain| {
         race.finish_round(lp, domain, |lp| {
             RootModel::new(

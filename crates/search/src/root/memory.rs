@@ -1,0 +1,24 @@
+//! Delays the tree of a large model until it fits into the memory limit (`journal/tree-memory.md`).
+
+use std::time::Duration;
+
+use crate::{pool::ThreadContext, sources::is_large};
+
+/// What the cuts, the heuristics and the first nodes add to a solved root LP.
+const TREE_BYTES_PER_NONZERO: usize = 600;
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The other kinds of tasks go on meanwhile, and give schedules and a bound.
+pub(super) fn wait_for_tree_memory(context: &mut ThreadContext) {
+    let shared = context.shared;
+    let problem = shared.prepared.get_problem();
+    let lacks_memory = || {
+        let state = shared.lock_state();
+        state.sources.is_some()
+            && !state.memory.has_free_bytes(TREE_BYTES_PER_NONZERO * problem.nonzero_count())
+    };
+    while is_large(problem) && lacks_memory() && !context.should_stop() {
+        std::thread::sleep(POLL_INTERVAL);
+        context.add_work(POLL_INTERVAL.as_micros() as f64);
+    }
+}
