@@ -63,6 +63,7 @@ impl EmulatedTasks {
             thread_count,
             cpu_seconds: thread_count as f32 * self.speed as f32,
             is_combiner: self.job.get_assignment().is_combiner,
+            diver: self.job.get_assignment().diver,
             ..Report::default()
         };
         report.usage[TaskKind::Tree].thread_seconds = thread_count as f32;

@@ -8,7 +8,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_clock::Instant;
 
 use shunter_model::Problem;
-use shunter_task::{Assignment, Job, Solution, Submission, TaskContext, TaskKind, TaskSource};
+use shunter_task::{Job, Solution, Submission, TaskContext, TaskKind, TaskSource};
 
 use crate::{Coroutine, Dive, DivePoint, Equilibrium, FactorGraph, Relaxation, Stocks};
 
@@ -25,9 +25,6 @@ const SHARES: [f32; 2] = [0.75, 0.5];
 /// Below this gap, the share falls in proportion, down to this part of itself.
 const FULL_SHARE_GAP: f64 = 0.06;
 const MIN_SHARE_FACTOR: f64 = 0.2;
-/// The best of many dives is little better than their mean. So the number of processes that dive is this
-/// multiple of the square root of all.
-const DIVER_FACTOR: f64 = 1.5;
 /// The first dive leaves one violated row in so many to the repair, and takes a quarter fewer sweeps.
 const ROWS_PER_VIOLATION: usize = 7000;
 /// A point is offered if it is at most this share of the gap above the incumbent.
@@ -72,12 +69,10 @@ impl PassingSource {
 
     /// Returns `None` if this process is not among those that dive.
     fn get_diver_index(&self) -> Option<usize> {
-        let Assignment { process_index, process_count, is_combiner, .. } =
-            self.job.get_assignment();
-        let stride = ((process_count as f64).sqrt() / DIVER_FACTOR).max(1.0) as usize;
+        let assignment = self.job.get_assignment();
         // All other processes wait for the relaxation.
-        let is_excused = process_count > 2 && is_combiner[TaskKind::Relax];
-        (!is_excused && process_index % stride == 0).then_some(process_index / stride)
+        let is_excused = assignment.process_count > 2 && assignment.is_combiner[TaskKind::Relax];
+        assignment.get_diver_index(TaskKind::PassMessages).filter(|_| !is_excused)
     }
 
     fn continue_dive(
@@ -184,7 +179,7 @@ impl TaskSource for PassingSource {
 
 #[cfg(test)]
 mod tests {
-    use shunter_task::testing::TestContext;
+    use shunter_task::{Assignment, Diver, testing::TestContext};
 
     use super::*;
     use crate::testing::build_circulation;
@@ -203,19 +198,18 @@ mod tests {
     }
 
     #[test]
-    fn few_processes_of_a_cluster_dive() {
+    fn only_the_elected_processes_of_a_large_cluster_dive() {
         let job = Arc::new(Job::new(1, false, |_| {}));
         let source = PassingSource::new(&build_circulation(1), job.clone()).unwrap();
-        for (process_count, expected) in [(1, 1), (4, 4), (9, 5), (125, 18)] {
-            let get_demand = |process_index| {
-                job.set_assignment(Assignment {
-                    process_index,
-                    process_count,
-                    ..job.get_assignment()
-                });
-                source.get_demand()
-            };
-            assert_eq!((0..process_count).map(get_demand).sum::<usize>(), expected);
+        for (process_count, kind, expected) in [
+            (4, None, 1),
+            (125, None, 0),
+            (125, Some(TaskKind::Construct), 0),
+            (125, Some(TaskKind::PassMessages), 1),
+        ] {
+            let diver = kind.map(|kind| Diver { kind, index: 3 });
+            job.set_assignment(Assignment { process_count, diver, ..job.get_assignment() });
+            assert_eq!(source.get_demand(), expected);
         }
     }
 

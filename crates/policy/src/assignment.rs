@@ -3,7 +3,7 @@
 use enum_map::{Enum, EnumMap};
 use serde::{Deserialize, Serialize};
 
-use crate::{Share, placement::ClusterShares};
+use crate::{Diver, Share, divers::MIN_PROCESS_COUNT, placement::ClusterShares};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Enum, Serialize, Deserialize)]
 pub enum TaskKind {
@@ -40,6 +40,8 @@ pub struct Assignment {
     /// fault, no process or two can hold a role.
     #[serde(with = "crate::by_kind")]
     pub is_combiner: ByKind<bool>,
+    /// See [`Self::get_diver_index`].
+    pub diver: Option<Diver>,
     #[serde(with = "crate::by_kind")]
     pub shares: ByKind<Share>,
     /// Whether some process has finished its root, so that the others can expect to finish theirs.
@@ -72,6 +74,19 @@ impl Assignment {
         (group.start + GROUP_HEAD_POSITION).min(group.end - 1)
     }
 
+    /// Returns whether only elected processes run whole dives. Each gets all its threads while its source claims any.
+    pub fn has_dedicated_divers(&self) -> bool {
+        self.process_count >= MIN_PROCESS_COUNT
+    }
+
+    /// Returns the index of this process among those that run whole dives of `kind`, if it is one of them.
+    pub fn get_diver_index(&self, kind: TaskKind) -> Option<usize> {
+        match self.has_dedicated_divers() {
+            true => self.diver.filter(|diver| diver.kind == kind).map(|diver| diver.index),
+            false => Some(self.process_index),
+        }
+    }
+
     /// Returns the assignment of a process that knows of no other.
     pub fn for_single_process(thread_count: usize, is_combiner: bool) -> Self {
         Self {
@@ -80,6 +95,7 @@ impl Assignment {
             first_thread_index: 0,
             cluster_thread_count: thread_count,
             is_combiner: ByKind::from_fn(|_| is_combiner),
+            diver: None,
             shares: ClusterShares::create_initial().get_shares(),
             has_tree: false,
             job_bound: f64::NEG_INFINITY,

@@ -57,6 +57,9 @@ const MIN_THREAD_GAIN: f64 = 2e-5;
 /// A kind that gains enough is expected to use this multiple of its threads.
 const THREAD_GROWTH: f64 = 2.0;
 
+/// The regions of a large cluster get half of their share when the bound gains this fraction of what the heuristics gain.
+const HALF_SEPARATION_GAIN_RATIO: f64 = 0.05;
+
 /// The neighbourhood search has stalled once the heuristics have not closed this fraction of the gap in that
 /// share of its thread time, plus these thread-seconds.
 const SIGNIFICANT_GAP_FRACTION: f64 = 0.01;
@@ -318,11 +321,26 @@ impl GainTracker {
         FAST_TREE_WEIGHT * ((rate / low_rate).ln() / (high_rate / low_rate).ln()).clamp(0.0, 1.0)
     }
 
+    /// Returns the share of a process that the regions of a round preempt, beyond the claim of the relaxation.
+    pub fn compute_separation_share(&self) -> f64 {
+        (1.0 - self.get_exploration_factor(TaskKind::Improve)) * self.rate_separation()
+    }
+
+    /// Returns a value from 0, if only the heuristics gain, to 1, if the rounds gain a considerable part as much.
+    fn rate_separation(&self) -> f64 {
+        let bound_gain = sum_related_kinds(&self.gains, TaskKind::Relax) + NEGLIGIBLE_GAP_FRACTION;
+        let ratio = HALF_SEPARATION_GAIN_RATIO * self.gains[TaskKind::Improve] / bound_gain;
+        1.0 / (1.0 + ratio * ratio)
+    }
+
     /// See [`EXPLORATION_THREAD_COUNT`].
-    pub fn get_exploration_factor(&self, kind: TaskKind) -> f64 {
+    fn get_exploration_factor(&self, kind: TaskKind) -> f64 {
         match kind {
             TaskKind::Construct | TaskKind::Improve | TaskKind::PassMessages => {
                 (EXPLORATION_THREAD_COUNT / self.cluster_thread_count as f64).sqrt().min(1.0)
+            }
+            TaskKind::Separate => {
+                self.rate_separation().max(self.get_exploration_factor(TaskKind::Improve))
             }
             _ => 1.0,
         }

@@ -9,6 +9,7 @@
 mod allocator;
 mod assignment;
 pub mod by_kind;
+mod divers;
 mod gains;
 mod lifetimes;
 mod memory;
@@ -20,6 +21,7 @@ mod shares;
 
 pub use allocator::{Slot, ThreadAllocator};
 pub use assignment::{Assignment, ByKind, Recipient, TaskKind};
+pub use divers::Diver;
 pub use memory::{MemoryController, MemoryUsage};
 pub use policy::Policy;
 pub use report::{Report, Usage, get_batch_interval, get_report_interval};

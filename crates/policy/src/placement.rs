@@ -1,7 +1,7 @@
 //! Orders the claims, and places the stages that the whole cluster waits for: the relaxation and its regions
 //! (`journal/thread-placement.md`).
 
-use crate::{Assignment, ByKind, Share, TaskKind, TaskKind::*};
+use crate::{Assignment, ByKind, Diver, Share, TaskKind, TaskKind::*};
 
 /// How far the incumbent is from the bound. That tells which side of the gap has the most to gain.
 #[derive(Clone, Copy, PartialEq)]
@@ -32,8 +32,14 @@ const LEADING_RELAX_SHARES: (f32, f32) = (0.25, 0.7);
 const EARLY_RELAX_SHARE: f32 = 0.45;
 /// The claim of the neighbourhood search. Its first seconds on a new schedule have the best rate of any kind.
 const IMPROVEMENT_SHARE: f32 = 0.25;
-/// Regions displace no dive on a good schedule, if at most this share of the processes dive.
-const MAX_SPARED_SHARE: f64 = 0.25;
+/// One thread of eight. A round takes the regions of every process, however little it gains.
+const MIN_SEPARATION_SHARE: f32 = 0.125;
+/// See [`ClusterShares::get_separation_share`].
+const SPARED_PROCESS_COUNT: usize = 3;
+/// Only the repair of a plan that is ahead of the incumbent claims this much for `Improve`.
+const MIN_REPAIR_CLAIM: f32 = 0.5;
+/// A dedicated diver multiplies the claim of its source by this factor, because it dives for so many processes.
+const DIVER_CLAIM_FACTOR: f32 = 6.0;
 
 /// What the policy has decided for the whole cluster.
 pub(crate) struct ClusterShares {
@@ -46,8 +52,8 @@ pub(crate) struct ClusterShares {
     pub schedule: Schedule,
     /// Whether the neighbourhood search still gains, on a schedule that no running dive is likely to replace.
     pub is_improvement_due: bool,
-    /// The share of the threads that the heuristics keep while regions are due.
-    pub heuristic_share: f32,
+    /// The share of the threads of a process without a dive that the regions of a round preempt.
+    pub separation_share: f32,
 }
 
 impl ClusterShares {
@@ -60,7 +66,7 @@ impl ClusterShares {
             has_solution: false,
             schedule: Schedule::MissingOrTrivial,
             is_improvement_due: false,
-            heuristic_share: 1.0,
+            separation_share: 0.0,
         }
     }
 
@@ -92,22 +98,19 @@ impl ClusterShares {
         shares
     }
 
-    /// Returns the shares of the process of `assignment`, which has `thread_count` threads. It is expected to be
-    /// lost before the end of each claimed stage that `is_too_long`.
+    /// Returns the shares of the process of `assignment`, which has `thread_count` threads and has reported `claims`. It is
+    /// expected to be lost before the end of each claimed stage that `is_too_long`.
     pub fn place_stages(
         &self,
         assignment: &Assignment,
-        thread_count: usize,
+        (thread_count, claims): (usize, ByKind<f32>),
         is_too_long: ByKind<bool>,
     ) -> ByKind<Share> {
         let mut shares = self.get_shares();
-        // The best of many dives gains little over the best of a few, and none saves anything before its end.
-        let process_count = assignment.process_count as f64;
-        let diver_count = 1.0 + process_count.sqrt().ceil();
-        let is_diver = (assignment.process_index as f64) < diver_count;
         if self.schedule == Schedule::Good {
-            shares[Construct].is_claim_allowed = !is_too_long[Construct];
-            shares[PassMessages].is_claim_allowed = is_diver && !is_too_long[PassMessages];
+            for kind in [Construct, PassMessages] {
+                shares[kind].is_claim_allowed = !is_too_long[kind];
+            }
         }
         if assignment.process_count == 1 {
             return shares;
@@ -120,16 +123,36 @@ impl ClusterShares {
             let ratio = cluster_count / thread_count;
             shares[Relax].reserved = (ratio * bound_share.max(self.relax_claim)).min(1.0);
             shares[Relax].weight *= ratio;
-        } else if self.is_relaxation_leading {
-            let is_spared =
-                self.schedule != Schedule::Good || diver_count <= MAX_SPARED_SHARE * process_count;
-            if !is_diver {
-                shares[Separate].reserved = (1.0 - self.heuristic_share).max(bound_share);
-            } else if !is_spared {
-                shares[Separate].reserved = bound_share;
+        } else if let Some(Diver { kind, .. }) = assignment.diver {
+            // The repair completes the previous dive. Until the next report, only the rank applies.
+            shares[kind].claim_rank = 0;
+            let kind = if claims[Improve] >= MIN_REPAIR_CLAIM { Improve } else { kind };
+            match claims[kind] > 0.0 && shares[kind].is_claim_allowed {
+                true => shares[kind].reserved = (DIVER_CLAIM_FACTOR * claims[kind]).min(1.0),
+                false => {
+                    shares[Separate].reserved = self.get_separation_share(assignment, bound_share)
+                }
             }
+        } else {
+            shares[Separate].reserved = self.get_separation_share(assignment, bound_share);
         }
         shares
+    }
+
+    /// Returns what the regions reserve in a process that runs no dedicated dive.
+    fn get_separation_share(&self, assignment: &Assignment, bound_share: f32) -> f32 {
+        match assignment.has_dedicated_divers() {
+            _ if !self.is_relaxation_leading => 0.0,
+            true => self.separation_share.max(MIN_SEPARATION_SHARE),
+            // The first processes keep their threads for the dives that replace a poor schedule.
+            false
+                if self.schedule != Schedule::Good
+                    && assignment.process_index < SPARED_PROCESS_COUNT =>
+            {
+                0.0
+            }
+            false => self.separation_share.max(bound_share),
+        }
     }
 
     /// Returns the weight of the relaxation with its cuts, relative to that of all kinds that compete with it.

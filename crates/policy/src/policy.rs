@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
     Assignment, ByKind, Report, TaskKind,
+    divers::elect_divers,
     gains::GainTracker,
     get_report_interval,
     placement::{ClusterShares, Schedule},
@@ -60,6 +61,7 @@ impl<Id: Copy + Ord> Policy<Id> {
         let index = *self.indices.entry(id).or_insert(self.members.len());
         if index == self.members.len() {
             self.members.push(Member::new(id, now));
+            self.members[index].diver = report.diver;
             self.is_update_urgent = true;
             for (kind, _) in report.is_combiner.iter().filter(|(_, is_held)| **is_held) {
                 self.roles.combiners[kind].get_or_insert(id);
@@ -112,6 +114,7 @@ impl<Id: Copy + Ord> Policy<Id> {
         self.gains.record_progress(bound, objective);
         self.gains.decay_history(now);
         self.roles.elect_combiners(&self.members, now);
+        elect_divers(&mut self.members, &self.roles, now);
         let cluster_thread_count = self.members.iter().map(|member| member.thread_count).sum();
         self.gains.cluster_thread_count = cluster_thread_count;
         let relax_index = self.get_combiner(TaskKind::Relax).and_then(|id| self.indices.get(&id));
@@ -127,7 +130,7 @@ impl<Id: Copy + Ord> Policy<Id> {
             schedule,
             is_improvement_due: self.gains.is_improvement_gaining()
                 && (schedule == Schedule::Good || !is_diving),
-            heuristic_share: self.gains.get_exploration_factor(TaskKind::Improve) as f32,
+            separation_share: self.gains.compute_separation_share() as f32,
         };
         let mut first_thread_index = 0;
         let assign = |(process_index, member): (usize, &Member<Id>)| {
@@ -137,6 +140,7 @@ impl<Id: Copy + Ord> Policy<Id> {
                 first_thread_index,
                 cluster_thread_count,
                 is_combiner: self.roles.combiners.map(|_, holder| holder == Some(member.id)),
+                diver: member.diver,
                 shares: ByKind::default(),
                 has_tree: self.gains.has_tree,
                 job_bound: bound,
@@ -145,7 +149,7 @@ impl<Id: Copy + Ord> Policy<Id> {
             };
             assignment.shares = cluster_shares.place_stages(
                 &assignment,
-                member.thread_count,
+                (member.thread_count, member.claims),
                 self.roles.lifetimes.find_long_stages(member.get_age(now)),
             );
             first_thread_index += member.thread_count;

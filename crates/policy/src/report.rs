@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ByKind;
+use crate::{ByKind, Diver};
 
 /// Returns the time between two reports of a process, and between two updates of its weights.
 pub fn get_report_interval(process_count: usize) -> Duration {
@@ -49,6 +49,7 @@ pub struct Report {
     /// The roles that the process holds, which a new leader confirms.
     #[serde(with = "crate::by_kind")]
     pub is_combiner: ByKind<bool>,
+    pub diver: Option<Diver>,
     /// The shares of its threads that its sources claim.
     #[serde(with = "crate::by_kind")]
     pub claims: ByKind<f32>,

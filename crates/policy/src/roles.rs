@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use crate::{ByKind, Report, TaskKind, get_report_interval, lifetimes::Lifetimes};
+use crate::{ByKind, Diver, Report, TaskKind, get_report_interval, lifetimes::Lifetimes};
 
 /// A change of the combiner repeats work, so a process needs this multiple of its capacity.
-const REPLACEMENT_FACTOR: f64 = 1.9;
+pub(crate) const REPLACEMENT_FACTOR: f64 = 1.9;
 /// After a combiner is lost, a new process gets no role for this long. Each further loss doubles it,
 /// so a process that keeps crashing stops taking roles.
 const FIRST_PROBATION: Duration = Duration::from_secs(10);
@@ -23,6 +23,7 @@ pub(crate) struct Member<Id> {
     pub id: Id,
     pub thread_count: usize,
     pub claims: ByKind<f32>,
+    pub diver: Option<Diver>,
     /// When each current claim began.
     claimed_at: ByKind<Option<Duration>>,
     joined_at: Duration,
@@ -39,6 +40,7 @@ impl<Id> Member<Id> {
             id,
             thread_count: 0,
             claims: ByKind::default(),
+            diver: None,
             claimed_at: ByKind::default(),
             joined_at: now,
             reported_at: now,
@@ -69,7 +71,14 @@ impl<Id> Member<Id> {
 
     /// Returns the cores that the process is worth.
     fn estimate_capacity(&self, process_count: usize, now: Duration) -> f64 {
-        let speed = compute_speed(self.cpu_seconds, self.thread_seconds).min(self.long_term_speed);
+        let recent_speed = compute_speed(self.cpu_seconds, self.thread_seconds);
+        self.estimate_recent_capacity(process_count, now)
+            * (self.long_term_speed / recent_speed).min(1.0)
+    }
+
+    /// As [`Self::estimate_capacity`], but the reserved cores that a task leaves idle count as available.
+    pub fn estimate_recent_capacity(&self, process_count: usize, now: Duration) -> f64 {
+        let speed = compute_speed(self.cpu_seconds, self.thread_seconds);
         let timeout = OVERDUE_INTERVAL_COUNT * get_report_interval(process_count);
         let lateness = (now - self.reported_at).div_duration_f64(timeout).max(1.0);
         self.thread_count as f64 * speed / lateness.powi(2)

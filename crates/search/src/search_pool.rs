@@ -100,6 +100,7 @@ impl SearchPool {
             node_count: if is_interim { 0 } else { node_count },
             window_node_count: if is_interim { node_count } else { 0 },
             is_combiner: job.get_assignment().is_combiner,
+            diver: job.get_assignment().diver,
             claims: job.get_claims(),
             has_tree: state.has_final_formulation(),
         })

@@ -26,4 +26,4 @@ pub use job::{Job, JobEvent, Message, PublishedState, RootRelaxation, Solution, 
 pub use log::{SolverLog, describe_method, run_as_method};
 pub use offer::BoundOffer;
 pub use shunter_engine::Submission;
-pub use shunter_policy::{Assignment, ByKind, Recipient, TaskKind};
+pub use shunter_policy::{Assignment, ByKind, Diver, Recipient, TaskKind};

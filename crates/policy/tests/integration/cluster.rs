@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shunter_policy::{
-    Assignment, ByKind, Policy, Report, Slot, TaskKind, TaskKind::*, ThreadAllocator,
+    Assignment, ByKind, Diver, Policy, Report, Slot, TaskKind, TaskKind::*, ThreadAllocator,
     get_report_interval,
 };
 
@@ -26,6 +26,9 @@ impl Process {
         allocator.advance_time(now);
         let mut demands = self.demands;
         demands[Relax] *= usize::from(self.assignment.is_combiner[Relax]);
+        for kind in [Construct, PassMessages] {
+            demands[kind] *= usize::from(self.assignment.get_diver_index(kind).is_some());
+        }
         let shares = self.assignment.shares.map(|kind, share| share.apply_claim(self.claims[kind]));
         allocator.set_demands(demands, shares);
         allocator.preempt_tasks();
@@ -59,6 +62,8 @@ struct Cluster {
     policy: Policy<usize>,
     processes: Vec<Process>,
     objective: Option<f64>,
+    /// In each report.
+    improvement_gain: f64,
     now: Duration,
     report_at: Duration,
 }
@@ -84,6 +89,7 @@ impl Cluster {
             policy: Policy::new(Duration::ZERO),
             processes: (0..process_count).map(create_process).collect(),
             objective: Some(1000.0),
+            improvement_gain: 0.0,
             now: Duration::ZERO,
             report_at: Duration::ZERO,
         }
@@ -105,18 +111,28 @@ impl Cluster {
     fn exchange_reports(&mut self) {
         for (id, process) in self.processes.iter_mut().enumerate() {
             let (thread_count, claims) = (process.slots.len(), process.claims);
-            let mut report = Report { thread_count, claims, ..Report::default() };
+            let mut report = Report {
+                thread_count,
+                claims,
+                diver: process.assignment.diver,
+                ..Report::default()
+            };
             for (kind, seconds) in process.allocator.take_thread_seconds() {
                 process.thread_seconds[kind] += seconds;
                 report.usage[kind].thread_seconds = seconds as f32;
                 report.cpu_seconds += seconds as f32;
             }
             report.usage[Relax].bound = 900.0;
+            report.usage[Improve].gain = self.improvement_gain;
             self.policy.handle_report(id, &report, self.now);
         }
         for (id, assignment) in self.policy.poll_assignments(900.0, self.objective, self.now) {
             self.processes[id].assignment = assignment;
         }
+    }
+
+    fn list_divers(&self) -> Vec<Option<Diver>> {
+        self.processes.iter().map(|process| process.assignment.diver).collect()
     }
 
     fn get_combiner(&self, kind: TaskKind) -> &Process {
@@ -143,18 +159,57 @@ fn regions_get_most_of_a_large_cluster_at_once_but_leave_the_leading_dives() {
         cluster.processes.iter_mut().for_each(|process| process.demands[Separate] = 6);
         cluster.run_steps(0.1);
         let counts = cluster.processes.iter().map(|process| process.count_threads(Separate));
-        assert!(counts.clone().sum::<usize>() >= 650, "{:?}", Vec::from_iter(counts));
-        assert_eq!(cluster.processes[3].assignment.shares[Separate].reserved, 0.0);
+        let others = cluster.processes.iter().filter(|process| process.assignment.diver.is_none());
+        let expected = (others.clone().count() - 1) * thread_count.min(6);
+        assert!(counts.clone().sum::<usize>() >= expected, "{:?}", Vec::from_iter(counts));
+        let mut divers =
+            cluster.processes.iter().filter(|process| process.assignment.diver.is_some());
+        assert!(divers.all(|process| process.assignment.shares[Separate].reserved == 0.0));
     }
 }
 
 #[test]
-fn few_workers_of_a_large_cluster_repeat_the_dives_on_a_good_schedule() {
-    let mut cluster = Cluster::new(125, 8);
-    cluster.processes.iter_mut().for_each(|process| process.claims[Improve] = 0.0);
+fn regions_yield_to_an_improvement_that_alone_gains() {
+    let mut cluster = Cluster { improvement_gain: 0.01, ..Cluster::new(125, 8) };
+    cluster.processes.iter_mut().for_each(|process| process.demands[Separate] = 6);
     cluster.run_steps(5.0);
-    let divers = cluster.processes.iter().filter(|process| process.count_threads(PassMessages) > 2);
-    assert_eq!(divers.count(), 12);
+    let counts = cluster.processes.iter().map(|process| process.count_threads(Separate));
+    assert!((90..=125).contains(&counts.clone().sum::<usize>()), "{:?}", Vec::from_iter(counts));
+}
+
+#[test]
+fn dedicated_divers_have_their_workers_with_any_schedule_and_yield_to_a_repair() {
+    for (objective, repair_claim, expected) in [
+        (None, 0.0, [20, 11]),
+        (Some(1400.0), 0.0, [20, 11]),
+        (Some(1000.0), 0.0, [20, 11]),
+        (Some(1000.0), 0.7, [0, 0]),
+    ] {
+        let mut cluster = Cluster { objective, ..Cluster::new(125, 8) };
+        for process in &mut cluster.processes {
+            (process.claims[Improve], process.demands[Separate]) = (repair_claim, 6);
+        }
+        cluster.run_steps(3.0);
+        let count_divers = |kind| {
+            cluster.processes.iter().filter(|process| process.count_threads(kind) >= 7).count()
+        };
+        assert_eq!([PassMessages, Construct].map(count_divers), expected, "{objective:?}");
+    }
+}
+
+#[test]
+fn divers_keep_their_roles_under_a_new_leader_and_a_lost_one_is_replaced() {
+    let mut cluster = Cluster::new(20, 2);
+    cluster.run_steps(2.0);
+    cluster.processes.swap(8, 18);
+    let divers = cluster.list_divers();
+    cluster.policy = Policy::new(cluster.now);
+    cluster.run_steps(2.0);
+    assert_eq!(cluster.list_divers(), divers);
+    let lost_diver = cluster.processes.pop().unwrap().assignment.diver;
+    cluster.policy.remove_process(19, cluster.now);
+    cluster.run_steps(2.0);
+    assert!(lost_diver.is_some() && cluster.list_divers().contains(&lost_diver));
 }
 
 #[test]
