@@ -14,4 +14,4 @@ Peaks of a debug build, with 12 to 24 runs at once:
 
 **Wrong guess:** that the new kinds of tasks had taken the memory. Without them the peak was higher, because the tree had the whole thread.
 
-The waiting root still takes the tree's share of the time, and `status` does not say that it waits. A worker that never has the memory never proves optimality by its tree.
+The waiting root still takes the tree's share of the time. The worker's log and the job's say that it waits. A worker that never has the memory never proves optimality by its tree.

@@ -30,6 +30,8 @@ pub fn install_logger(
     // At the level `debug`, it writes 99% of the lines.
     if !levels.contains("openraft") {
         filter = filter.with_target("openraft", LevelFilter::OFF);
+        // Reports a follower that has lost entries, which `allow_log_reversion` would hide.
+        filter = filter.with_target("openraft::progress::entry::update", LevelFilter::WARN);
     }
     let mut writer = BoxMakeWriter::new(std::io::stderr);
     if is_non_blocking {

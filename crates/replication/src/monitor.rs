@@ -50,7 +50,8 @@ fn create_raft_config() -> Config {
         backoff: Some("10ms 20ms ...200ms".to_owned()),
         // Restoring a large snapshot must not block votes and heartbeats.
         enable_unbounded_state_machine_buffer: Some(true),
-        // Only after an operator's override can a follower have less than it acknowledged.
+        // Only after an operator's override can a follower have less than it acknowledged. The
+        // default log filter reports each reversion.
         allow_log_reversion: Some(true),
         ..Config::default()
     }

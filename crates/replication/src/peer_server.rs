@@ -196,7 +196,8 @@ impl PeerSession {
             }
             RaftRequest::Vote(mut request) => {
                 if !has_valid_lease(&self.node, raft) {
-                    // This makes openraft ignore its own, longer lease.
+                    // This makes openraft ignore its own, longer lease. That is safe while reads use
+                    // `ReadIndex`: see `leader_answers_nothing_from_the_instant_at_which_it_is_cut_off`.
                     let vote = self.node.storage.log.with_image(|image| image.vote);
                     request.leadership_transfer_from = vote;
                 }

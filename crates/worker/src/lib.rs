@@ -11,6 +11,7 @@ mod backend;
 mod blob_cache;
 mod blob_store;
 mod certificates;
+mod cgroup;
 mod config;
 mod guest_evaluations;
 mod job_tasks;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shunter_ledger::{BlobHash, JobId};
 use shunter_policy::MemoryUsage;
 use shunter_protocol::{MemoryShortage, RunId};
-use sysinfo::{CGroupLimits, MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
+use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::time::Instant;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -180,14 +180,10 @@ pub(crate) fn measure_memory(limit_bytes: Option<u64>) -> Option<MemoryUsage> {
     let details = ProcessRefreshKind::nothing().without_tasks().with_memory();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, details);
     let process = system.process(pid)?;
-    let free_bytes = get_free_bytes(system.available_memory(), process.cgroup_limits());
+    let free_bytes =
+        system.available_memory().min(crate::cgroup::measure_free_bytes().unwrap_or(u64::MAX));
     let limit_bytes = limit_bytes.unwrap_or(u64::MAX).min(process.memory() + free_bytes);
     Some(MemoryUsage { resident_bytes: process.memory(), limit_bytes })
-}
-
-/// The `free_memory` of a cgroup would count its page cache as used, although the kernel reclaims that.
-fn get_free_bytes(machine_bytes: u64, cgroup: Option<CGroupLimits>) -> u64 {
-    machine_bytes.min(cgroup.map_or(u64::MAX, |x| x.total_memory.saturating_sub(x.rss)))
 }
 
 #[cfg(test)]
@@ -209,13 +205,6 @@ mod tests {
         }
         assert_eq!(guard.get_thread_count(JobId(2)), 4);
         changes
-    }
-
-    #[test]
-    fn processes_of_the_cgroup_count_as_used_and_its_page_cache_does_not() {
-        let cgroup = CGroupLimits { total_memory: 600, free_memory: 10, free_swap: 0, rss: 450 };
-        assert_eq!(get_free_bytes(1000, Some(cgroup.clone())), 150);
-        assert_eq!(get_free_bytes(100, Some(cgroup)), 100);
     }
 
     #[test]

@@ -12,12 +12,21 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub(super) fn wait_for_tree_memory(context: &mut ThreadContext) {
     let shared = context.shared;
     let problem = shared.prepared.get_problem();
+    let byte_count = TREE_BYTES_PER_NONZERO * problem.nonzero_count();
     let lacks_memory = || {
         let state = shared.lock_state();
-        state.sources.is_some()
-            && !state.memory.has_free_bytes(TREE_BYTES_PER_NONZERO * problem.nonzero_count())
+        state.sources.is_some() && !state.memory.has_free_bytes(byte_count)
     };
-    while is_large(problem) && lacks_memory() && !context.should_stop() {
+    if !is_large(problem) || !lacks_memory() {
+        return;
+    }
+    let required_mib = byte_count >> 20;
+    tracing::warn!(required_mib, "the tree waits for free memory");
+    shared.add_log_line(
+        format_args!("memory: the tree waits until {required_mib} MiB are free"),
+        None,
+    );
+    while lacks_memory() && !context.should_stop() {
         std::thread::sleep(POLL_INTERVAL);
         context.add_work(POLL_INTERVAL.as_micros() as f64);
     }
