@@ -119,6 +119,8 @@ class LocalCluster:
         self.replicas: list[Node] = []
         self.workers: list[Node] = []
         self.nodes: list[Node] = []
+        #: Whether the second worker has memory for only few open nodes.
+        self.has_small_worker = True
         self.network = Network(self._get_process_ids)
         self._recorder = recorder
 
@@ -138,7 +140,7 @@ class LocalCluster:
         worker.command += ["--threads", str(thread_count)]
         worker.command += ["--listen", f"{LOOPBACK}:0", "--advertise", LOOPBACK]
         self.workers.append(worker)
-        if len(self.workers) == 2:
+        if self.has_small_worker and len(self.workers) == 2:
             # Room for few open nodes makes this worker search depth-first.
             worker.command += [find_memory_option(self.binary), "1MiB"]
         return worker

@@ -40,6 +40,7 @@ class RunOptions:
     large_model_scale: int = 1
     has_medium_models: bool = False
     model_paths: tuple[Path, ...] = ()
+    has_small_worker: bool = True
     is_soak: bool = False
     upgrade_binary: Path | None = None
 
@@ -77,6 +78,7 @@ def open_cluster(options: RunOptions) -> Iterator[tuple[LocalCluster, Recorder]]
         closing(Recorder(directory / "history.jsonl")) as recorder,
         closing(LocalCluster(options.binary, directory / "cluster", recorder)) as cluster,
     ):
+        cluster.has_small_worker = options.has_small_worker
         cluster.start(options.replica_count, choose_thread_counts(options))
         bootstrap_cluster(cluster)
         yield cluster, recorder

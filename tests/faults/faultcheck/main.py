@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import math
 import os
 import shutil
 import signal
@@ -15,6 +16,7 @@ from multiprocessing import Pool
 from pathlib import Path
 
 from .checks import Violation
+from .churn_run import record_churn_run
 from .client import CommandClient, read_credentials
 from .history import Recorder
 from .local_run import RunOptions
@@ -55,6 +57,11 @@ def parse_arguments() -> argparse.Namespace:
     )
     run.add_argument("--keep", action="store_true", help="also keep the files of passed runs")
     soak = commands.add_parser("soak", help="run one cluster for long, and check its resources")
+    churn = commands.add_parser("churn", help="run one job for long while workers are replaced")
+    churn.add_argument("--threads", type=int, nargs="+", default=[2, 1, 1], help="one per worker")
+    churn.add_argument(
+        "--lifetime", type=float, nargs=2, default=[30.0, 180.0], help="a worker's range, seconds"
+    )
     record = commands.add_parser("record", help="load an existing cluster and record the history")
     record.add_argument(
         "--fault",
@@ -66,8 +73,10 @@ def parse_arguments() -> argparse.Namespace:
     )
     observe = commands.add_parser("observe", help="record the history of one submitted job")
     observe.add_argument("--job", required=True, help="its id")
-    observe.add_argument("--model", type=Path, required=True, help="its model, as free-format MPS")
-    observe.add_argument("--answer", type=json.loads, help="its optimum, or its count")
+    observe.add_argument("--cancel-after", type=float, default=math.inf, metavar="SECONDS")
+    for command in (observe, churn):
+        command.add_argument("--model", type=Path, required=True, help="as free-format MPS")
+        command.add_argument("--answer", type=json.loads, help="the model's optimum, or its count")
     check = commands.add_parser("check", help="check the files that another command wrote")
     plot = commands.add_parser("plot", help="plot the resources of a soak run, with matplotlib")
     plot.add_argument("--output", type=Path, required=True, help="the image file")
@@ -76,12 +85,13 @@ def parse_arguments() -> argparse.Namespace:
     for command in (record, observe):
         command.add_argument("--cluster", type=Path, required=True, help="its cluster.toml")
         command.add_argument("--addresses", nargs="+", required=True, metavar="HOST:PORT")
-    for command in (run, soak, record, observe):
+    for command in (run, soak, churn, record, observe):
         command.add_argument("--output", type=Path, required=True, help="directory for the results")
         command.add_argument("--seed", type=int, default=1)
-    for command in (run, soak, record):
+    for command in (run, soak, churn, record):
         add_workload_arguments(command, needs_binary=command is not record)
-    soak.set_defaults(seconds=3600.0)
+    for command in (soak, churn):
+        command.set_defaults(seconds=3600.0)
     for command in (run, soak, check):
         add_audit_arguments(command)
     return parser.parse_args()
@@ -167,6 +177,19 @@ def soak_cluster(arguments: argparse.Namespace) -> int:
     return print_report(run_soak(options, arguments.audit_sample))
 
 
+def churn_workers(arguments: argparse.Namespace) -> int:
+    options = RunOptions(
+        binary=arguments.binary.resolve(),
+        seed=arguments.seed,
+        output_directory=arguments.output.resolve(),
+        fault_seconds=arguments.seconds,
+        worker_thread_counts=tuple(arguments.threads),
+        has_small_worker=False,
+    )
+    record_churn_run(options, arguments.model, arguments.answer, tuple(arguments.lifetime))
+    return print_report(check_run(options.output_directory, None))
+
+
 def record_workload(arguments: argparse.Namespace) -> int:
     options = WorkloadOptions(
         arguments.seed,
@@ -187,7 +210,7 @@ def observe_job(arguments: argparse.Namespace) -> int:
         observer = Observer(arguments.seed, credentials, arguments.output, recorder)
         try:
             observer.observe_job(
-                arguments.addresses, arguments.job, arguments.model, arguments.answer
+                arguments.addresses, arguments.job, arguments.model, arguments.answer, arguments.cancel_after
             )
         finally:
             observer.stop()
@@ -224,6 +247,7 @@ def main() -> int:
     handlers = {
         "run": run_seeds,
         "soak": soak_cluster,
+        "churn": churn_workers,
         "record": record_workload,
         "observe": observe_job,
         "check": check_directory,

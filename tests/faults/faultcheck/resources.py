@@ -40,6 +40,8 @@ def measure_node(node: Node) -> JsonObject | None:
     try:
         lines = Path(f"/proc/{process.pid}/status").read_text().splitlines()
         fields = {name: value for name, _, value in (line.partition(":") for line in lines)}
+        io_lines = Path(f"/proc/{process.pid}/io").read_text().splitlines()
+        fields |= {name: value for name, _, value in (line.partition(":") for line in io_lines)}
         return {
             "node": node.name,
             "process_id": process.pid,
@@ -47,6 +49,7 @@ def measure_node(node: Node) -> JsonObject | None:
             "disk_mib": round(measure_directory(node.data_directory) / MIB, 1),
             "open_files": len(os.listdir(f"/proc/{process.pid}/fd")),
             "threads": int(fields["Threads"]),
+            "written_mib": round(int(fields["write_bytes"]) / MIB, 1),
         }
     except (OSError, KeyError):
         return None
