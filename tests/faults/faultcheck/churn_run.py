@@ -7,11 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
+from .churn_check import CHURN_SAMPLE_FILE_NAME
 from .cluster import Node
 from .history import Recorder
 from .local_run import RunOptions, open_cluster
 from .observer import Observer
-from .report import RESOURCE_FILE_NAME
 from .resources import sample_resources
 
 SUBMIT_TIMEOUT_SECONDS = 600.0
@@ -49,7 +49,7 @@ def record_churn_run(
         arguments = ["submit", str(model_path), "--request-id", f"churn-{options.seed}"]
         submit = cluster.commands.run(*arguments, timeout=SUBMIT_TIMEOUT_SECONDS)
         submit.check_returncode()
-        samples_path = directory / RESOURCE_FILE_NAME
+        samples_path = directory / CHURN_SAMPLE_FILE_NAME
         tasks = [executor.submit(sample_resources, cluster, samples_path, is_stopped)]
         for worker in cluster.workers:
             generator = random.Random(f"{worker.name}-{options.seed}")

@@ -33,6 +33,7 @@ STATUS_FIELDS = (
 #: An earlier release lacks the last two.
 WORKER_FIELDS = ("worker_count", "thread_count", "assigned_worker_count", "assigned_thread_count")
 PLAN_FIELDS = ("true_cost", "total_violation", "change_count")
+LEVEL_FIELDS = ("objective", "bound", "is_proven", "is_current")
 ROUTES = {
     "submit": ("POST", "/v1/jobs"),
     "list": ("GET", "/v1/jobs"),
@@ -68,6 +69,10 @@ def summarize_status(status: JsonObject) -> JsonObject:
     summary["time_limit"] = status["options"]["time_limit"]
     summary["options"] = status["options"]
     summary["search_seconds"] = round(status["thread_seconds"]["search"], 3)
+    if status.get("levels"):
+        summary["levels"] = [
+            {name: level[name] for name in LEVEL_FIELDS} for level in status["levels"]
+        ]
     if status.get("plan"):
         summary["plan"] = {name: status["plan"][name] for name in PLAN_FIELDS}
     return summary

@@ -14,7 +14,7 @@ from typing import IO
 from .client import CommandClient, HttpClient, read_credentials
 from .history import Recorder
 from .log_events import LOG_FILTER
-from .network import LOOPBACK, Network
+from .network import Network
 
 EXIT_TIMEOUT_SECONDS = 60.0
 
@@ -138,7 +138,8 @@ class LocalCluster:
     def create_worker(self, thread_count: int) -> Node:
         worker = self._create_node(f"worker-{len(self.workers) + 1}", "worker", "--cache-dir")
         worker.command += ["--threads", str(thread_count)]
-        worker.command += ["--listen", f"{LOOPBACK}:0", "--advertise", LOOPBACK]
+        address, advertised_address = self.network.add_proxy(worker.name)
+        worker.command += ["--listen", address, "--advertise", advertised_address]
         self.workers.append(worker)
         if self.has_small_worker and len(self.workers) == 2:
             # Room for few open nodes makes this worker search depth-first.

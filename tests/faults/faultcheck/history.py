@@ -15,7 +15,7 @@ JsonObject = dict[str, Any]
 WRITE_KINDS = {"submit", "update", "cancel", "resume", "delete"}
 SOLUTION_KINDS = {"solution", "wait"}
 #: Outcomes that state something about the ledger, and so need a quorum.
-ANSWER_OUTCOMES = {"ok", "unknown_job", "no_solution", "conflict"}
+ANSWER_OUTCOMES = {"ok", "unknown_job", "no_solution", "conflict", "forbidden"}
 #: Outcomes after which a write may still take effect, at any later time.
 INDETERMINATE_OUTCOMES = {"outcome_unknown", "disconnected", "timeout"}
 #: Outcomes that promise that nothing changed. `not_sent` is a failure to connect.
@@ -47,10 +47,12 @@ class Operation:
     jobs: list[JsonObject] = field(default_factory=list)
     text: str | None = None
     exit_code: int | None = None
+    #: Whether the role of the sender permits the request.
+    is_permitted: bool = True
 
     @property
     def may_take_effect(self) -> bool:
-        return self.outcome == "ok" or self.outcome in INDETERMINATE_OUTCOMES
+        return self.is_permitted and self.outcome in ("ok", *INDETERMINATE_OUTCOMES)
 
     @property
     def latest_effect_time(self) -> float:

@@ -1,6 +1,7 @@
 """One seeded run on this machine: start a cluster, load it, inject faults, and let it finish."""
 
 import random
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +16,7 @@ from .history import Recorder
 from .large_models import copy_solved_model, create_large_models
 from .medium_models import MODEL_SHAPES, create_medium_model
 from .replica_faults import ReplicaFaults
-from .worker_faults import WorkerFaults
+from .worker_faults import WorkerFaults, inject_peer_link_faults
 from .workload import Workload, WorkloadOptions
 
 
@@ -137,7 +138,11 @@ def run_faults(options: RunOptions, run: LocalRun) -> None:
 def inject_worker_faults(
     options: RunOptions, cluster: LocalCluster, recorder: Recorder
 ) -> Iterator[None]:
-    with ThreadPoolExecutor(len(cluster.workers)) as executor, ExitStack() as stack:
+    with ThreadPoolExecutor(len(cluster.workers) + 1) as executor, ExitStack() as stack:
+        is_stopped = threading.Event()
+        task = executor.submit(inject_peer_link_faults, cluster, recorder, options.seed, is_stopped)
+        stack.callback(task.result)
+        stack.callback(is_stopped.set)
         for worker in cluster.workers:
             # Long pauses spare the first worker, so that the others return to a changed tree.
             seconds = None if worker is cluster.workers[0] else options.pause_seconds

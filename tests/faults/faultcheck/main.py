@@ -210,7 +210,11 @@ def observe_job(arguments: argparse.Namespace) -> int:
         observer = Observer(arguments.seed, credentials, arguments.output, recorder)
         try:
             observer.observe_job(
-                arguments.addresses, arguments.job, arguments.model, arguments.answer, arguments.cancel_after
+                arguments.addresses,
+                arguments.job,
+                arguments.model,
+                arguments.answer,
+                arguments.cancel_after,
             )
         finally:
             observer.stop()

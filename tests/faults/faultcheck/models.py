@@ -7,11 +7,14 @@
 | `blocks` | Small multi-row knapsacks joined by one row | Optimum |
 | `mixed` | The same, with a continuous variable that buys capacity in that row | Optimum |
 | `sparse` | `mixed`, with many more blocks that each choose one item: large and sparse | Optimum |
+| `levels` | `blocks` as the first of two objective levels | Both optima |
+| `levels_with_tolerance` | The same, and the last level may worsen the first | Both optima |
 """
 
 import math
 import random
-from dataclasses import dataclass
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
 from functools import lru_cache
 from itertools import groupby
 
@@ -22,6 +25,7 @@ COUNTER_BITS = 128
 #: The capacity and the cost of one unit of the continuous variable `overtime`.
 OVERTIME_CAPACITY, OVERTIME_COST = 0.7, 53
 FEASIBILITY_TOLERANCE = 1e-6
+LEVEL_TOLERANCES = {"levels": 0, "levels_with_tolerance": 150}
 
 
 @dataclass(frozen=True)
@@ -51,6 +55,9 @@ class Model:
     constant: int
     minimum_profit: int | None = None
     has_overtime: bool = False
+    #: The profits of a level that precedes `profits`, and by how much they may be worsened.
+    first_profits: list[int] | None = None
+    first_tolerance: int = 0
 
     @property
     def tolerance(self) -> float:
@@ -76,6 +83,10 @@ def _create_model(family: str, item_count: int, seed: int) -> Model:
     sign, constant = generator.choice([1, -1]), generator.choice([0, 17, -1000])
     if not is_counting(family):
         profits, rows = _draw_blocks(generator, item_count)
+        if family in LEVEL_TOLERANCES:
+            last_profits = [random.Random(profit).randint(-300, 1000) for profit in profits]
+            model = Model(last_profits, [1] * item_count, rows, sign, constant)
+            return replace(model, first_profits=profits, first_tolerance=LEVEL_TOLERANCES[family])
         if family == "sparse":
             _add_choice_blocks(random.Random(seed), profits, rows)
         has_overtime = family != "blocks"
@@ -128,10 +139,14 @@ def format_mps(spec: ModelSpec) -> str:
     random.Random(spec.order_seed).shuffle(order)
     sense = "MAX" if model.sign > 0 else "MIN"
     lines = [f"NAME {spec.family}", "OBJSENSE", f"    {sense}", "ROWS", " N profit"]
+    if model.first_profits:
+        lines[-1:] = [f" N first 2 1 {model.first_tolerance} 0", " N profit 1 1 0 0"]
     lines += [f" L row_{row_index}" for row_index in range(len(model.rows))]
     lines += ["COLUMNS", " MARKER 'MARKER' 'INTORG'"]
     for index in order:
         lines.append(f" item_{index} profit {model.sign * model.profits[index]}")
+        if model.first_profits:
+            lines.append(f" item_{index} first {model.sign * model.first_profits[index]}")
         for row_index, row in enumerate(model.rows):
             if index in row.weights:
                 lines.append(f" item_{index} row_{row_index} {row.weights[index]}")
@@ -232,6 +247,45 @@ def maximize_profit(model: Model) -> float:
     )
 
 
+def maximize_levels(model: Model) -> tuple[int, int]:
+    """Returns the highest first profit, and the highest last profit within its tolerance.
+
+    For each activity of the linking row, only the first profits within the tolerance of the highest
+    one can be part of such a solution.
+    """
+    assert model.first_profits
+    linking_row, states = model.rows[0], {(0, 0): 0}
+
+    def prune_states(candidates: Iterable[tuple[int, int, int]]) -> dict[tuple[int, int], int]:
+        """Maps an activity and a first profit to the highest last profit."""
+        # The sort leaves the highest profits in the dictionaries.
+        profits = {(activity, first): last for activity, first, last in sorted(candidates)}
+        best_profits = dict(profits.keys())
+        return {
+            (activity, first): last
+            for (activity, first), last in profits.items()
+            if activity <= linking_row.capacity
+            and first >= best_profits[activity] - model.first_tolerance
+        }
+
+    for block, block_rows in groupby(model.rows[1:], key=lambda row: list(row.weights)):
+        rows, weights = list(block_rows), (linking_row.weights, model.first_profits, model.profits)
+        points = []
+        for mask in range(1 << len(block)):
+            subset = [index for bit, index in enumerate(block) if mask >> bit & 1]
+            if all(sum(row.weights[index] for index in subset) <= row.capacity for row in rows):
+                activity, first, last = (sum(terms[i] for i in subset) for terms in weights)
+                points.append((activity, first, last))
+        states = prune_states(
+            (activity + block_activity, first + block_first, last + block_last)
+            for (block_activity, block_first), block_last in prune_states(points).items()
+            for (activity, first), last in states.items()
+        )
+    best_profit = max(first for _, first in states)
+    limit = best_profit - model.first_tolerance
+    return best_profit, max(last for (_, first), last in states.items() if first >= limit)
+
+
 def get_answer(spec: ModelSpec) -> float:
     """Returns the point count, as an exact integer, or the highest profit."""
     return _get_answer(spec.family, spec.item_count, spec.seed)
@@ -240,4 +294,6 @@ def get_answer(spec: ModelSpec) -> float:
 @lru_cache(maxsize=1024)
 def _get_answer(family: str, item_count: int, seed: int) -> float:
     model = _create_model(family, item_count, seed)
+    if model.first_profits:
+        return maximize_levels(model)[1]
     return count_points(model) if is_counting(family) else maximize_profit(model)

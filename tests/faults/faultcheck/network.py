@@ -1,6 +1,6 @@
-"""A TCP proxy in front of each replica, which cuts and delays links without root privileges.
+"""A TCP proxy in front of each node, which cuts and delays links without root privileges.
 
-Nodes reach a replica only through its proxy, and the proxy asks the kernel which process opened
+Nodes reach another node only through its proxy, and the proxy asks the kernel which process opened
 each connection. Clients use the replicas' own ports, so they can still reach a cut-off replica.
 """
 
@@ -83,8 +83,8 @@ class Network:
         self._thread.start()
 
     def add_proxy(self, name: str) -> tuple[str, str]:
-        """Returns the address that the replica `name` binds, and the address of its proxy."""
-        # A bound socket that does not listen keeps the port ours while the replica is down.
+        """Returns the address that the node `name` binds, and the address of its proxy."""
+        # A bound socket that does not listen keeps the port ours while the node is down.
         reservation = socket.socket()
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         reservation.bind((LOOPBACK, 0))
@@ -156,12 +156,12 @@ class Network:
             peer = self._identify_peer(writer)
             if peer is None or self._find_rule("reset", (peer, name)):
                 return
-            replica_reader, replica_writer = await asyncio.open_connection(LOOPBACK, port)
-            stack.callback(replica_writer.close)
+            node_reader, node_writer = await asyncio.open_connection(LOOPBACK, port)
+            stack.callback(node_writer.close)
             opening_link = (peer, name)
             await asyncio.gather(
-                self._forward(opening_link, (peer, name), reader, replica_writer),
-                self._forward(opening_link, (name, peer), replica_reader, writer),
+                self._forward(opening_link, (peer, name), reader, node_writer),
+                self._forward(opening_link, (name, peer), node_reader, writer),
             )
 
     async def _forward(

@@ -8,9 +8,10 @@ from pathlib import Path
 
 from .checks import Violation, check_history
 from .checks.index import HistoryIndex
+from .churn_check import CHURN_SAMPLE_FILE_NAME, check_gap_progress, list_churn_trends
 from .history import History, read_history
 from .log_events import count_log_events
-from .resources import Trend, check_trends, list_trends, read_samples
+from .resources import Trend, check_growth, check_trends, list_trends, read_samples
 
 AUDIT_CHECKER = Path(__file__).resolve().parents[2] / "audit" / "check_audit.py"
 #: With the short time limit of a run, the checker may confirm nothing. That refutes nothing.
@@ -105,4 +106,7 @@ def check_run(directory: Path, audit_sample_size: int | None) -> Report:
     if (directory / RESOURCE_FILE_NAME).exists():
         report.trends = list(list_trends(read_samples(directory / RESOURCE_FILE_NAME)))
         report.violations += check_trends(report.trends)
+    if (directory / CHURN_SAMPLE_FILE_NAME).exists():
+        report.trends = list(list_churn_trends(read_samples(directory / CHURN_SAMPLE_FILE_NAME)))
+        report.violations += [*check_growth(report.trends), *check_gap_progress(history)]
     return report

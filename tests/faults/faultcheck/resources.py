@@ -96,20 +96,24 @@ class Trend:
 
     @property
     def is_growing(self) -> bool:
-        limit = self.levels[0] * (1 + GROWTH_FRACTION) + GROWTH_ALLOWANCES[self.metric]
+        limit = self.levels[0] * (1 + GROWTH_FRACTION) + GROWTH_ALLOWANCES.get(self.metric, 0.0)
         return self.levels[-1] > limit
+
+
+def list_windows(samples: list[JsonObject], run_seconds: float) -> list[list[JsonObject]]:
+    """Returns the samples of the three equal windows after the warm-up."""
+    window_seconds = run_seconds * (1 - WARM_UP_FRACTION) / 3
+    return [
+        [sample for sample in samples if end - window_seconds < sample["seconds"] <= end]
+        for end in (run_seconds - index * window_seconds for index in (2, 1, 0))
+    ]
 
 
 def list_trends(samples_by_node: dict[str, list[JsonObject]]) -> Iterator[Trend]:
     """Skips replicas that were added or removed during the run."""
     run_seconds = get_run_seconds(samples_by_node)
-    window_seconds = run_seconds * (1 - WARM_UP_FRACTION) / 3
-    ends = [run_seconds - index * window_seconds for index in (2, 1, 0)]
     for node, samples in samples_by_node.items():
-        windows = [
-            [sample for sample in samples if end - window_seconds < sample["seconds"] <= end]
-            for end in ends
-        ]
+        windows = list_windows(samples, run_seconds)
         if min(map(len, windows)) < max(MIN_WINDOW_SAMPLE_COUNT, max(map(len, windows)) / 2):
             continue
         for metric in GROWTH_ALLOWANCES:
@@ -123,6 +127,10 @@ def check_trends(trends: list[Trend]) -> Iterator[Violation]:
     for role in ("replica", "worker"):
         if not any(trend.is_long_lived and trend.node.startswith(role) for trend in trends):
             yield Violation("harness", f"no {role} process was sampled through the whole run")
+    yield from check_growth(trends)
+
+
+def check_growth(trends: list[Trend]) -> Iterator[Violation]:
     for trend in trends:
         if trend.is_growing:
             yield Violation("growth", f"{trend.metric} of {trend.node} rises: {trend.levels}")

@@ -5,6 +5,7 @@ from functools import partial
 
 from .engine_jobs import ENGINES
 from .jobs_workload import JobsWorkload
+from .levels_workload import LevelsWorkload
 from .local_run import RunOptions, record_local_run
 from .maintenance_run import record_maintenance_run
 from .progress_run import record_progress_run
@@ -16,6 +17,7 @@ SCENARIOS: dict[str, Callable[[RunOptions], None]] = {
     "maintenance": record_maintenance_run,
     "restores": record_restore_run,
     "jobs": partial(record_local_run, workload_type=JobsWorkload),
+    "levels": partial(record_local_run, workload_type=LevelsWorkload),
     "requests": partial(record_local_run, workload_type=RequestWorkload),
     **{f"progress-{engine}": partial(record_progress_run, engine=engine) for engine in ENGINES},
 }

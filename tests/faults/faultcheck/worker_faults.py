@@ -23,6 +23,28 @@ WORKER_FAULT_WEIGHTS = {
 FATAL_FAULTS = ("kill_worker", "terminate_worker")
 
 
+def draw_outage_seconds(generator: random.Random) -> float:
+    return generator.choice([1.0, 3.0, 6.0, 12.0]) * generator.uniform(0.7, 1.3)
+
+
+def inject_peer_link_faults(
+    cluster: LocalCluster, recorder: Recorder, seed: int, is_stopped: threading.Event
+) -> None:
+    """Disturbs the links between some workers and the others, in one direction or in both."""
+    generator = random.Random(f"peer-links-{seed}")
+    names = [worker.name for worker in cluster.workers]
+    while len(names) > 1 and not is_stopped.wait(generator.uniform(0.5, 8.0)):
+        side = generator.sample(names, generator.randrange(1, len(names)))
+        others = [name for name in names if name not in side]
+        links = generator.choice([list_links, list_two_way_links])(side, others)
+        action = generator.choice(["hold", "drop", "reset", "delay"])
+        with (
+            recorder.record_interval("fault", side, f"{action}_peer_links"),
+            cluster.network.apply_rule(Rule(action, links, generator.uniform(0.1, 1.5))),
+        ):
+            is_stopped.wait(draw_outage_seconds(generator))
+
+
 class WorkerFaults:
     """Injects faults into one worker."""
 
@@ -73,7 +95,7 @@ class WorkerFaults:
 
     def pause_worker(self) -> None:
         with self._worker.pause():
-            self._is_stopped.wait(self._pause_seconds or self._draw_outage_seconds())
+            self._is_stopped.wait(self._pause_seconds or draw_outage_seconds(self._generator))
 
     def cut_worker(self) -> None:
         worker, replicas = [self._worker.name], self._list_replica_names()
@@ -83,7 +105,7 @@ class WorkerFaults:
             list_two_way_links(worker, replicas),
         ]
         with self._cluster.network.apply_rule(Rule("hold", self._generator.choice(directions))):
-            self._is_stopped.wait(self._draw_outage_seconds())
+            self._is_stopped.wait(draw_outage_seconds(self._generator))
 
     def reset_worker_connection(self) -> None:
         """Loses the acknowledgements of committed results, so that the worker sends them again."""
@@ -96,6 +118,3 @@ class WorkerFaults:
 
     def _list_replica_names(self) -> list[str]:
         return [node.name for node in self._cluster.nodes if node.replica_id]
-
-    def _draw_outage_seconds(self) -> float:
-        return self._generator.choice([1.0, 3.0, 6.0, 12.0]) * self._generator.uniform(0.7, 1.3)

@@ -35,6 +35,8 @@ MODEL_SIZES = {
     "blocks": (30, 3),
     "mixed": (30, 3),
     "sparse": (30, 4),
+    "levels": (30, 3),
+    "levels_with_tolerance": (30, 3),
 }
 
 
@@ -153,7 +155,7 @@ class Workload(ClientPool):
         model = create_model(spec)
         if is_counting(spec.family):
             request["options"]["count"] = True
-        elif generator.random() < 0.2:
+        elif not model.first_profits and generator.random() < 0.2:
             request["options"]["gap"] = 0.001
         if model.minimum_profit is not None:
             request["options"]["cutoff"] = model.to_objective(model.minimum_profit)

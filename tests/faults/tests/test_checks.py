@@ -7,7 +7,7 @@ import pytest
 from faultcheck.checks import CHECKS, check_history
 from faultcheck.checks.index import HistoryIndex
 from faultcheck.history import COMMAND_LINE, Expectation, History, Interval, Operation
-from faultcheck.models import ModelSpec, create_model, get_answer
+from faultcheck.models import ModelSpec, create_model, get_answer, maximize_levels
 from faultcheck.plan_models import PlanSpec, create_plan_model
 
 # This model maximizes, so that a higher objective is better in every case below.
@@ -17,6 +17,9 @@ EMPTY_OBJECTIVE = create_model(BLOCKS).constant
 EMPTY_SOLUTION = f"=obj= {EMPTY_OBJECTIVE}\n"
 OPTIMUM = create_model(BLOCKS).to_objective(get_answer(BLOCKS))
 POINT_COUNT = get_answer(COUNTING)
+LEVELS = next(s for s in (ModelSpec("levels", 12, i) for i in range(9)) if create_model(s).sign > 0)
+FIRST_OPTIMUM, LAST_PROFIT = maximize_levels(create_model(LEVELS))
+LAST_OPTIMUM = create_model(LEVELS).to_objective(LAST_PROFIT)
 
 
 def create_status(status="running", objective=None, bound=None, **fields):
@@ -71,7 +74,19 @@ def create_plan_history(objective_error=0, **plan_fields):
     return [create_submit(spec=model.spec, change_penalty=25), read]
 
 
+def create_level_history(*values, text=None):
+    """Each of `values` is the objective and the bound of the first level, and the last bound."""
+    records = [create_submit(spec=LEVELS)]
+    for objective, bound, last_bound in values:
+        first = {"objective": objective, "bound": bound, "is_proven": False}
+        status = create_status(bound=last_bound, levels=[first, {"objective": None}])
+        records.append(create_operation("solution", len(records), status, text=text))
+    records[0].jobs.clear()
+    return records
+
+
 SUBMIT = create_submit()
+FORBIDDEN_UPDATE = replace(create_update(1, 5, "timeout"), is_permitted=False)
 COUNT_SUBMIT = create_submit(spec=COUNTING, count=True)
 CANCEL = create_operation("cancel", 1, create_status("cancelled"))
 OPTIMAL = {"objective": OPTIMUM, "bound": OPTIMUM}
@@ -79,6 +94,9 @@ LATE_REFUSAL = create_operation("status", 1, outcome="no_quorum", seconds=11)
 
 CORRECT_HISTORIES = {
     "plan with penalties": create_plan_history(),
+    "last level that restarts": create_level_history(
+        (FIRST_OPTIMUM - 1, None, LAST_OPTIMUM - 1), (FIRST_OPTIMUM, FIRST_OPTIMUM, LAST_OPTIMUM)
+    ),
     "update whose first reply is lost": [
         SUBMIT,
         create_update(1, 5, "disconnected"),
@@ -124,6 +142,38 @@ CORRECT_HISTORIES = {
 #: Name: the check that must fail, the promise that it must name, and the records.
 DOCTORED_HISTORIES = {
     "penalty that the plan lacks": ("check_solutions", "P1", create_plan_history(7)),
+    "invalid bound of a first level": (
+        "check_levels",
+        "P3",
+        create_level_history((None, FIRST_OPTIMUM - 1, None)),
+    ),
+    "invalid bound of a last level": (
+        "check_statuses",
+        "P3",
+        create_level_history((FIRST_OPTIMUM, None, LAST_OPTIMUM - 1)),
+    ),
+    "first level that gets worse": (
+        "check_levels",
+        "P2",
+        create_level_history((FIRST_OPTIMUM, None, None), (FIRST_OPTIMUM - 1, None, None)),
+    ),
+    "plan without the value of its first level": (
+        "check_levels",
+        "P2",
+        create_level_history(
+            (FIRST_OPTIMUM, None, None), text=f"=obj= {create_model(LEVELS).constant}"
+        ),
+    ),
+    "forbidden write that is answered": (
+        "check_outcomes",
+        "status",
+        [SUBMIT, replace(FORBIDDEN_UPDATE, outcome="ok")],
+    ),
+    "forbidden write that takes effect": (
+        "check_register",
+        "P5",
+        [SUBMIT, FORBIDDEN_UPDATE, create_read(2, time_limit=5)],
+    ),
     "miscounted changes": ("check_plans", "P1", create_plan_history(change_count=1)),
     "attempt that takes effect after the answer": (
         "check_register",

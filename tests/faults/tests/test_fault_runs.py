@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 from helpers import run_json, write_model
 
+from faultcheck.churn_run import record_churn_run
 from faultcheck.local_run import RunOptions, record_local_run
 from faultcheck.models import ModelSpec, get_answer
 from faultcheck.replica_faults import REPLICA_FAULT_WEIGHTS
@@ -84,6 +85,17 @@ def test_observed_job_is_checked_against_its_answer(cluster, tmp_path, count_err
     result = subprocess.run([*BARE_SCRIPT, "check", tmp_path / "run"], capture_output=True)
     assert result.returncode == exit_code, result.stderr
     assert json.loads(result.stdout)["counts"]["jobs counted"] == 1
+
+
+def test_churn_run_replaces_workers_and_cancels_its_job(binary, tmp_path):
+    model_path = Path(write_model(tmp_path, ModelSpec("blocks", 600, 1)))
+    options = RunOptions(binary, 1, tmp_path / "run", fault_seconds=4.0)
+    record_churn_run(options, model_path, None, lifetime_range=(1.0, 2.0))
+    report = check_run(tmp_path / "run", None)
+    # The run is too short for a trend.
+    assert {violation.promise for violation in report.violations} <= {"growth", "progress"}
+    assert report.counts["fault kill_worker"] + report.counts["fault terminate_worker"]
+    assert report.counts["jobs cancelled"] + report.counts["jobs optimal"] == 1
 
 
 def test_soak_checks_large_jobs_and_samples_long_lived_processes(binary, tmp_path):

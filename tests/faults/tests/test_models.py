@@ -13,6 +13,7 @@ from faultcheck.models import (
     create_model,
     evaluate_solution,
     get_answer,
+    maximize_levels,
     maximize_profit,
 )
 from faultcheck.mps import read_mps
@@ -40,6 +41,16 @@ def test_count_matches_enumeration(family, seed):
 def test_optimum_matches_enumeration(seed):
     spec = ModelSpec("blocks", 16, seed)
     assert get_answer(spec) == max(list_feasible_profits(create_model(spec)))
+
+
+@pytest.mark.parametrize("family", ["levels", "levels_with_tolerance"])
+def test_optima_of_levels_match_enumeration(family):
+    model = create_model(ModelSpec(family, 15, 1))
+    first_profits = list(list_feasible_profits(replace(model, profits=model.first_profits)))
+    limit = max(first_profits) - model.first_tolerance
+    pairs = zip(first_profits, list_feasible_profits(model), strict=True)
+    last_profit = max(last for first, last in pairs if first >= limit)
+    assert maximize_levels(model) == (max(first_profits), last_profit)
 
 
 @pytest.mark.parametrize(

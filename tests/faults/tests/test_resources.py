@@ -5,8 +5,16 @@ import sys
 import pytest
 from helpers import wait_until
 
+from faultcheck.churn_check import check_gap_progress, list_churn_trends
 from faultcheck.cluster import Node
-from faultcheck.resources import GROWTH_ALLOWANCES, check_trends, list_trends, measure_node
+from faultcheck.history import History, Operation
+from faultcheck.resources import (
+    GROWTH_ALLOWANCES,
+    check_growth,
+    check_trends,
+    list_trends,
+    measure_node,
+)
 
 LEAKING_PROGRAM = """
 import pathlib, sys, threading, time
@@ -45,6 +53,24 @@ def test_leak_fails_although_the_series_oscillates(metric):
 
 def test_run_without_a_long_lived_replica_fails():
     assert list_violated_promises(create_samples(process_seconds=1800)) == ["harness"]
+
+
+@pytest.mark.parametrize("exponent, expected_promises", [(1.0, []), (1.5, ["growth"])])
+def test_churn_run_fails_on_a_rising_write_rate(exponent, expected_promises):
+    replica_samples = create_samples("written_mib", lambda seconds: seconds**exponent)
+    samples = {"replica-1": replica_samples, "worker-1": create_samples(process_seconds=100)}
+    violations = check_growth(list(list_churn_trends(samples)))
+    assert [violation.promise for violation in violations] == expected_promises
+
+
+@pytest.mark.parametrize("stall_seconds, expected_promises", [(90, []), (70, ["progress"])])
+def test_churn_run_fails_on_a_stalled_gap(stall_seconds, expected_promises):
+    jobs = [
+        {"status": "running", "elapsed_seconds": seconds, "gap": 1 / min(seconds, stall_seconds)}
+        for seconds in range(1, 101)
+    ]
+    violations = check_gap_progress(History([Operation("list", "replica", 0, 1, "ok", jobs=jobs)]))
+    assert [violation.promise for violation in violations] == expected_promises
 
 
 def test_samples_show_what_a_process_holds(tmp_path):

@@ -20,6 +20,7 @@ SCHEDULES = {f"progress-{engine}": ("kill_minority", "cut_one_way") for engine i
 SCHEDULES["restores"] = ()
 SCHEDULES["requests"] = ("kill_minority", "isolate_minority", "kill_all", "pause_minority")
 SCHEDULES["jobs"] = ("kill_minority", "isolate_minority", "kill_all")
+SCHEDULES["levels"] = ("kill_minority", "isolate_minority", "kill_all")
 SCHEDULES["maintenance"] = ()
 
 
@@ -90,3 +91,8 @@ def test_promises_hold_through_a_rolling_restart_and_a_rotation(runs):
 def test_promises_hold_for_jobs_that_preempt_each_other(runs):
     counts = check_scenario(runs, "jobs")
     assert counts["jobs counted"] and counts["jobs optimal"]
+
+
+def test_promises_hold_for_each_level_and_forbidden_writes_change_nothing(runs):
+    counts = check_scenario(runs, "levels")
+    assert counts["jobs optimal"] and counts["outcome forbidden"]

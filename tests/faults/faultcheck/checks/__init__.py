@@ -1,7 +1,7 @@
 """Holds a history against the promises. It needs no cluster, and trusts no reply."""
 
 from ..history import History
-from . import answers, ordering, quorum, requests
+from . import answers, levels, ordering, quorum, requests
 from .index import HistoryIndex, Violation
 
 CHECKS = (
@@ -9,6 +9,7 @@ CHECKS = (
     answers.check_solutions,
     answers.check_plans,
     answers.check_starts,
+    levels.check_levels,
     ordering.check_monotonicity,
     ordering.check_lifecycle,
     ordering.check_existence,

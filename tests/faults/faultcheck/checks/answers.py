@@ -88,6 +88,8 @@ def check_solutions(index: HistoryIndex) -> Iterator[Violation]:
             except ValueError as error:
                 yield Violation("P1", f"{operation.describe()} returned a bad solution: {error}")
                 continue
+            if job.oracle.first_level and reported is None:
+                continue
             if objective != reported and (
                 None in (objective, reported) or abs(objective - reported) > job.oracle.tolerance
             ):

@@ -54,6 +54,14 @@ class Job:
                 yield maximum, later
 
 
+def hide_provisional_level(seen: Observation, oracle: Oracle) -> Observation:
+    """Removes the last level's values while they rest on a first level that is not optimal."""
+    level = oracle.first_level
+    if level is None or seen.job["levels"][0]["objective"] == oracle.sign * level.best_profit:
+        return seen
+    return Observation(seen.operation, seen.job | dict.fromkeys(("objective", "bound", "gap")))
+
+
 class HistoryIndex:
     def __init__(self, history: History) -> None:
         self.history = history
@@ -76,6 +84,7 @@ class HistoryIndex:
             if request_id in self.submits:
                 request = self.submits[request_id][0].request
                 oracle = self._get_oracle(request)
+                seen = [hide_provisional_level(observation, oracle) for observation in seen]
                 self.jobs.append(Job(job_id, request, seen, operations_by_job[job_id], oracle))
 
     def _get_oracle(self, request: JsonObject) -> Oracle:

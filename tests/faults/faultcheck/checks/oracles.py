@@ -14,9 +14,19 @@ from ..models import (
     evaluate_solution,
     get_answer,
     is_counting,
+    maximize_levels,
 )
 from ..mps import LinearModel, compute_objective, parse_solution, read_mps
 from ..plan_models import PlanSpec, create_plan_model
+
+
+@dataclass(frozen=True)
+class FirstLevel:
+    """The first of two objective levels. `evaluate` returns the profit of a solution file."""
+
+    best_profit: float
+    tolerance: float
+    evaluate: Callable[[str], float]
 
 
 @dataclass(frozen=True)
@@ -34,6 +44,20 @@ class Oracle:
     best_profit: float
     is_optimal: bool
     point_count: int | None
+    first_level: FirstLevel | None = None
+
+
+@cache
+def create_first_level(family: str, item_count: int, seed: int) -> FirstLevel | None:
+    model = create_model(ModelSpec(family, item_count, seed))
+    if not (profits := model.first_profits):
+        return None
+
+    def evaluate(text: str) -> float:
+        values = parse_solution(text)[1]
+        return sum(profit * values.get(f"item_{index}", 0) for index, profit in enumerate(profits))
+
+    return FirstLevel(maximize_levels(model)[0], model.first_tolerance, evaluate)
 
 
 def create_generated_oracle(spec: ModelSpec) -> Oracle:
@@ -42,7 +66,8 @@ def create_generated_oracle(spec: ModelSpec) -> Oracle:
     if is_counting(spec.family):
         return Oracle(*known, best_profit=-math.inf, is_optimal=False, point_count=int(answer))
     best_profit = model.sign * model.to_objective(answer)
-    return Oracle(*known, best_profit=best_profit, is_optimal=True, point_count=None)
+    first_level = create_first_level(spec.family, spec.item_count, spec.seed)
+    return Oracle(*known, best_profit, is_optimal=True, point_count=None, first_level=first_level)
 
 
 def create_plan_oracle(spec: PlanSpec) -> Oracle:

@@ -91,6 +91,8 @@ def check_allocation(index: HistoryIndex) -> Iterator[Violation]:
 def check_outcomes(index: HistoryIndex) -> Iterator[Violation]:
     for operation in index.operations:
         allowed = {"ok", *ERROR_ANSWERS[operation.kind]}
+        if not operation.is_permitted:
+            allowed = {"forbidden", "unauthorized"}
         # `wait` continues through every outage. Its `timeout` is the end of the run.
         is_wait = operation.kind == "wait"
         allowed |= {"timeout"} if is_wait else REFUSAL_OUTCOMES | INDETERMINATE_OUTCOMES
