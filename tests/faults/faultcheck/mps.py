@@ -88,6 +88,8 @@ def set_bound(column: Column, kind: str, value: float) -> None:
     bounds = {
         "UP": (column.lower, value),
         "LO": (value, column.upper),
+        "UI": (column.lower, value),
+        "LI": (value, column.upper),
         "FX": (value, value),
         "PL": (column.lower, math.inf),
         "MI": (-math.inf, column.upper),
@@ -97,7 +99,7 @@ def set_bound(column: Column, kind: str, value: float) -> None:
     if kind not in bounds:
         raise ValueError(f"the bound type {kind} is not supported")
     column.lower, column.upper = bounds[kind]
-    column.is_integer = column.is_integer or kind == "BV"
+    column.is_integer = column.is_integer or kind in ("BV", "LI", "UI")
 
 
 def write_mps(model: LinearModel, path: Path) -> None:
