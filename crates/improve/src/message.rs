@@ -9,7 +9,7 @@ use shunter_model::Problem;
 use shunter_task::{Job, Recipient, TaskKind};
 
 use crate::{
-    exchange::PointUpdate,
+    exchange::{PointUpdate, StreamMessage},
     lineage::SharedMove,
     population::ChallengerTerms,
     strategy::{AttemptTotals, StrategyIndex, StrategyStatistics},
@@ -24,8 +24,12 @@ pub(crate) enum ImproveMessage {
     /// From the combiner: the attempts of all processes.
     Statistics(StrategyStatistics),
     Population(PopulationMessage),
-    /// From the combiner.
-    Update(PointUpdate),
+    /// From the combiner: its point.
+    Stream(StreamMessage),
+    /// For the combiner: the sender lacks a part of that stream.
+    PointRequest {
+        process_index: usize,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

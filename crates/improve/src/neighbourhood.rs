@@ -107,6 +107,7 @@ impl NeighbourhoodSearch<'_> {
             gain,
             seconds,
             is_main,
+            start_objective = start.get_objective(),
             "neighbourhood"
         );
         lineage.record_changes(&step, context.get_random());

@@ -169,8 +169,14 @@ impl<R: Rng> Growth<'_, R> {
             let row = *row.expect("a row is violated") as usize;
             return self.start_at_row(row);
         }
-        let focus_columns =
-            self.guide.focus_columns.clone().chain(self.structure.is_penalty.ones());
+        // All processes would else search around the same few penalties.
+        let is_penalty = &self.structure.is_penalty;
+        let owned_columns = self.owned_columns.iter().map(|&column| column as usize);
+        let penalty_columns = owned_columns.filter(|&column| is_penalty[column]);
+        let unowned_columns = self.owned_columns.is_empty().then(|| is_penalty.ones());
+        let focus_columns = (self.guide.focus_columns.clone())
+            .chain(penalty_columns)
+            .chain(unowned_columns.into_iter().flatten());
         let is_excessive =
             |&column: &usize| self.point.values[column] > self.guide.values[column] + 0.01;
         if is_first

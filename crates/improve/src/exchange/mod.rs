@@ -23,10 +23,14 @@ mod stream;
 #[cfg(test)]
 mod tests;
 
-use self::{losses::LossLog, outbox::RESEND_DELAY, stream::PointStream};
+use self::{
+    losses::LossLog,
+    outbox::RESEND_DELAY,
+    stream::{StreamReceiver, StreamSender},
+};
 pub(crate) use self::{
     outbox::Outbox,
-    stream::{PointUpdate, SentPoint},
+    stream::{PointUpdate, SentPoint, StreamMessage},
 };
 
 /// The least time between two submissions, as a multiple of the duration of one.
@@ -53,10 +57,10 @@ pub(crate) struct Exchange {
     /// The first time at which the lineage was ahead since the last incumbent.
     waiting_since: Option<Instant>,
     submission: SubmissionState,
-    stream: PointStream,
+    /// While this process is the combiner of several.
+    sender: Option<StreamSender>,
+    receiver: StreamReceiver,
     losses: LossLog,
-    /// The objective of the latest incumbent or point of the combiner that the lineage has continued from.
-    base_objective: f64,
     next_statistics_at: Instant,
 }
 
@@ -67,9 +71,9 @@ impl Exchange {
             outbox: Outbox::default(),
             waiting_since: None,
             submission: SubmissionState::Idle { next_at: now },
-            stream: PointStream::default(),
+            sender: None,
+            receiver: StreamReceiver::default(),
             losses: LossLog::default(),
-            base_objective: f64::INFINITY,
             next_statistics_at: now,
         }
     }
@@ -83,15 +87,19 @@ impl Exchange {
         random: &mut impl Rng,
     ) -> Vec<PopulationMessage> {
         let (is_combiner, process_count) = (is_combiner(job), job.get_assignment().process_count);
+        match is_combiner && process_count > 1 {
+            true => _ = self.sender.get_or_insert_with(|| StreamSender::new(random.random(), now)),
+            false => self.sender = None,
+        }
         let started_at = Instant::now();
         let messages = lineage.update_state(|state| {
             let unsent_moves =
                 std::mem::replace(&mut state.unsent_moves, (!is_combiner).then(Vec::new));
             match is_combiner {
-                true => self.outbox = Outbox::default(),
+                true => (self.outbox, self.receiver) = Default::default(),
                 false => self.outbox.add_moves(unsent_moves.into_iter().flatten()),
             }
-            let (moves, messages) = receive_messages(job, state, &mut self.stream, is_combiner);
+            let (moves, messages) = self.receive_messages(job, state, is_combiner);
             self.absorb_incumbent(job, &mut state.merger, is_combiner, now, random);
             let move_count = moves.len();
             state.merge_shared_moves(moves);
@@ -112,8 +120,9 @@ impl Exchange {
         if !moves.is_empty() {
             ImproveMessage::Moves(moves).send_to(job, Recipient::Combiner);
         }
-        if is_combiner && process_count > 1 {
-            self.stream.send_update(job, lineage.get_point(), now);
+        match &mut self.sender {
+            Some(sender) => sender.send_point(job, lineage.get_point(), now),
+            None => self.receiver.request_missing_point(job, now),
         }
         messages
     }
@@ -159,6 +168,39 @@ impl Exchange {
         }
     }
 
+    /// Returns the moves to merge, and the messages for the population.
+    fn receive_messages(
+        &mut self,
+        job: &Job,
+        state: &mut LineageState,
+        is_combiner: bool,
+    ) -> (Vec<SharedMove>, Vec<PopulationMessage>) {
+        let (mut moves, mut others) = (Vec::new(), Vec::new());
+        for message in take_messages(job) {
+            match message {
+                ImproveMessage::Population(message) => others.push(message),
+                ImproveMessage::Moves(steps) if is_combiner => moves.extend(steps),
+                ImproveMessage::Stream(message) if !is_combiner => {
+                    self.receiver.receive_message(state.merger.get_point().get_problem(), message)
+                }
+                ImproveMessage::PointRequest { process_index } => {
+                    self.sender.iter_mut().for_each(|sender| sender.record_request(process_index))
+                }
+                ImproveMessage::Usage(report) if is_combiner => {
+                    report.into_iter().for_each(|(index, totals)| {
+                        state.strategies.record_attempts(index, totals)
+                    });
+                }
+                ImproveMessage::Statistics(statistics) if !is_combiner => {
+                    state.strategies.import_statistics(statistics);
+                }
+                // The role of this process changed while the message was in transit.
+                _ => {}
+            }
+        }
+        (moves, others)
+    }
+
     fn start_submission(&mut self, job: &Job, objective: f64, now: Instant) -> bool {
         if !is_better(objective, self.known_objective) {
             self.waiting_since = None;
@@ -201,22 +243,21 @@ impl Exchange {
         if is_new {
             (self.known_objective, self.waiting_since) = (incumbent.objective, None);
         }
-        let streamed_values = self.stream.take_values(&incumbent, is_new).filter(|_| !is_combiner);
-        if !is_new && streamed_values.is_none() {
+        let is_changed = std::mem::take(&mut self.receiver.is_changed);
+        let mirror = self.receiver.mirror.as_ref();
+        let mirror = mirror.filter(|mirror| !is_better(incumbent.objective, mirror.objective));
+        let is_base_new = if mirror.is_some() { is_changed } else { is_new };
+        if !is_base_new {
             return;
         }
         let previous = merger.get_point().clone();
-        if let Some(values) = streamed_values {
-            merger.set_values(&values);
-            let point = merger.get_point();
-            if point.is_feasible()
-                && !is_better(self.base_objective.min(incumbent.objective), point.get_objective())
-            {
-                self.base_objective = point.get_objective();
+        if let Some(mirror) = mirror {
+            merger.set_values(&mirror.values);
+            if merger.get_point().is_feasible() {
                 return self.outbox.replay_moves(merger, &previous, random);
-            } else if !is_new {
-                return merger.set_values(previous.get_values());
             }
+            tracing::debug!("the combiner's point is infeasible");
+            self.receiver.mirror = None;
         }
         merger.set_values(&incumbent.values);
         if !merger.get_point().is_feasible() {
@@ -228,7 +269,6 @@ impl Exchange {
                 merger.set_values(previous.get_values());
             }
         } else {
-            self.base_objective = merger.get_point().get_objective();
             self.outbox.replay_moves(merger, &previous, random);
         }
     }
@@ -255,34 +295,6 @@ fn send_statistics(job: &Job, state: &mut LineageState, is_combiner: bool) {
             ImproveMessage::Usage(state.strategies.take_report()).send_to(job, Recipient::Combiner)
         }
     }
-}
-
-/// Returns the moves to merge, and the messages for the population.
-fn receive_messages(
-    job: &Job,
-    state: &mut LineageState,
-    stream: &mut PointStream,
-    is_combiner: bool,
-) -> (Vec<SharedMove>, Vec<PopulationMessage>) {
-    let (mut moves, mut others) = (Vec::new(), Vec::new());
-    for message in take_messages(job) {
-        match message {
-            ImproveMessage::Population(message) => others.push(message),
-            ImproveMessage::Moves(steps) if is_combiner => moves.extend(steps),
-            ImproveMessage::Update(update) if !is_combiner => stream.receive_update(update),
-            ImproveMessage::Usage(report) if is_combiner => {
-                report
-                    .into_iter()
-                    .for_each(|(index, totals)| state.strategies.record_attempts(index, totals));
-            }
-            ImproveMessage::Statistics(statistics) if !is_combiner => {
-                state.strategies.import_statistics(statistics);
-            }
-            // The role of this process changed while the message was in transit.
-            _ => {}
-        }
-    }
-    (moves, others)
 }
 
 pub(crate) fn is_better(objective: f64, other: f64) -> bool {

@@ -27,6 +27,7 @@ struct Cluster {
     problem: Problem,
     processes: Vec<Process>,
     committed: Solution,
+    is_committing: bool,
     /// With the time of arrival and the index of the recipient.
     messages: Vec<(Instant, usize, Message)>,
     loss_probability: f64,
@@ -47,8 +48,16 @@ impl Cluster {
         };
         let processes = (0..PROCESS_COUNT).map(create_process).collect();
         let (random, messages) = (Xoshiro256PlusPlus::seed_from_u64(seed), Vec::new());
-        let mut cluster =
-            Self { problem, processes, committed, messages, loss_probability, now, random };
+        let mut cluster = Self {
+            problem,
+            processes,
+            committed,
+            is_committing: true,
+            messages,
+            loss_probability,
+            now,
+            random,
+        };
         cluster.set_combiner(0);
         cluster.run_ticks(1);
         cluster
@@ -97,8 +106,9 @@ impl Cluster {
         let context = &mut TestContext::new(&self.problem, job, self.random.random());
         exchange.lock().synchronize_lineage(job, lineage, self.now, &mut self.random);
         Exchange::submit_lineage(exchange, context, job, lineage, self.now);
-        if let Some(best) =
-            job.get_incumbent().filter(|best| best.objective < self.committed.objective)
+        if let Some(best) = job
+            .get_incumbent()
+            .filter(|best| self.is_committing && best.objective < self.committed.objective)
         {
             self.committed = best;
         }
@@ -168,6 +178,26 @@ fn new_combiner_gets_the_moves_that_its_predecessor_lost() {
     cluster.set_combiner(1);
     cluster.run_ticks(15);
     assert_eq!(cluster.count_improved_tasks(), PROCESS_COUNT - 1);
+}
+
+#[test]
+fn all_processes_follow_the_combiner_without_any_commit_despite_loss_duplication_and_delay() {
+    for seed in 0..10 {
+        let mut cluster = Cluster { is_committing: false, ..Cluster::new(0.2, seed) };
+        for task in 0..100 {
+            cluster.improve_task(0, task);
+            cluster.loss_probability *= f64::from(task < 70);
+            cluster.run_ticks(1);
+        }
+        cluster.run_ticks(5);
+        for process in &cluster.processes {
+            assert_eq!(
+                process.lineage.get_objective(),
+                (10 * TASK_COUNT - 100) as f64,
+                "seed={seed}"
+            );
+        }
+    }
 }
 
 #[test]
