@@ -13,7 +13,7 @@ use crate::executor::Executor;
 /// A variable that did not move counts as having moved this share of its magnitude.
 pub const MOVEMENT_FLOOR: f64 = 0.3;
 /// The same once the rows have changed, because new cuts move other variables in each round.
-const WARM_MOVEMENT_FLOOR: f64 = 0.6;
+const WARM_MOVEMENT_FLOOR: f64 = 0.4;
 
 /// A magnitude stays within this factor of its initial value.
 pub const ADAPTATION_RANGE: f64 = 3e3;
@@ -21,9 +21,10 @@ pub const ADAPTATION_RANGE: f64 = 3e3;
 /// Maps the logarithms of that range to 8 bits.
 const LOGARITHM_SCALE: f32 = 15.0;
 
-/// New rows undo this part of each adaptation, geometrically. Each restart undoes an eighth.
+/// New rows undo this part of each adaptation, geometrically. Each restart undoes a sixteenth.
 const RESET_EXPONENT: f64 = 0.1;
 const NEW_ROW_FACTOR: f64 = 3.0;
+const CUT_MAGNITUDE: f64 = 1.2;
 
 /// One restart lowers the expected movement to at least this share.
 const MOVEMENT_DECAY: f64 = 0.7;
@@ -46,6 +47,13 @@ fn compute_initial_magnitude(
     let entries = vector.iter().map(|(other, value)| value.abs() * get_other_magnitude(other));
     let logarithms = entries.filter(|&entry| entry != 1.0).map(f64::ln);
     (-logarithms.sum::<f64>() / vector.len().max(1) as f64).exp()
+}
+
+/// A column is in dozens of cuts that share one price, so the dual of each moves far less than that of a
+/// row of the model, and that of a long cut least (`journal/cut-step-sizes.md`).
+fn compute_cut_magnitude(cut: SparseVector) -> f64 {
+    let largest = cut.values.iter().fold(0.0, |largest, value| value.abs().max(largest));
+    if cut.is_empty() { 1.0 } else { CUT_MAGNITUDE / (largest * (cut.len() as f64).sqrt()) }
 }
 
 impl Side {
@@ -93,7 +101,7 @@ impl Side {
             let factor = ((ratio * ratio + floor * floor) / (1.0 + floor * floor)).sqrt().sqrt();
             let initial = self.initial_magnitudes[k];
             // Otherwise a variable that has rested for many epochs needs as many to move again.
-            let factor = factor * (initial / *magnitude).sqrt().sqrt().sqrt();
+            let factor = factor * (initial / *magnitude).sqrt().sqrt().sqrt().sqrt();
             *magnitude =
                 (*magnitude * factor).clamp(initial / ADAPTATION_RANGE, initial * ADAPTATION_RANGE);
             []
@@ -129,7 +137,7 @@ impl Preconditioner {
     }
 
     /// Keeps the adapted magnitudes of the columns, and of each row that is `old_rows[row]` of the
-    /// previous problem.
+    /// previous problem. The other rows count as cuts.
     pub fn replace_rows(
         &mut self,
         executor: &Executor,
@@ -140,7 +148,7 @@ impl Preconditioner {
         let mut magnitudes = vec![0.0; old_rows.len()];
         fill_values(executor, &mut magnitudes, |row| match old_rows[row] {
             Some(old_row) => self.rows.initial_magnitudes[old_row],
-            None => compute_initial_magnitude(problem.get_row(row), |_| 1.0),
+            None => compute_cut_magnitude(problem.get_row(row)),
         });
         let rows = Side {
             initial_magnitudes: magnitudes.clone(),

@@ -45,7 +45,14 @@ pub struct CutLp {
 
 impl CutLp {
     pub fn new(model: &Problem, cuts: Vec<Cut>) -> Self {
-        let solver = FirstOrderSolver::new(&append_cuts(&Default::default(), model, &cuts));
+        // The solver gives added rows the step sizes of cuts.
+        let mut solver = FirstOrderSolver::new(model);
+        if !cuts.is_empty() {
+            let problem = append_cuts(&Default::default(), model, &cuts);
+            let old_rows =
+                (0..problem.row_count()).map(|row| (row < model.row_count()).then_some(row));
+            solver.replace_rows(&problem, &Vec::from_iter(old_rows));
+        }
         Self {
             model: model.clone(),
             solver,

@@ -9,7 +9,7 @@ const FIRST_ITERATION_LIMIT: u64 = 2000;
 /// whenever a round raises the bound by less than the relative `SLOW_GAIN`.
 const SHORT_ITERATION_LIMIT: u64 = 1000;
 const LONG_ITERATION_LIMIT: u64 = 3000;
-const OVERLAPPED_ITERATION_LIMIT: u64 = 800;
+const OVERLAPPED_ITERATION_LIMIT: u64 = 500;
 const SLOW_GAIN: f64 = 1e-4;
 const GROWTH: f64 = 1.25;
 /// A round is extended by half, up to this often, while the error of its objectives is more than
