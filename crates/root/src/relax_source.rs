@@ -32,6 +32,10 @@ const MAX_SEPARATION_RATIO: f64 = 3.5;
 /// two intervals and one separation phase.
 const MIN_PUBLICATION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PUBLICATION_INTERVAL: Duration = Duration::from_secs(7);
+/// Each replica writes every state, and late rounds gain little. So the interval grows beyond that range
+/// with the rounds, until the states have this rate. The first state of a new combiner is exempt.
+const STATE_BYTES_PER_SECOND: f64 = 400_000.0;
+const PUBLICATION_INTERVAL_PER_ROUND: Duration = Duration::from_secs(1);
 /// A round that proves no more than the column bounds is followed by a pause of this multiple of its time.
 /// The optimum of such a model is often that bound, so that only its solution is missing.
 const PAUSE_FACTOR: u32 = 15;
@@ -82,6 +86,12 @@ fn compute_column_bound(problem: &Problem) -> f64 {
         _ => cost * problem.column_upper[column],
     };
     problem.objective_offset + problem.objective.iter().enumerate().map(get_term).sum::<f64>()
+}
+
+/// See [`STATE_BYTES_PER_SECOND`].
+fn compute_paced_interval(byte_count: usize, round_count: usize) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / STATE_BYTES_PER_SECOND)
+        .min(PUBLICATION_INTERVAL_PER_ROUND * round_count as u32)
 }
 
 impl RelaxSource {
@@ -248,7 +258,8 @@ impl RelaxSource {
         // New cuts disturb the iterate, so a state waits for the end of the round, up to one more interval.
         let mut export_at = state.next_publication_at;
         if root.get_round_count() > 0 {
-            export_at = export_at.max(started_at) + state.publication_interval;
+            export_at = export_at.max(started_at)
+                + state.publication_interval.min(MAX_PUBLICATION_INTERVAL);
         }
         let context = &*context;
         let should_stop = || context.should_stop() || !self.is_combiner();
@@ -338,8 +349,10 @@ impl RelaxSource {
             root.get_solver().get_executor().spawn_task(move || {
                 job.publish_state(TaskKind::Relax, bound, encode_payload(&finish_snapshot()));
             });
-            state.publication_interval =
-                MAX_PUBLICATION_INTERVAL.min(2 * state.publication_interval);
+            let byte_count = self.job.get_state(TaskKind::Relax).map_or(0, |old| old.payload.len());
+            state.publication_interval = MAX_PUBLICATION_INTERVAL
+                .min(2 * state.publication_interval)
+                .max(compute_paced_interval(byte_count, root.get_round_count()));
             state.next_publication_at = Instant::now() + state.publication_interval;
         }
     }
@@ -401,5 +414,16 @@ impl TaskSource for RelaxSource {
         } else if let Some(published) = unread.filter(|_| state.root.is_none()) {
             self.decode_state(&published, &mut state);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_states_become_rarer_with_the_rounds_until_they_have_their_rate() {
+        let intervals = [2, 20, 200].map(|count| compute_paced_interval(16_000_000, count));
+        assert_eq!(intervals, [2, 20, 40].map(Duration::from_secs));
     }
 }
