@@ -57,8 +57,8 @@ const MIN_THREAD_GAIN: f64 = 2e-5;
 /// A kind that gains enough is expected to use this multiple of its threads.
 const THREAD_GROWTH: f64 = 2.0;
 
-/// The regions of a large cluster get half of their share when the bound gains this fraction of what the heuristics gain.
-const HALF_SEPARATION_GAIN_RATIO: f64 = 0.05;
+/// The rounds of cuts get half of their claims when the bound gains this fraction of what the heuristics gain.
+const HALF_ROUND_GAIN_RATIO: f64 = 0.05;
 
 /// The neighbourhood search has stalled once the heuristics have not closed this fraction of the gap in that
 /// share of its thread time, plus these thread-seconds.
@@ -323,13 +323,15 @@ impl GainTracker {
 
     /// Returns the share of a process that the regions of a round preempt, beyond the claim of the relaxation.
     pub fn compute_separation_share(&self) -> f64 {
-        (1.0 - self.get_exploration_factor(TaskKind::Improve)) * self.rate_separation()
+        (1.0 - self.get_exploration_factor(TaskKind::Improve)) * self.rate_rounds(0.0)
     }
 
-    /// Returns a value from 0, if only the heuristics gain, to 1, if the rounds gain a considerable part as much.
-    fn rate_separation(&self) -> f64 {
+    /// Returns a value from 0, if only the heuristics gain, to 1, if the rounds gain a considerable part as much. The
+    /// heuristics are expected to close a further fraction `pending_gain` of the gap.
+    pub fn rate_rounds(&self, pending_gain: f64) -> f64 {
         let bound_gain = sum_related_kinds(&self.gains, TaskKind::Relax) + NEGLIGIBLE_GAP_FRACTION;
-        let ratio = HALF_SEPARATION_GAIN_RATIO * self.gains[TaskKind::Improve] / bound_gain;
+        let ratio =
+            HALF_ROUND_GAIN_RATIO * (self.gains[TaskKind::Improve] + pending_gain) / bound_gain;
         1.0 / (1.0 + ratio * ratio)
     }
 
@@ -340,7 +342,7 @@ impl GainTracker {
                 (EXPLORATION_THREAD_COUNT / self.cluster_thread_count as f64).sqrt().min(1.0)
             }
             TaskKind::Separate => {
-                self.rate_separation().max(self.get_exploration_factor(TaskKind::Improve))
+                self.rate_rounds(0.0).max(self.get_exploration_factor(TaskKind::Improve))
             }
             _ => 1.0,
         }

@@ -12,21 +12,43 @@ pub(crate) enum Schedule {
 }
 
 impl Schedule {
-    /// `Satisfy` and `Decompose` work on both sides, and claim much only after a trial. The construction is the
-    /// fastest way to a first schedule, message passing gives a better one, and a repair completes its dive.
-    fn get_claim_order(self) -> [TaskKind; 7] {
+    /// Returns the kinds by rank. `Satisfy` and `Decompose` work on both sides, and claim much only after a trial.
+    /// The construction is the fastest way to a first schedule, and message passing to a good one. After that, either
+    /// kind of dive or the repair of one can fail for minutes, so they run side by side.
+    fn get_claim_order(self, has_cuts: bool) -> &'static [&'static [TaskKind]] {
+        const SCHEDULE_KINDS: &[TaskKind] = &[Improve, PassMessages, Construct];
         match self {
-            Self::MissingOrTrivial => {
-                [Satisfy, Construct, Decompose, Relax, Improve, PassMessages, Tree]
-            }
-            Self::Poor => [Satisfy, Decompose, Improve, PassMessages, Relax, Construct, Tree],
-            Self::Good => [Satisfy, Decompose, Relax, Improve, PassMessages, Construct, Tree],
+            Self::MissingOrTrivial => &[
+                &[Satisfy],
+                &[Construct],
+                &[Decompose],
+                &[Relax],
+                &[Improve],
+                &[PassMessages],
+                &[Tree],
+            ],
+            Self::Poor if !has_cuts => &[
+                &[Satisfy],
+                &[Decompose],
+                &[Improve],
+                &[PassMessages],
+                &[Relax],
+                &[Construct],
+                &[Tree],
+            ],
+            Self::Poor => &[&[Satisfy], &[Decompose], SCHEDULE_KINDS, &[Relax], &[Tree]],
+            Self::Good => &[&[Satisfy], &[Decompose], &[Relax], SCHEDULE_KINDS, &[Tree]],
         }
     }
 }
 
+/// The ranks of [`Schedule::get_claim_order`] are even, from 2 on. A small model's root has rank 0.
+const DIVER_RANK: u8 = 1;
+const EARLY_RELAX_RANK: u8 = 3;
 /// While the relaxation has the best bound, it claims the share that it has earned, within these limits.
 const LEADING_RELAX_SHARES: (f32, f32) = (0.25, 0.7);
+/// In the only process, it keeps this part of that while only the heuristics gain.
+const MIN_RELAX_FACTOR: f32 = 0.4;
 /// Before its first rounds, any gap looks large and the dives lack their guide. So beside any solution, those rounds
 /// get this share ahead of the dives.
 const EARLY_RELAX_SHARE: f32 = 0.45;
@@ -52,6 +74,8 @@ pub(crate) struct ClusterShares {
     pub schedule: Schedule,
     /// Whether the neighbourhood search still gains, on a schedule that no running dive is likely to replace.
     pub is_improvement_due: bool,
+    /// From 0, if only the heuristics gain, to 1, if the rounds of cuts gain a considerable part as much.
+    pub relax_factor: f32,
     /// The share of the threads of a process without a dive that the regions of a round preempt.
     pub separation_share: f32,
 }
@@ -66,6 +90,7 @@ impl ClusterShares {
             has_solution: false,
             schedule: Schedule::MissingOrTrivial,
             is_improvement_due: false,
+            relax_factor: 1.0,
             separation_share: 0.0,
         }
     }
@@ -77,18 +102,18 @@ impl ClusterShares {
             is_claim_allowed: true,
             ..Share::default()
         });
-        let order = self.schedule.get_claim_order();
-        (0..).zip(order).for_each(|(rank, kind)| shares[kind].claim_rank = rank);
+        for (index, kinds) in (1..).zip(self.schedule.get_claim_order(self.relax_claim == 0.0)) {
+            kinds.iter().for_each(|&kind| shares[kind].claim_rank = 2 * index);
+        }
         if self.is_relaxation_leading {
             let (min_share, max_share) = LEADING_RELAX_SHARES;
             shares[Relax].claim = self.get_earned_share().clamp(min_share, max_share);
         }
         if self.has_solution && self.schedule != Schedule::Good && self.relax_claim > 0.0 {
-            // The rank is that after `Satisfy`, and equal ranks are served in the order of `TaskKind`.
             shares[Relax] = Share {
                 claim: EARLY_RELAX_SHARE,
                 is_claim_allowed: false,
-                claim_rank: 1,
+                claim_rank: EARLY_RELAX_RANK,
                 ..shares[Relax]
             };
         }
@@ -113,6 +138,9 @@ impl ClusterShares {
             }
         }
         if assignment.process_count == 1 {
+            if self.relax_claim == 0.0 {
+                shares[Relax].claim *= self.relax_factor.max(MIN_RELAX_FACTOR);
+            }
             return shares;
         }
         let (cluster_count, thread_count) =
@@ -125,7 +153,7 @@ impl ClusterShares {
             shares[Relax].weight *= ratio;
         } else if let Some(Diver { kind, .. }) = assignment.diver {
             // The repair completes the previous dive. Until the next report, only the rank applies.
-            shares[kind].claim_rank = 0;
+            shares[kind].claim_rank = DIVER_RANK;
             let kind = if claims[Improve] >= MIN_REPAIR_CLAIM { Improve } else { kind };
             match claims[kind] > 0.0 && shares[kind].is_claim_allowed {
                 true => shares[kind].reserved = (DIVER_CLAIM_FACTOR * claims[kind]).min(1.0),

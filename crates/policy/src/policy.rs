@@ -13,6 +13,10 @@ use crate::{
 
 /// A change of the members is passed on after this fraction of the report interval.
 const URGENT_INTERVAL_FRACTION: f64 = 0.1;
+/// The first dive of each method of the construction claims at least this share, and is expected to close that
+/// fraction of the gap.
+const FIRST_DIVE_CLAIM: f32 = 0.65;
+const FIRST_DIVE_GAIN: f64 = 0.3;
 
 /// `Id` names a process. Times count from any fixed instant.
 pub struct Policy<Id> {
@@ -121,6 +125,10 @@ impl<Id: Copy + Ord> Policy<Id> {
         let schedule = self.gains.rate_schedule();
         let is_diving =
             self.members.iter().any(|member| member.claims[TaskKind::PassMessages] > 0.0);
+        let is_first_dive_running = self
+            .members
+            .iter()
+            .any(|member| member.claims[TaskKind::Construct] >= FIRST_DIVE_CLAIM);
         let cluster_shares = ClusterShares {
             weights: self.gains.compute_weights(),
             relax_claim: relax_index
@@ -130,6 +138,8 @@ impl<Id: Copy + Ord> Policy<Id> {
             schedule,
             is_improvement_due: self.gains.is_improvement_gaining()
                 && (schedule == Schedule::Good || !is_diving),
+            relax_factor: self.gains.rate_rounds(f64::from(is_first_dive_running) * FIRST_DIVE_GAIN)
+                as f32,
             separation_share: self.gains.compute_separation_share() as f32,
         };
         let mut first_thread_index = 0;

@@ -18,7 +18,7 @@ pub struct Share {
     pub claim: f32,
     /// Whether the claim of the source counts in this process.
     pub is_claim_allowed: bool,
-    /// Claims are served from the lowest rank on. Serial stages end sooner in turn than side by side.
+    /// Claims are served from the lowest rank on. Kinds of one rank divide their threads by their claims.
     pub claim_rank: u8,
     /// The relative share of the remaining threads.
     pub weight: f32,
@@ -53,11 +53,21 @@ pub(crate) fn divide_threads(
     let reserved = reserved.map(|_, count| factor * count);
     let (mut floors, mut kinds) = (reserved, ByKind::from_fn(|kind| kind).into_array());
     kinds.sort_by_key(|&kind| shares[kind].claim_rank);
-    for kind in kinds {
-        let (claim, free_count) = (shares[kind].claim, thread_count - floors.values().sum::<f64>());
-        let fraction = f64::from(claim.clamp(MAX_CLAIMED_FRACTION, MAX_RESERVED_FRACTION));
-        let count = (f64::from(claim) * thread_count).min(floors[kind] + fraction * free_count);
-        floors[kind] = count.max(floors[kind]).min(limits[kind]);
+    for peers in
+        kinds.chunk_by(|&first, &second| shares[first].claim_rank == shares[second].claim_rank)
+    {
+        let mut ranges = floors.map(|_, floor| (floor, floor, 1.0));
+        for &kind in peers.iter().filter(|&&kind| shares[kind].claim > 0.0) {
+            let (claim, free_count) =
+                (shares[kind].claim, thread_count - floors.values().sum::<f64>());
+            let fraction = f64::from(claim.clamp(MAX_CLAIMED_FRACTION, MAX_RESERVED_FRACTION));
+            let limit = (f64::from(claim) * thread_count).max(floors[kind]).min(limits[kind]);
+            ranges[kind] = (floors[kind], limit, f64::from(claim));
+            floors[kind] = limit.min(floors[kind] + fraction * free_count);
+        }
+        if peers.len() > 1 {
+            floors = fill_by_weight(floors.values().sum(), ranges);
+        }
     }
     let ranges =
         shares.map(|kind, share| (floors[kind], limits[kind], f64::from(share.weight).max(1e-6)));

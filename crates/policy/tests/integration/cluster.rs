@@ -228,15 +228,24 @@ fn endless_tasks_share_fewer_threads_than_there_are_claims() {
         cluster.processes[0].claims[Relax] = 0.6;
         cluster.run_steps(300.0);
         let seconds = cluster.processes[0].thread_seconds;
-        // The claims are served in their order, and none is starved.
+        // The relaxation is served first, and the three ways to a better schedule divide the rest.
         for (kind, expected) in
-            [(Relax, 0.6), (Improve, 0.28), (PassMessages, 0.09), (Construct, 0.03)]
+            [(Relax, 0.6), (Improve, 0.13), (PassMessages, 0.14), (Construct, 0.13)]
         {
             // A kind can be ahead by a debt of 20 thread-seconds.
             let expected = expected * seconds.values().sum::<f64>();
             assert!((0.5 * expected..expected + 20.0).contains(&seconds[kind]), "{seconds:?}");
         }
     }
+}
+
+#[test]
+fn a_first_dive_gets_threads_beside_a_repair_and_from_rounds_without_a_gain() {
+    let mut cluster = Cluster::new(1, 32);
+    cluster.processes[0].claims[PassMessages] = 0.0;
+    cluster.run_steps(20.0);
+    let counts = [Construct, Improve, Relax].map(|kind| cluster.processes[0].count_threads(kind));
+    assert!(counts[0] >= 12 && counts[1] >= 12 && counts[2] >= 3, "{counts:?}");
 }
 
 #[test]
