@@ -7,6 +7,19 @@ const GATHER_NANOSECONDS: usize = 7;
 
 /// Writes the products of `source` with the blocks of `matrix`.
 pub fn multiply(matrix: &SlicedMatrix, source: &[f32], products: &mut [Lanes]) {
+    multiply_entries::<false>(matrix, source, products);
+}
+
+/// Like [`multiply`], with the absolute values of the entries.
+pub fn multiply_absolute(matrix: &SlicedMatrix, source: &[f32], products: &mut [Lanes]) {
+    multiply_entries::<true>(matrix, source, products);
+}
+
+fn multiply_entries<const IS_ABSOLUTE: bool>(
+    matrix: &SlicedMatrix,
+    source: &[f32],
+    products: &mut [Lanes],
+) {
     shunter_clock::count_work(GATHER_NANOSECONDS * matrix.estimate_work());
     if matrix.get_source_length() == 0 {
         return products.fill([0.0; LANE_COUNT]);
@@ -22,24 +35,30 @@ pub fn multiply(matrix: &SlicedMatrix, source: &[f32], products: &mut [Lanes]) {
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx512f") {
         // SAFETY: the CPU has the feature that the function is compiled for.
-        return unsafe { multiply_avx512(matrix, source, products) };
+        return unsafe { multiply_avx512::<IS_ABSOLUTE>(matrix, source, products) };
     }
-    multiply_scalar(matrix, source, products);
+    multiply_scalar::<IS_ABSOLUTE>(matrix, source, products);
 }
 
-fn multiply_scalar(matrix: &SlicedMatrix, source: &[f32], products: &mut [Lanes]) {
+fn multiply_scalar<const IS_ABSOLUTE: bool>(
+    matrix: &SlicedMatrix,
+    source: &[f32],
+    products: &mut [Lanes],
+) {
+    let convert = |value: f32| if IS_ABSOLUTE { value.abs() } else { value };
     let shift = matrix.get_packing().index_bit_count;
     let index_mask = (1u32 << shift) - 1;
     matrix.multiply_with(products, |packed, general| {
         let mut sums = [0.0; LANE_COUNT];
         for entries in packed {
             for (sum, &entry) in sums.iter_mut().zip(entries) {
-                *sum += (entry >> shift) as f32 * source[(entry as u32 & index_mask) as usize];
+                *sum +=
+                    convert((entry >> shift) as f32) * source[(entry as u32 & index_mask) as usize];
             }
         }
         for (indices, values) in general {
             for lane in 0..LANE_COUNT {
-                sums[lane] += values[lane] * source[indices[lane] as usize];
+                sums[lane] += convert(values[lane]) * source[indices[lane] as usize];
             }
         }
         sums
@@ -48,7 +67,11 @@ fn multiply_scalar(matrix: &SlicedMatrix, source: &[f32], products: &mut [Lanes]
 
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx512f")]
-fn multiply_avx512(matrix: &SlicedMatrix, source: &[f32], products: &mut [Lanes]) {
+fn multiply_avx512<const IS_ABSOLUTE: bool>(
+    matrix: &SlicedMatrix,
+    source: &[f32],
+    products: &mut [Lanes],
+) {
     use std::arch::x86_64::*;
 
     use bytemuck::cast;
@@ -57,6 +80,7 @@ fn multiply_avx512(matrix: &SlicedMatrix, source: &[f32], products: &mut [Lanes]
     let bit_count = matrix.get_packing().index_bit_count;
     let (shift, index_mask) =
         (_mm512_set1_epi32(bit_count as i32), _mm512_set1_epi32(((1u32 << bit_count) - 1) as i32));
+    let convert = |values| if IS_ABSOLUTE { _mm512_abs_ps(values) } else { values };
     // SAFETY: a `SlicedMatrix` stores only indices below its source length, which `source` has.
     let gather = |indices| unsafe { _mm512_i32gather_ps::<4>(indices, source.as_ptr()) };
     matrix.multiply_with(products, |packed, general| {
@@ -67,10 +91,10 @@ fn multiply_avx512(matrix: &SlicedMatrix, source: &[f32], products: &mut [Lanes]
             let entries = *entries;
             let values = _mm512_cvtepi32_ps(_mm512_srav_epi32(cast(entries), shift));
             let sources = gather(_mm512_and_si512(cast(entries), index_mask));
-            sums = _mm512_add_ps(sums, _mm512_mul_ps(values, sources));
+            sums = _mm512_add_ps(sums, _mm512_mul_ps(convert(values), sources));
         }
         for &(indices, values) in general {
-            sums = _mm512_add_ps(sums, _mm512_mul_ps(cast(values), gather(cast(indices))));
+            sums = _mm512_add_ps(sums, _mm512_mul_ps(convert(cast(values)), gather(cast(indices))));
         }
         cast(sums)
     });
@@ -126,8 +150,11 @@ mod tests {
 
         let [mut products, mut scalar_products] =
             [(); 2].map(|()| vec![[0.0; LANE_COUNT]; rows.blocks.len()]);
+        multiply_absolute(matrix, &source, &mut products);
+        multiply_scalar::<true>(matrix, &source, &mut scalar_products);
+        assert_eq!(products, scalar_products);
         multiply(matrix, &source, &mut products);
-        multiply_scalar(matrix, &source, &mut scalar_products);
+        multiply_scalar::<false>(matrix, &source, &mut scalar_products);
         assert_eq!(products, scalar_products);
         for (row, &position) in rows.positions.iter().enumerate() {
             let terms = problem

@@ -6,28 +6,21 @@
 //! the order of the sliced matrices, which makes a restart as cheap as two iterations.
 
 use multiversion::multiversion;
-use shunter_model::{Problem, SparseMatrix};
+use shunter_model::Problem;
 
+use super::working_set::{MOVEMENT_DECAY, Variables, WorkingSet};
+use crate::evaluation::sum_over;
 use crate::executor::{Executor, add_partial_sums};
-use crate::kernel::multiply;
+use crate::kernel::{multiply, multiply_absolute};
 use crate::preconditioner::{ADAPTATION_RANGE, MOVEMENT_FLOOR};
 use crate::sliced_matrix::{
     LANE_COUNT, Lanes, NO_VECTOR, Ordering, PART_SIZE, Packing, SlicedMatrix,
 };
 
-/// The share of its own size that a dual may move beyond the radius of its phase.
+/// The share of its own size that a dual may move beyond the radius of its working set.
 const RELATIVE_DUAL_RADIUS: f64 = 2.0;
 
-/// The iterate of one column or row, with the state of its step size.
-#[derive(Clone, Copy, Debug)]
-pub struct Variable {
-    pub value: f32,
-    /// See [`crate::preconditioner`].
-    pub initial_magnitude: f32,
-    pub magnitude: f32,
-}
-
-/// The data of 16 columns or rows. The dual of a row stays within `pull` of `target`.
+/// The data of 16 columns or rows.
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(C, align(64))]
 pub struct Block {
@@ -36,6 +29,12 @@ pub struct Block {
     step: Lanes,
     /// The end of the last epoch.
     pub anchor: Lanes,
+}
+
+/// The objective of 16 columns. The dual of a row ends each epoch within `pull` of `target`.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(C, align(64))]
+pub struct Costs {
     cost: Lanes,
     pub target: Lanes,
     pub pull: Lanes,
@@ -45,40 +44,57 @@ pub struct Block {
 pub struct Side {
     pub ordering: Ordering,
     pub blocks: Vec<Block>,
+    pub costs: Vec<Costs>,
     parts: Vec<SlicedMatrix>,
-    /// The same matrix with the absolute values of its entries.
-    absolute_parts: Vec<SlicedMatrix>,
     /// See [`Executor::map_weighted`].
     work_totals: Vec<usize>,
     pub values: Vec<Lanes>,
     initial_magnitudes: Vec<Lanes>,
     magnitudes: Vec<Lanes>,
+    min_norms: Vec<Lanes>,
 }
 
 impl Side {
+    /// `get_data` returns the bounds, the cost and the pull of a column or row.
     fn new(
+        executor: &Executor,
         ordering: Ordering,
-        [parts, absolute_parts]: [Vec<SlicedMatrix>; 2],
-        variables: &[Variable],
-        get_data: impl Fn(usize) -> [f64; 4],
+        parts: Vec<SlicedMatrix>,
+        variables: &Variables,
+        get_data: impl Fn(usize) -> [f64; 4] + Sync,
     ) -> Self {
-        let gather = |get_value: &dyn Fn(usize) -> f32, padding: f32| -> Vec<Lanes> {
-            let get_lane = |index| if index == NO_VECTOR { padding } else { get_value(index as _) };
-            ordering.blocks.iter().map(|indices| indices.map(get_lane)).collect()
-        };
-        let values = gather(&|index| variables[index].value, 0.0);
-        let mut blocks: Vec<_> = values
-            .iter()
-            .map(|&anchor| Block { anchor, target: anchor, ..Block::default() })
-            .collect();
-        for (index, &position) in ordering.positions.iter().enumerate() {
-            let (block, lane) =
-                (&mut blocks[position as usize / LANE_COUNT], position as usize % LANE_COUNT);
-            [block.lower[lane], block.upper[lane], block.cost[lane], block.pull[lane]] =
-                get_data(index).map(|value| value as f32);
-        }
-        let initial_magnitudes = gather(&|index| variables[index].initial_magnitude, 1e-9);
-        let magnitudes = gather(&|index| variables[index].magnitude, 1e-9);
+        let count = ordering.blocks.len();
+        let mut blocks = vec![Block::default(); count];
+        let mut costs = vec![Costs::default(); count];
+        let mut values = vec![Lanes::default(); count];
+        let [mut initial_magnitudes, mut magnitudes, mut min_norms] =
+            [1e-9, 1e-9, 1.0].map(|padding| vec![[padding; LANE_COUNT]; count]);
+        let tasks = (ordering
+            .blocks
+            .chunks(PART_SIZE)
+            .zip(blocks.chunks_mut(PART_SIZE))
+            .zip(costs.chunks_mut(PART_SIZE)))
+        .zip(values.chunks_mut(PART_SIZE).zip(min_norms.chunks_mut(PART_SIZE)))
+        .zip(initial_magnitudes.chunks_mut(PART_SIZE).zip(magnitudes.chunks_mut(PART_SIZE)));
+        executor.map(
+            tasks,
+            |((((indices, blocks), costs), (values, min_norms)), (initial, magnitudes))| {
+                let indices = indices.as_flattened().iter().enumerate();
+                for (position, &index) in indices.filter(|pair| *pair.1 != NO_VECTOR) {
+                    let (offset, lane, index) =
+                        (position / LANE_COUNT, position % LANE_COUNT, index as usize);
+                    let (block, costs, value) =
+                        (&mut blocks[offset], &mut costs[offset], variables.points[index].value);
+                    [block.lower[lane], block.upper[lane], costs.cost[lane], costs.pull[lane]] =
+                        get_data(index).map(|value| value as f32);
+                    (block.anchor[lane], costs.target[lane], values[offset][lane]) =
+                        (value, value, value);
+                    initial[offset][lane] = variables.initial_magnitudes[index] as f32;
+                    magnitudes[offset][lane] = variables.magnitudes[index];
+                    min_norms[offset][lane] = variables.min_norms[index];
+                }
+            },
+        );
         let mut work_totals = vec![0];
         parts.iter().for_each(|part| {
             work_totals.push(work_totals[work_totals.len() - 1] + part.estimate_work())
@@ -86,22 +102,39 @@ impl Side {
         Self {
             ordering,
             blocks,
+            costs,
             parts,
-            absolute_parts,
             work_totals,
             values,
             initial_magnitudes,
             magnitudes,
+            min_norms,
         }
     }
 
-    pub fn get_variable(&self, index: usize) -> Variable {
-        let position = self.ordering.positions[index] as usize;
-        Variable {
-            value: self.values.as_flattened()[position],
-            initial_magnitude: self.initial_magnitudes.as_flattened()[position],
-            magnitude: self.magnitudes.as_flattened()[position],
-        }
+    /// Writes the iterate to `variables`. Those that were left out lose magnitude as in `epoch_count`
+    /// epochs without movement.
+    pub fn store_variables(
+        &self,
+        executor: &Executor,
+        variables: &mut Variables,
+        epoch_count: i32,
+    ) {
+        let (positions, values) = (&self.ordering.positions, self.values.as_flattened());
+        sum_over(executor, &mut variables.points, |index, point| {
+            let value = values.get(positions[index] as usize).copied().unwrap_or(point.value);
+            point.movement = (value - point.value).abs().max(MOVEMENT_DECAY * point.movement);
+            point.value = value;
+            []
+        });
+        let floor = MOVEMENT_FLOOR * MOVEMENT_FLOOR;
+        let decay = (floor / (1.0 + floor)).powf(0.25).powi(epoch_count) as f32;
+        sum_over(executor, &mut variables.magnitudes, |index, magnitude| {
+            let lowest = (variables.initial_magnitudes[index] / ADAPTATION_RANGE) as f32;
+            let active = self.magnitudes.as_flattened().get(positions[index] as usize);
+            *magnitude = active.copied().unwrap_or((decay * *magnitude).max(lowest));
+            []
+        });
     }
 
     /// Returns the block and the lane of the column or row `index`.
@@ -114,11 +147,12 @@ impl Side {
         executor.map(self.blocks.chunks_mut(PART_SIZE).enumerate(), |(task, blocks)| {
             let sums = &mut [Lanes::default(); PART_SIZE][..blocks.len()];
             let first_block = task * PART_SIZE;
-            multiply(&self.absolute_parts[task], other.magnitudes.as_flattened(), sums);
-            let magnitudes = &self.magnitudes[first_block..];
-            for ((block, sums), magnitudes) in blocks.iter_mut().zip(sums).zip(magnitudes) {
-                block.step =
-                    std::array::from_fn(|lane| factor * magnitudes[lane] / (sums[lane] + 1e-9));
+            multiply_absolute(&self.parts[task], other.magnitudes.as_flattened(), sums);
+            for (index, (block, sums)) in (first_block..).zip(blocks.iter_mut().zip(sums)) {
+                let (magnitudes, min_norms) = (&self.magnitudes[index], &self.min_norms[index]);
+                block.step = std::array::from_fn(|lane| {
+                    factor * magnitudes[lane] / clamp(sums[lane], min_norms[lane], f32::MAX)
+                });
             }
         });
     }
@@ -174,24 +208,25 @@ fn clamp(value: f32, lower: f32, upper: f32) -> f32 {
 /// iterate becomes the end of the step, which lies exactly on the targets and bounds that it reached.
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
 fn update_values<const IS_ROW: bool>(
-    blocks: &[Block],
+    (blocks, costs): (&[Block], &[Costs]),
     values: &mut [Lanes],
     products: &mut [Lanes],
     weight: Option<f32>,
 ) {
-    for ((block, values), products) in blocks.iter().zip(values).zip(products) {
+    for (((block, costs), values), products) in blocks.iter().zip(costs).zip(values).zip(products) {
         let ends: Lanes = std::array::from_fn(|lane| {
             let (value, product, step) = (values[lane], products[lane], block.step[lane]);
             let (lower, upper) = (block.lower[lane], block.upper[lane]);
             if IS_ROW {
-                let dual =
-                    clamp(0.0, value + step * (lower - product), value + step * (upper - product));
-                let (center, radius) = (block.target[lane], block.pull[lane]);
-                return clamp(dual, center - radius, center + radius);
+                return clamp(
+                    0.0,
+                    value + step * (lower - product),
+                    value + step * (upper - product),
+                );
             }
             let (value, pull) =
-                (value - step * (block.cost[lane] - product), step * block.pull[lane]);
-            clamp(clamp(block.target[lane], value - pull, value + pull), lower, upper)
+                (value - step * (costs.cost[lane] - product), step * costs.pull[lane]);
+            clamp(clamp(costs.target[lane], value - pull, value + pull), lower, upper)
         });
         let reflected: Lanes = std::array::from_fn(|lane| 2.0 * ends[lane] - values[lane]);
         *values = match weight {
@@ -202,6 +237,25 @@ fn update_values<const IS_ROW: bool>(
         };
         *products = reflected;
     }
+}
+
+fn limit_duals(duals: &mut [Lanes], limits: &[Costs]) {
+    for (duals, Costs { target, pull, .. }) in duals.iter_mut().zip(limits) {
+        *duals = std::array::from_fn(|lane| {
+            clamp(duals[lane], target[lane] - pull[lane], target[lane] + pull[lane])
+        });
+    }
+}
+
+/// Has no branch for each index, because the flags are unpredictable.
+fn list_active_indices(indices: impl Iterator<Item = u32>, is_active: &[bool]) -> Vec<u32> {
+    let (mut list, mut count) = (vec![0; is_active.len() + 1], 0);
+    for index in indices {
+        list[count] = index;
+        count += usize::from(is_active[index as usize]);
+    }
+    list.truncate(count);
+    list
 }
 
 /// A row whose activity may pass its side by `size` in the direction of `sign`, at `price` a unit.
@@ -234,53 +288,43 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// The duals may move by `dual_radius` over the largest coefficient of their row.
+    /// The duals may move by `dual_radius` times their initial magnitude.
     pub fn new(
         executor: &Executor,
         problem: &Problem,
-        (columns, rows): (&[Variable], &[Variable]),
+        set: &WorkingSet,
         primal_weight: f64,
         dual_radius: f64,
     ) -> Self {
-        let column_packing = Packing::new(problem.row_count());
-        let row_packing = Packing::new(problem.column_count());
-        // Presolve has put neighbouring columns together. A row goes beside its middle column.
-        let column_order: Vec<u32> = (0..problem.column_count() as u32).collect();
-        let mut row_order: Vec<u32> = (0..problem.row_count() as u32).collect();
-        row_order.sort_by_cached_key(|&row| {
-            let columns = problem.get_row(row as usize).indices;
-            columns.get(columns.len() / 2).copied()
-        });
-        let is_used = vec![true; problem.column_count().max(problem.row_count())];
-        let create_ordering = |matrix, packing, order| {
-            Ordering::new(executor, matrix, packing, order, (&is_used, &is_used))
+        let WorkingSet { columns, rows, constants, .. } = set;
+        let (column_order, row_order) = executor.join(
+            || list_active_indices(0..problem.column_count() as u32, &columns.is_active),
+            || list_active_indices(set.row_order.iter().copied(), &rows.is_active),
+        );
+        let column_packing = Packing::new(row_order.len());
+        let row_packing = Packing::new(column_order.len());
+        let flags = (&columns.is_active[..], &rows.is_active[..]);
+        let column_ordering =
+            Ordering::new(executor, &problem.columns, column_packing, &column_order, flags);
+        let row_ordering =
+            Ordering::new(executor, &problem.rows, row_packing, &row_order, (flags.1, flags.0));
+        let build_parts = |matrix, packing, ordering, source_ordering| {
+            SlicedMatrix::build_parts(executor, matrix, packing, ordering, source_ordering)
         };
-        let column_ordering = create_ordering(&problem.columns, column_packing, &column_order);
-        let row_ordering = create_ordering(&problem.rows, row_packing, &row_order);
-        let build_parts = |matrix: &SparseMatrix, packing, ordering, source_ordering| {
-            let values = matrix.values.iter().map(|value| value.abs()).collect();
-            [matrix, &SparseMatrix { values, ..matrix.clone() }].map(|matrix| {
-                SlicedMatrix::build_parts(executor, matrix, packing, ordering, source_ordering)
-            })
-        };
-        let column_matrices =
+        let column_parts =
             build_parts(&problem.columns, column_packing, &column_ordering, &row_ordering);
-        let row_matrices = build_parts(&problem.rows, row_packing, &row_ordering, &column_ordering);
+        let row_parts = build_parts(&problem.rows, row_packing, &row_ordering, &column_ordering);
         Self {
             elastic_rows: Vec::new(),
             reflected_columns: vec![Lanes::default(); column_ordering.blocks.len()],
-            columns: Side::new(column_ordering, column_matrices, columns, |j| {
+            columns: Side::new(executor, column_ordering, column_parts, columns, |j| {
                 [problem.column_lower[j], problem.column_upper[j], problem.objective[j], 0.0]
             }),
-            rows: Side::new(row_ordering, row_matrices, rows, |row| {
-                let values = problem.get_row(row).values.iter();
-                let largest = values.fold(0.0, |largest, value| value.abs().max(largest));
-                [
-                    problem.row_lower[row],
-                    problem.row_upper[row],
-                    0.0,
-                    dual_radius / largest + RELATIVE_DUAL_RADIUS * f64::from(rows[row].value.abs()),
-                ]
+            rows: Side::new(executor, row_ordering, row_parts, rows, |row| {
+                let radius = dual_radius * rows.initial_magnitudes[row]
+                    + RELATIVE_DUAL_RADIUS * f64::from(rows.points[row].value.abs());
+                let constant = constants[row];
+                [problem.row_lower[row] - constant, problem.row_upper[row] - constant, 0.0, radius]
             }),
             primal_weight,
         }
@@ -311,7 +355,7 @@ impl Engine {
             |(task, (values, reflected))| {
                 multiply(&columns.parts[task], rows.values.as_flattened(), reflected);
                 update_values::<false>(
-                    &columns.blocks[task * PART_SIZE..],
+                    (&columns.blocks[task * PART_SIZE..], &columns.costs[task * PART_SIZE..]),
                     values,
                     reflected,
                     weight,
@@ -327,7 +371,16 @@ impl Engine {
             |(task, values)| {
                 let products = &mut [Lanes::default(); PART_SIZE][..values.len()];
                 multiply(&rows.parts[task], reflected, products);
-                update_values::<true>(&rows.blocks[task * PART_SIZE..], values, products, weight);
+                let costs = &rows.costs[task * PART_SIZE..];
+                update_values::<true>(
+                    (&rows.blocks[task * PART_SIZE..], costs),
+                    values,
+                    products,
+                    weight,
+                );
+                if weight.is_none() {
+                    limit_duals(values, costs);
+                }
             },
         );
         for (row, previous) in self.elastic_rows.iter().zip(previous_duals) {

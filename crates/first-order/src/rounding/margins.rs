@@ -7,7 +7,7 @@ use shunter_model::Problem;
 
 use super::{
     engine::{ElasticRow, Engine},
-    region::Restriction,
+    working_set::Variables,
 };
 
 /// The columns of a budget sum to at least this in the relaxation.
@@ -82,33 +82,37 @@ fn describe_budget(
 }
 
 impl Budget {
-    /// Lowers the budget in `engine` by `share` of its load.
+    /// Keeps the column that holds the total in the working set.
+    pub(super) fn activate_total(&self, columns: &mut Variables) {
+        if let Some((column, _)) = self.total_column {
+            (columns.is_active[column], columns.points[column].movement) = (true, 1.0);
+        }
+    }
+
+    /// Lowers the budget by `share` of its load in a new `engine`, which has its row and its total.
     pub(super) fn add_margin(
         &self,
         engine: &mut Engine,
-        restriction: &Restriction,
+        problem: &Problem,
         share: f64,
         typical_cost: f64,
     ) {
-        let Ok(row) = restriction.rows.binary_search(&self.row) else { return };
-        let problem = &restriction.problem;
-        let mut price = MARGIN_COST * typical_cost / self.unit;
-        let (side, index, lower, upper, step) = match self.total_column {
+        let (row, mut price) = (self.row, MARGIN_COST * typical_cost / self.unit);
+        let (side, index, range, step) = match self.total_column {
             Some((column, value)) => {
-                let Ok(index) = restriction.columns.binary_search(&column) else { return };
-                price += problem.objective[index] / value.abs();
-                let (lower, upper) = (problem.column_lower[index], problem.column_upper[index]);
-                (&mut engine.columns, index, lower, upper, value.abs())
+                price += problem.objective[column] / value.abs();
+                let range = problem.column_upper[column] - problem.column_lower[column];
+                (&mut engine.columns, column, range, value.abs())
             }
             None => {
-                (&mut engine.rows, row, problem.row_lower[row], problem.row_upper[row], self.sign)
+                (&mut engine.rows, row, problem.row_upper[row] - problem.row_lower[row], self.sign)
             }
         };
-        let size = (share * self.load / step.abs()).round().min(upper - lower);
+        let size = (share * self.load / step.abs()).round().min(range);
         let (block, lane) = side.get_block(index);
         match step > 0.0 {
-            true => block.upper[lane] = (upper - size) as f32,
-            false => block.lower[lane] = (lower + size) as f32,
+            true => block.upper[lane] -= size as f32,
+            false => block.lower[lane] += size as f32,
         }
         engine.elastic_rows.push(ElasticRow {
             position: engine.rows.ordering.positions[row] as usize,

@@ -1,35 +1,30 @@
 //! Turns a solution of the relaxation into a nearly integral one, by penalties that rise slowly.
 //!
 //! No column is ever fixed for good, so the relaxation stays feasible and can undo a bad decision.
-//! Cheap decisions settle first, in all parts of the model at once. As the unsettled columns become
-//! few, each phase iterates only on the region around them. `journal/diving.md` has the experiments
-//! behind the constants.
+//! Cheap decisions settle first, in all parts of the model at once. The epochs iterate only on the
+//! columns and rows that can move. `journal/diving.md` and `journal/dive-working-set.md` have the
+//! experiments behind the constants.
 
 mod engine;
 mod margins;
 mod penalty;
 mod phase;
-mod region;
+mod point;
 mod scaling;
 mod switches;
+mod working_set;
 
 use shunter_model::Problem;
 
+use self::phase::PhaseState;
 pub use self::{
     margins::{find_all_budgets, find_budgets},
     penalty::estimate_cost_scale,
     phase::count_rounding_threads,
-    region::RoundedPoint,
+    point::RoundedPoint,
     scaling::estimate_column_magnitudes,
 };
-use self::{phase::PhaseState, region::Restriction};
 
-/// A region has this many columns for each unsettled one, at first.
-const FIRST_REGION_FACTOR: f64 = 60.0;
-/// The factor grows by this much after each phase without progress.
-const REGION_GROWTH: f64 = 3.0;
-/// Added to the unsettled columns, so that the last few still get a region with room to move.
-const UNSETTLED_MARGIN: usize = 100;
 /// Progress means that at most this share of the unsettled columns remains.
 const PROGRESS_SHARE: f64 = 0.7;
 /// The rounding gives up after this many epochs without progress.
@@ -85,16 +80,10 @@ pub type ThreadRequest<'a> = &'a dyn Fn(usize) -> Option<usize>;
 /// A resumable rounding. Its results do not depend on the thread count.
 pub struct Rounding {
     state: PhaseState,
-    /// The end of the last phase.
-    point: Option<RoundedPoint>,
+    /// The unsettled count after the last phase.
+    previous_count: usize,
     /// The point with the fewest unsettled columns.
     best_point: Option<RoundedPoint>,
-    /// The columns of the last phase.
-    is_free: Vec<bool>,
-    /// Whether a stop request has interrupted the current phase.
-    is_phase_open: bool,
-    dependent_count: usize,
-    region_factor: f64,
     /// The unsettled count and the epoch of the last progress.
     milestone: (usize, usize),
 }
@@ -103,14 +92,8 @@ impl Rounding {
     pub fn new(request: RoundingRequest) -> Self {
         Self {
             state: PhaseState::new(request),
-            dependent_count: (0..request.values.len())
-                .filter(|&column| is_dependent(request.model, column))
-                .count(),
-            is_phase_open: false,
-            point: None,
+            previous_count: usize::MAX,
             best_point: None,
-            is_free: vec![true; request.values.len()],
-            region_factor: FIRST_REGION_FACTOR,
             milestone: (usize::MAX, 0),
         }
     }
@@ -126,7 +109,7 @@ impl Rounding {
         while self.best_point.as_ref().is_none_or(|point| {
             point.get_unsettled_count() > unsettled_limit && !self.has_stalled()
         }) {
-            self.run_phase(request_threads)?;
+            self.run_phase(unsettled_limit, request_threads)?;
         }
         self.best_point.as_ref()
     }
@@ -147,47 +130,11 @@ impl Rounding {
         self.state.get_epoch() >= stall_epoch.min(self.state.schedule.epoch_limit)
     }
 
-    fn run_phase(&mut self, request_threads: ThreadRequest) -> Option<()> {
-        let factor = self.region_factor;
-        let column_count = self.is_free.len();
-        let get_region_size =
-            |count: usize| column_count.min((factor * (count + UNSETTLED_MARGIN) as f64) as usize);
-        let previous_count =
-            self.point.as_ref().map_or(usize::MAX, RoundedPoint::get_unsettled_count);
-        let row_count =
-            self.point.as_ref().map_or(0, |point| previous_count - point.fractional_columns.len());
-        if !std::mem::replace(&mut self.is_phase_open, true)
-            && let Some(point) = &self.point
-        {
-            let size = get_region_size(previous_count);
-            let mut is_free = vec![true; column_count];
-            if 3 * size / 2 + self.dependent_count < column_count {
-                is_free = point.select_region(size);
-                // Fixed flows can make a region infeasible, however large it is.
-                for (column, is_free) in is_free.iter_mut().enumerate() {
-                    *is_free |= is_dependent(&self.state.model, column);
-                }
-            }
-            if is_free != self.is_free {
-                self.state.release_columns(&point.values, &self.is_free, &mut is_free);
-                self.state.set_restriction(Restriction::new(
-                    &self.state.relaxation,
-                    &is_free,
-                    &point.values,
-                ));
-                self.is_free = is_free;
-            }
-        }
-        let free_count = self.is_free.iter().filter(|&&is_free| is_free).count();
-        let can_shrink =
-            |count| 2 * get_region_size(count + row_count) + self.dependent_count < free_count;
-        self.state.run_phase(&can_shrink, request_threads)?;
-        self.is_phase_open = false;
-        let point = self.state.round_iterate();
+    fn run_phase(&mut self, unsettled_limit: usize, request_threads: ThreadRequest) -> Option<()> {
+        let point = self.state.run_phase(unsettled_limit, request_threads)?;
         let count = point.get_unsettled_count();
         let is_progress = |earlier: usize| (count as f64) < PROGRESS_SHARE * earlier as f64;
-        if !is_progress(previous_count) {
-            self.region_factor *= REGION_GROWTH;
+        if !is_progress(std::mem::replace(&mut self.previous_count, count)) {
             self.state.stiffen_penalties();
         }
         if is_progress(self.milestone.0) {
@@ -195,16 +142,14 @@ impl Rounding {
         }
         tracing::trace!(
             epoch = self.state.get_epoch(),
-            columns = free_count,
             fractional = point.fractional_columns.len(),
             violated = point.violated_rows.len(),
             objective = self.state.model.compute_objective(&point.values),
             "rounding phase"
         );
         if self.best_point.as_ref().is_none_or(|best| count < best.get_unsettled_count()) {
-            self.best_point = Some(point.clone());
+            self.best_point = Some(point);
         }
-        self.point = Some(point);
         Some(())
     }
 }

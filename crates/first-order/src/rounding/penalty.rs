@@ -3,6 +3,8 @@
 use rand::Rng;
 use shunter_model::Problem;
 
+use crate::{evaluation::fill_values, executor::Executor};
+
 /// A column with a large range usually follows from the others, so its penalty shrinks with this
 /// power of the range, up to `MAX_RANGE`.
 const RANGE_EXPONENT: f64 = -1.6;
@@ -55,6 +57,7 @@ pub struct Penalty {
     is_forced_up: Option<bool>,
     /// For a switch, the value that its flow suggests.
     pub flow_share: Option<f32>,
+    pub is_switch: bool,
 }
 
 impl Penalty {
@@ -85,8 +88,22 @@ impl Penalty {
         }
     }
 
+    #[inline]
     pub fn is_fractional(&self, value: f32) -> bool {
-        self.unit > 0.0 && (value - value.round()).abs() > self.tolerance
+        self.measure_distance(value) > self.tolerance
+    }
+
+    /// Returns the distance of `value` from the nearest integer, or 0 for a continuous column.
+    #[inline]
+    pub fn measure_distance(&self, value: f32) -> f32 {
+        let fraction = (value - value as i64 as f32).abs();
+        if self.unit > 0.0 { fraction.min(1.0 - fraction) } else { 0.0 }
+    }
+
+    /// Returns the pull on an integral value.
+    #[inline]
+    pub fn get_resting_pull(&self, level: f32) -> f32 {
+        self.unit * (LEVEL_SHARE * level + self.weight)
     }
 
     /// Prefers a direction to which no row can object.
@@ -104,6 +121,7 @@ impl Penalty {
         self.unit *= factor;
         self.free_step_costs = self.free_step_costs.map(|cost| cost / factor);
         self.tolerance /= leverage;
+        self.is_switch = true;
     }
 
     /// Makes the pull on an integral value at least `pull`.
@@ -114,7 +132,7 @@ impl Penalty {
     }
 
     /// Returns the target and the pull for the next epoch. `level` is the weight of all columns.
-    #[inline]
+    #[inline(always)]
     pub fn update_pull(&mut self, value: f32, level: f32, random: &mut impl Rng) -> (f32, f32) {
         self.weight *= WEIGHT_DECAY;
         let floor = value.floor();
@@ -122,18 +140,18 @@ impl Penalty {
         let distance = fraction.min(1.0 - fraction);
         if distance == 0.0 {
             (self.resistance, self.is_forced_up) = (0.0, None);
-            return (value, self.unit * (LEVEL_SHARE * level + self.weight));
+            return (value, self.get_resting_pull(level));
         }
         let fraction = self.flow_share.map_or(fraction, |share| share.clamp(0.01, 0.99));
         let distance = fraction.min(1.0 - fraction);
         let gain = LEVEL_GAIN * level + WEIGHT_GAIN * self.weight;
-        self.weight += gain * (2.0 * distance).powf(GAIN_EXPONENT);
+        self.weight += gain * approximate_power(2.0 * distance, GAIN_EXPONENT);
         let threshold = self.choose_threshold(fraction, random);
         let (target, certainty) = match fraction > threshold {
             true => (floor + 1.0, (fraction - threshold) / (1.0 - threshold)),
             false => (floor, (threshold - fraction) / threshold),
         };
-        let force = certainty.powf(FORCE_EXPONENT);
+        let force = approximate_power(certainty, FORCE_EXPONENT);
         (target, self.unit * (LEVEL_SHARE * level * force + self.weight * force.max(MIN_FORCE)))
     }
 
@@ -162,6 +180,13 @@ impl Penalty {
     }
 }
 
+/// Within 6% for a positive `base`, and exact at 1. The bits of a float are nearly its logarithm.
+#[inline]
+fn approximate_power(base: f32, exponent: f32) -> f32 {
+    let one = 1f32.to_bits() as i32;
+    f32::from_bits((one + (exponent * (base.abs().to_bits() as i32 - one) as f32) as i32) as u32)
+}
+
 fn get_range(model: &Problem, column: usize) -> f64 {
     (model.column_upper[column] - model.column_lower[column]).clamp(1.0, MAX_RANGE)
 }
@@ -174,6 +199,7 @@ fn is_locked(model: &Problem, column: usize, sign: f64) -> bool {
     })
 }
 
+#[derive(Clone, Copy, Default)]
 pub struct RowShape {
     /// The smallest coefficient of a continuous column, or infinity. A column that can rise freely,
     /// such as overtime, absorbs any rounding and does not count.
@@ -182,7 +208,7 @@ pub struct RowShape {
     is_knapsack: bool,
 }
 
-pub fn list_row_shapes(model: &Problem) -> Vec<RowShape> {
+pub fn list_row_shapes(executor: &Executor, model: &Problem) -> Vec<RowShape> {
     let is_constrained = |column: usize| {
         !model.is_integer[column]
             && (model.column_upper[column].is_finite() || is_locked(model, column, 1.0))
@@ -197,7 +223,9 @@ pub fn list_row_shapes(model: &Problem) -> Vec<RowShape> {
             && sizes.next().is_some_and(|first| sizes.any(|size| size != first));
         RowShape { continuous_scale, is_knapsack }
     };
-    (0..model.row_count()).map(get_shape).collect()
+    let mut shapes = vec![RowShape::default(); model.row_count()];
+    fill_values(executor, &mut shapes, get_shape);
+    shapes
 }
 
 /// Returns the cost of a typical decision: the mean over the integer columns, weighted by their use

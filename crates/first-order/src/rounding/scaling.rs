@@ -5,6 +5,8 @@
 
 use shunter_model::Problem;
 
+use crate::{evaluation::fill_values, executor::Executor};
+
 /// Returns, by column, how far it moves when an integer column moves by 1.
 pub fn estimate_column_magnitudes(model: &Problem) -> Vec<f64> {
     let mut columns: Vec<_> = model.is_integer.iter().map(|&flag| f64::from(flag)).collect();
@@ -34,13 +36,19 @@ pub fn estimate_column_magnitudes(model: &Problem) -> Vec<f64> {
 }
 
 /// `columns` are the magnitudes of the columns.
-pub fn estimate_row_magnitudes(relaxation: &Problem, columns: &[f64]) -> Vec<f64> {
+pub fn estimate_row_magnitudes(
+    executor: &Executor,
+    relaxation: &Problem,
+    columns: &[f64],
+) -> Vec<f64> {
     let get_magnitude = |row| {
         let terms =
             relaxation.get_row(row).iter().map(|(column, value)| value.abs() * columns[column]);
         compute_geometric_mean(terms).map_or(1.0, f64::recip)
     };
-    (0..relaxation.row_count()).map(get_magnitude).collect()
+    let mut magnitudes = vec![0.0; relaxation.row_count()];
+    fill_values(executor, &mut magnitudes, get_magnitude);
+    magnitudes
 }
 
 /// Ignores zeros.

@@ -3,13 +3,10 @@
 //! The value of a switch misleads: a full flow may need only a tenth of it, and one without any flow
 //! can take the rest of a choice row. So a switch is rounded by the flow that it carries.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use shunter_model::Problem;
 
-use crate::executor::Executor;
-
-const LINKS_PER_TASK: usize = 1024;
 /// The coefficient of a switch is at least this multiple of every other one in its row.
 const MIN_COEFFICIENT_RATIO: f64 = 2.0;
 /// With less flow in all its alternatives, in typical flows, a switch is rounded by its value.
@@ -27,21 +24,24 @@ struct Link {
     factor: f32,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct Switch {
     pub column: usize,
     /// The capacity of its row, in typical flows.
     pub leverage: f32,
     /// Whether a flow can need the value 0, and whether one can need 1.
     has_demand: [bool; 2],
+    links: Range<usize>,
+    /// Its rows that consist of switches, of which at most one is 1.
+    choice_rows: Vec<u32>,
 }
 
 #[derive(Default)]
 pub struct Switches {
     pub switches: Vec<Switch>,
     links: Vec<Link>,
-    /// The switches of each row in which at most one column is 1.
-    choices: Vec<Vec<u32>>,
+    /// By column, its index in `switches`.
+    indices: Vec<u32>,
 }
 
 impl Switches {
@@ -71,14 +71,20 @@ impl Switches {
                 value == 1.0 && switch.is_some_and(|switch| switch.has_demand[1])
             };
             if model.get_row(row).iter().all(is_alternative) {
-                let choice: Vec<_> =
-                    model.get_row(row).iter().map(|entry| indices[entry.0]).collect();
-                choice
-                    .iter()
-                    .for_each(|&index| result.switches[index as usize].has_demand[0] = true);
-                result.choices.push(choice);
+                for (column, _) in model.get_row(row).iter() {
+                    let switch = &mut result.switches[indices[column] as usize];
+                    switch.has_demand[0] = true;
+                    switch.choice_rows.push(row as u32);
+                }
             }
         }
+        result.links.sort_by_key(|link| link.switch);
+        let mut start = 0;
+        for links in result.links.chunk_by(|first, second| first.switch == second.switch) {
+            result.switches[links[0].switch as usize].links = start..start + links.len();
+            start += links.len();
+        }
+        result.indices = indices;
         result
     }
 
@@ -107,47 +113,44 @@ impl Switches {
         (link.factor * (activity - link.base)).max(0.0)
     }
 
-    /// Returns, for each switch, the flow that needs the value 0 and the one that needs 1.
+    /// Returns the flow of switch `index` that needs the value 0, and the one that needs 1.
     fn compute_demands(
         &self,
-        executor: &Executor,
         model: &Problem,
-        get_value: &(impl Fn(usize) -> f32 + Sync),
-    ) -> Vec<[f32; 2]> {
-        let flows = executor.map(self.links.chunks(LINKS_PER_TASK), |links| {
-            Vec::from_iter(links.iter().map(|link| self.compute_flow(model, link, get_value)))
-        });
-        let mut demands = vec![[0f32; 2]; self.switches.len()];
-        for (link, &flow) in self.links.iter().zip(flows.iter().flatten()) {
-            let demand = &mut demands[link.switch as usize][usize::from(link.is_on_at_one)];
-            *demand = demand.max(flow);
-        }
-        for choice in &self.choices {
-            let total: f32 = choice.iter().map(|&index| demands[index as usize][1]).sum();
-            for &index in choice {
-                let [against, favour] = &mut demands[index as usize];
-                *against = against.max(total - *favour);
-            }
+        index: u32,
+        get_value: &impl Fn(usize) -> f32,
+    ) -> [f32; 2] {
+        let mut demands = [0f32; 2];
+        for link in &self.links[self.switches[index as usize].links.clone()] {
+            let demand = &mut demands[usize::from(link.is_on_at_one)];
+            *demand = demand.max(self.compute_flow(model, link, get_value));
         }
         demands
     }
 
-    /// Returns, for each switch, the share of the flows in favour of the value 1.
-    pub fn compute_shares(
+    /// Returns the share of the flows in favour of the value 1. `column` is a switch.
+    pub fn compute_share(
         &self,
-        executor: &Executor,
         model: &Problem,
-        get_value: impl Fn(usize) -> f32 + Sync,
-    ) -> Vec<f32> {
-        let demands = self.compute_demands(executor, model, &get_value);
-        let compute_share =
-            |(switch, [against, favour]): (&Switch, [f32; 2])| match switch.has_demand {
-                [false, _] => favour.max(get_value(switch.column)).min(1.0),
-                [_, false] => (1.0 - against).min(get_value(switch.column)).max(0.0),
-                _ if against + favour < MIN_TOTAL_FLOW => get_value(switch.column),
-                _ => favour / (against + favour),
-            };
-        self.switches.iter().zip(demands).map(compute_share).collect()
+        column: usize,
+        get_value: &impl Fn(usize) -> f32,
+    ) -> f32 {
+        let (index, value) = (self.indices[column], get_value(column));
+        let switch = &self.switches[index as usize];
+        let [mut against, favour] = self.compute_demands(model, index, get_value);
+        for &row in &switch.choice_rows {
+            // An alternative at 0 has no flow in a feasible point.
+            let others = model.get_row(row as usize).iter().map(|entry| entry.0);
+            let flows = (others.filter(|&other| other != column && get_value(other) > 0.0))
+                .map(|other| self.compute_demands(model, self.indices[other], get_value)[1]);
+            against = against.max(flows.sum());
+        }
+        match switch.has_demand {
+            [false, _] => favour.max(value).min(1.0),
+            [_, false] => (1.0 - against).min(value).max(0.0),
+            _ if against + favour < MIN_TOTAL_FLOW => value,
+            _ => favour / (against + favour),
+        }
     }
 }
 
