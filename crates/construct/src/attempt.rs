@@ -42,6 +42,12 @@ pub struct Attempt<'a> {
     pub is_urgent: bool,
     /// Whether the relaxation needs a slack that `problem` lacks, or has become a better start than the dive had.
     pub is_start_outdated: &'a dyn Fn() -> bool,
+    /// Whether a better kind of dive is due.
+    pub is_superseded: &'a dyn Fn() -> bool,
+    /// Whether another dive waits for the threads of this one.
+    pub is_dive_waiting: &'a dyn Fn() -> bool,
+    /// Whether the dive has returned for that reason, and can continue.
+    pub has_yielded: bool,
     /// Whether chains improve each solution.
     pub is_polished: bool,
     pub get_thread_limit: &'a dyn Fn() -> usize,
@@ -73,6 +79,9 @@ impl<'a> Attempt<'a> {
             ends_at_incumbent: false,
             is_urgent: false,
             is_start_outdated: &|| false,
+            is_superseded: &|| false,
+            is_dive_waiting: &|| false,
+            has_yielded: false,
             is_polished: true,
             get_thread_limit: &|| MAX_THREAD_COUNT,
             on_dive_objective: &|_| {},
@@ -90,6 +99,7 @@ impl<'a> Attempt<'a> {
     pub fn is_dive_obsolete(&self) -> bool {
         let has_failed = (1..self.problem.row_count()).contains(&self.fewest_violations);
         (self.is_urgent && self.has_useful_incumbent())
+            || (self.is_superseded)()
             || (has_failed && (self.is_start_outdated)())
     }
 

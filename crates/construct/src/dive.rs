@@ -136,7 +136,7 @@ impl RepairedDive {
                 let is_repeated = is_far && previous_count < attempt.problem.row_count();
                 let objective = match is_repeated {
                     true => attempt.continue_nearest_repair(),
-                    false => attempt.repair_point(&point.round_columns().values),
+                    false => attempt.repair_point(&point.round_columns()),
                 };
                 let is_unimproved = !is_repeated
                     && attempt.fewest_violations
@@ -164,6 +164,10 @@ impl RepairedDive {
             self.unsettled_limit = (share * count as f64) as usize;
             if !is_final {
                 self.unsettled_limit = self.unsettled_limit.max(final_limit);
+            }
+            if self.objective.is_none() && (attempt.is_dive_waiting)() {
+                attempt.has_yielded = true;
+                return None;
             }
         }
     }

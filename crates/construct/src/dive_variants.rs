@@ -54,8 +54,9 @@ pub const CAREFUL_DIVE: DiveSettings = DiveSettings {
     schedule: RoundingSchedule {
         first_level: 0.02,
         level_growth: 1.03,
-        epoch_length: 35,
-        epoch_limit: 900,
+        warm_up_epoch_count: 3,
+        epoch_length: 40,
+        epoch_limit: 1200,
         ..QUICK_DIVE.schedule
     },
     margin_share: 0.0,
@@ -65,7 +66,7 @@ pub const CAREFUL_DIVE: DiveSettings = DiveSettings {
 };
 /// The first dive with cuts usually closes most of the gap, so it has to end soon on few threads too.
 const MEDIUM_DIVE: DiveSettings = DiveSettings {
-    schedule: RoundingSchedule { level_growth: 1.04, epoch_length: 30, ..CAREFUL_DIVE.schedule },
+    schedule: RoundingSchedule { level_growth: 1.04, epoch_length: 34, ..CAREFUL_DIVE.schedule },
     columns_per_unsettled: 400,
     ..CAREFUL_DIVE
 };

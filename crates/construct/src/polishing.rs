@@ -49,9 +49,11 @@ impl Attempt<'_> {
         let (mut best, mut objective) = (None, start.objective);
         for work_limit in DESCENT_WORK_LIMITS {
             let midpoint = (objective + self.job.get_bound()) / 2.0;
-            // The descent cannot catch up with an incumbent of half the gap.
-            let is_overtaken =
-                || self.job.get_incumbent().is_some_and(|best| best.objective < midpoint);
+            // The descent cannot catch up with an incumbent of half the gap, or with a better dive.
+            let is_overtaken = || {
+                (self.is_superseded)()
+                    || self.job.get_incumbent().is_some_and(|best| best.objective < midpoint)
+            };
             for batch in list_first_moves(team, guide)
                 .chunks(BATCH_WORK / work_limit)
                 .take_while(|_| !is_overtaken())

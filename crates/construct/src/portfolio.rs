@@ -12,8 +12,10 @@ const FIRST_DIVE_SHARE: f32 = 0.7;
 const URGENT_DIVE_SHARES: [f32; 2] = [0.9, 0.6];
 const SECOND_DIVE_SHARE: f32 = 0.4;
 const MAX_QUICK_DIVE_COUNT: usize = 3;
-/// The first rounds of cuts make a dive some percent better.
-const FIRST_CAREFUL_ROUND: usize = 5;
+/// The first rounds of cuts make a dive some percent better. The divers take turns with these.
+const FIRST_CAREFUL_ROUNDS: [usize; 4] = [3, 2, 5, 1];
+/// Above this gap, the first careful dive keeps its claim beside a tree.
+const TREE_GAP: f64 = 0.05;
 /// The next careful dive waits for this many times the age of the job at the start of the last,
 const AGE_GROWTH: f64 = 1.5;
 /// and for this many beside a tree, which has dives of its own.
@@ -69,8 +71,10 @@ pub struct JobStatus {
     pub has_incumbent: bool,
     /// The rounds of cuts, if there is a relaxation.
     pub round_count: Option<usize>,
-    /// Whether this process dives once there is an incumbent.
-    pub is_diver: bool,
+    /// The index of this process among those that dive once there is an incumbent.
+    pub diver_index: Option<usize>,
+    /// Whether the process has no other work than its dives.
+    pub is_dedicated: bool,
     pub has_tree: bool,
     /// Whether the careful dives come near enough to the incumbent to pass it once they are polished.
     pub is_dive_promising: bool,
@@ -166,7 +170,10 @@ impl<State> Portfolio<State> {
             let record = &self.records[method as usize];
             match record.finished_count {
                 _ if !is_promising
-                    || status.has_tree
+                    || (status.has_tree
+                        && !(method == Method::CarefulDive
+                            && record.finished_count == 0
+                            && status.gap > TREE_GAP))
                     || (record.running_count == 0 && next != Some(method)) =>
                 {
                     0.0
@@ -189,8 +196,9 @@ impl<State> Portfolio<State> {
 
     pub fn start_attempt(&mut self, status: JobStatus) -> Option<Plan<State>> {
         self.interrupted.retain(|(method, _)| method.follows_objective() || !status.has_incumbent);
-        let (method, state) = self.interrupted.pop_front().unzip();
-        let method = method.or_else(|| self.choose_method(status))?;
+        let untried = self.find_untried_dive(status).filter(|_| !self.interrupted.is_empty());
+        let (method, state) = self.interrupted.pop_front_if(|_| untried.is_none()).unzip();
+        let method = method.or(untried).or_else(|| self.choose_method(status))?;
         if method == Method::CarefulDive && state.is_none() {
             self.last_careful_dive = Some(status.age);
         }
@@ -225,6 +233,47 @@ impl<State> Portfolio<State> {
         }
         record.running_count -= 1;
         record.seconds += duration.as_secs_f64();
+    }
+
+    /// Returns a dive for a first solution that is due and has not started. It can lack a thread.
+    fn find_untried_dive(&self, status: JobStatus) -> Option<Method> {
+        let is_untried = |&method: &Method| {
+            let record = &self.records[method as usize];
+            record.running_count == 0 && record.finished_count == 0 && record.seconds == 0.0
+        };
+        let is_due = status.is_second_dive_due && !status.has_incumbent && !status.has_start;
+        [Method::FeasibilityDive, Method::QuickDive].into_iter().find(is_untried).filter(|_| is_due)
+    }
+
+    /// Returns whether a dive whose repair has failed should let another one use its threads.
+    pub fn is_dive_waiting(&self, status: JobStatus) -> bool {
+        self.find_untried_dive(status).is_some()
+            || (!status.has_incumbent && !self.interrupted.is_empty())
+    }
+
+    /// Beside a careful dive, a quick one would take half of the threads for a worse result.
+    pub fn is_quick_dive_superseded(&self, status: JobStatus) -> bool {
+        let careful = &self.records[Method::CarefulDive as usize];
+        status.gap <= TRIVIAL_GAP
+            && match careful.fewest_violations {
+                None => self.is_careful_dive_due(status) || self.last_careful_dive.is_some(),
+                Some(count) => count == 0,
+            }
+    }
+
+    fn is_careful_dive_due(&self, status: JobStatus) -> bool {
+        let (Some(round_count), Some(index)) = (status.round_count, status.diver_index) else {
+            return false;
+        };
+        match self.last_careful_dive {
+            None => {
+                round_count >= FIRST_CAREFUL_ROUNDS[index % FIRST_CAREFUL_ROUNDS.len()]
+                    || !status.are_cuts_expected
+            }
+            Some(_) if status.is_dedicated && status.is_dive_promising => true,
+            Some(age) if status.has_tree => status.age > age.mul_f64(AGE_GROWTH_WITH_TREE),
+            Some(age) => status.age > age.mul_f64(AGE_GROWTH),
+        }
     }
 
     fn choose_method(&self, status: JobStatus) -> Option<Method> {
@@ -303,41 +352,28 @@ impl<State> Portfolio<State> {
     }
 
     fn choose_improving_method(&self, status: JobStatus) -> Option<Method> {
-        if !status.is_diver {
+        if status.diver_index.is_none() {
             return None;
         } else if status.gap > TRIVIAL_GAP && self.is_continuation_due(status) {
             return Some(Method::Continuation);
         }
         let [quick, careful] =
             [Method::QuickDive, Method::CarefulDive].map(|method| self.records[method as usize]);
-        let is_due = status.round_count.is_some_and(|round_count| match self.last_careful_dive {
-            None => {
-                round_count >= FIRST_CAREFUL_ROUND
-                    || (quick.running_count == 0 && !status.are_cuts_expected)
-            }
-            Some(age) if status.has_tree => status.age > age.mul_f64(AGE_GROWTH_WITH_TREE),
-            Some(age) => status.age > age.mul_f64(AGE_GROWTH),
-        });
-        // Beside a careful dive, a quick one would take half of the threads for a worse result.
-        let is_superseded = status.gap <= TRIVIAL_GAP
-            && match careful.fewest_violations {
-                None => is_due || careful.running_count > 0,
-                Some(count) => count == 0,
-            };
         let awaits_relaxation = quick.finished_count > 0
             && status.are_cuts_expected
             && status.round_count.is_none_or(|count| count == 0);
         // The first quick dive can have paid dearly for its margins, so its success ends nothing.
         if status.gap > QUICK_DIVE_GAP
             && quick.running_count == 0
-            && !is_superseded
+            && !self.is_quick_dive_superseded(status)
             && !awaits_relaxation
             && (quick.fewest_violations != Some(0) || quick.finished_count == 1)
             && quick.finished_count < MAX_QUICK_DIVE_COUNT
         {
             return Some(Method::QuickDive);
         }
-        (is_due && careful.running_count == 0).then_some(Method::CarefulDive)
+        (self.is_careful_dive_due(status) && careful.running_count == 0)
+            .then_some(Method::CarefulDive)
     }
 }
 
@@ -347,8 +383,9 @@ mod tests {
 
     const STATUS: JobStatus = JobStatus {
         has_incumbent: true,
-        round_count: Some(FIRST_CAREFUL_ROUND),
-        is_diver: true,
+        round_count: Some(FIRST_CAREFUL_ROUNDS[0]),
+        diver_index: Some(0),
+        is_dedicated: false,
         has_tree: false,
         is_dive_promising: true,
         has_start: false,
@@ -388,6 +425,32 @@ mod tests {
             portfolio.finish_attempt(expected, Duration::from_secs(1), Outcome::Finished(2));
             status.violation_count = Some(2);
         }
+    }
+
+    #[test]
+    fn two_dives_take_turns_on_one_thread() {
+        let mut portfolio = Portfolio::default();
+        let status =
+            JobStatus { has_incumbent: false, is_second_dive_due: true, lane_count: 1, ..STATUS };
+        for expected in [Method::QuickDive, Method::FeasibilityDive, Method::QuickDive] {
+            assert_eq!(portfolio.start_attempt(status).unwrap().method, expected);
+            assert!(portfolio.is_dive_waiting(status));
+            portfolio.finish_attempt(
+                expected,
+                Duration::from_secs(1),
+                Outcome::Interrupted(Some(())),
+            );
+        }
+    }
+
+    #[test]
+    fn a_due_careful_dive_supersedes_the_quick_one() {
+        let mut portfolio = Portfolio::<()>::default();
+        let early = JobStatus { round_count: Some(1), gap: 0.3, ..STATUS };
+        assert_eq!(portfolio.start_attempt(early).unwrap().method, Method::QuickDive);
+        assert!(!portfolio.is_quick_dive_superseded(early));
+        assert!(portfolio.is_quick_dive_superseded(JobStatus { gap: 0.3, ..STATUS }));
+        assert!(!portfolio.is_quick_dive_superseded(JobStatus { gap: 0.9, ..STATUS }));
     }
 
     #[test]

@@ -38,7 +38,7 @@ const CUT_TIMEOUT_FACTOR: u32 = 20;
 /// A repair without a dive that progresses more slowly frees its threads for the dives.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(300);
 const STALL_TIMEOUT_PER_NONZERO: Duration = Duration::from_nanos(300);
-/// Once there is an incumbent, this many processes dive, and the combiner.
+/// Once there is an incumbent, this many processes of a small cluster dive, and the combiner.
 const DIVER_COUNT: usize = 4;
 /// Polishing does not let a dive pass an incumbent whose gap is smaller by more than this factor.
 const MAX_DIVE_GAP_RATIO: f64 = 2.0;
@@ -149,9 +149,14 @@ impl ConstructionSource {
             has_tree: assignment.has_tree,
             is_dive_promising: self.is_dive_promising(),
             has_start: self.job.has_start(),
-            is_diver: (assignment.is_combiner[TaskKind::Construct]
-                || assignment.process_index < DIVER_COUNT)
-                && !self.elastic_tasks.is_leading(),
+            diver_index: (assignment.get_diver_index(TaskKind::Construct))
+                .filter(|&index| {
+                    assignment.has_dedicated_divers()
+                        || assignment.is_combiner[TaskKind::Construct]
+                        || index < DIVER_COUNT
+                })
+                .filter(|_| !self.elastic_tasks.is_leading()),
+            is_dedicated: assignment.has_dedicated_divers(),
             age,
         }
     }
@@ -209,6 +214,15 @@ impl TaskSource for ConstructionSource {
                 (strict.is_some() && self.is_slack_used())
                     || (is_cold && has_round() && job.get_incumbent().is_some())
             },
+            is_superseded: &|| {
+                let status = self.get_status();
+                method == Method::QuickDive
+                    && self.portfolio.lock().is_quick_dive_superseded(status)
+            },
+            is_dive_waiting: &|| {
+                let status = self.get_status();
+                method != Method::Start && self.portfolio.lock().is_dive_waiting(status)
+            },
             get_thread_limit: &|| self.get_thread_limit(method),
             on_dive_objective: &|objective| {
                 if method == Method::CarefulDive && attempt_index == 0 {
@@ -230,7 +244,9 @@ impl TaskSource for ConstructionSource {
         }
         let outcome = match objective {
             None if attempt.is_dive_obsolete() => Outcome::Interrupted(None),
-            None if attempt.should_stop() => Outcome::Interrupted(plan.state),
+            None if attempt.should_stop() || attempt.has_yielded => {
+                Outcome::Interrupted(plan.state)
+            }
             None => Outcome::Finished(attempt.fewest_violations.max(1)),
             Some(_) => Outcome::Finished(0),
         };
@@ -241,7 +257,12 @@ impl TaskSource for ConstructionSource {
 /// Returns the objective of the solution that `plan` finds. A dive leaves its state in `plan`.
 fn run_method(attempt: &mut Attempt, plan: &mut Plan<RepairedDive>) -> Option<f64> {
     let problem = attempt.problem;
-    let variant = plan.index + attempt.job.get_assignment().process_index / 2;
+    let assignment = attempt.job.get_assignment();
+    let variant = plan.index
+        + match plan.method {
+            Method::CarefulDive => assignment.get_diver_index(TaskKind::Construct).unwrap_or(0) / 4,
+            _ => assignment.process_index / 2,
+        };
     if matches!(plan.method, Method::Origin | Method::Propagation | Method::Rounding) {
         let timeout =
             MIN_STALL_TIMEOUT + STALL_TIMEOUT_PER_NONZERO * problem.nonzero_count() as u32;
