@@ -78,11 +78,15 @@ def time_file_commands(timer: CommandTimer, model_options: str) -> None:
 
 def time_job_commands(timer: CommandTimer, client: shunter.Client) -> None:
     """Time the commands on one job, which is running unless it ends sooner."""
-    job_id = timer.time_command("submit", "submit model.mps --audit --time-limit 100")["job_id"]
+    options = "--audit --pool-size 3 --time-limit 100"
+    job_id = timer.time_command("submit", f"submit model.mps {options}")["job_id"]
     next(client.stream_incumbents(job_id))
     timer.time_command("status", "status")
     timer.time_command("status JOB", f"status {job_id}")
     timer.time_command("jobs", "jobs")
+    for command in ("log", "events", "pool"):
+        timer.time_command(command, f"{command} {job_id}")
+    timer.time_command("token create", "token create --user planner --role viewer")
     timer.time_command("solution", f"solution {job_id} --solution best.sol")
     timer.time_command("report", f"report {job_id} --output report.html")
     timer.time_call("Python `get_status`", lambda: client.get_status(job_id))
@@ -91,6 +95,11 @@ def time_job_commands(timer: CommandTimer, client: shunter.Client) -> None:
     timer.time_command("wait", f"wait {job_id}")
     timer.time_command("audit", f"audit {job_id} --output audit.jsonl")
     timer.time_command("check", "check model.mps best.sol")
+    timer.time_command("duals", f"duals {job_id}")
+    timer.time_command("duals --relaxation", f"duals {job_id} --relaxation")
+    scenario = timer.run_command(f"submit model.mps --start-job {job_id} --time-limit 5")
+    timer.run_command(f"wait {scenario['job_id']}")
+    timer.time_command("compare", f"compare {job_id} {scenario['job_id']}")
     timer.time_command("delete", f"delete {job_id}")
 
 

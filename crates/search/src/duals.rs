@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use shunter_first_order::{FirstOrderSolver, RunOptions, RunStatus};
+use shunter_first_order::{FirstOrderSolver, RunOptions, RunStatus, create_crossover_source};
 use shunter_model::Problem;
 use shunter_relax::{Limits, LpStatus, Simplex};
 
@@ -41,6 +41,7 @@ pub fn compute_duals(
     let start = Instant::now();
     let is_past = |limit| start.elapsed() >= limit || is_cancelled();
     let mut lp = Simplex::new(problem);
+    lp.enable_crossover(create_crossover_source);
     match lp.solve(&Limits { should_stop: Some(&|| is_past(time_limit / 2)), ..Limits::default() })
     {
         LpStatus::Optimal => {
