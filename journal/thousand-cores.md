@@ -40,3 +40,8 @@ claim, and a challenger that stayed ahead without being adopted; both were then 
 | `refueling` | The schedule. On 32 cores it falls by 8% in one step at 55 s, probably from a dive. On 1,000 no such step came in 65 s |
 
 **Wrong guess:** that fewer diving workers lose nothing, because equal dives saturate. `refueling` had 6.46% at 60 s when all workers dived, and 7.92% with 18. Other changes lie between those runs, and each is a single run.
+
+## Fourth run
+
+**Questions.** The logs of the third run showed that the policy and the sources chose different workers for the dives, so that most dives had one thread. With dedicated divers, do 1,000 cores now
+reach a good schedule sooner than 32, also on formulations without vehicle stocks? And is a count exact when a tenth of 125 machines lose power, another tenth is cut off, and the leader dies?
