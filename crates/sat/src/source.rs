@@ -51,7 +51,7 @@ const PROGRESS_GAP_RATIO: f64 = 0.8;
 struct Account {
     searchers: Option<SearcherSet>,
     work: u64,
-    /// `work` at the last progress, which is a solution or a smaller gap.
+    /// `work` at the last progress, which is a solution for [`LOCAL`], and otherwise a smaller gap.
     progress_work: u64,
     progress_gap: Option<f64>,
     share: f64,
@@ -291,7 +291,7 @@ impl SatisfySource {
         );
         let state = &mut *self.state.lock();
         state.record_work(account_index, work);
-        if has_solution {
+        if has_solution && account_index == LOCAL {
             state.accounts[account_index].progress_work = state.accounts[account_index].work;
         }
         if let Some(searchers) = &mut state.accounts[account_index].searchers {

@@ -15,9 +15,9 @@ const LEADING_SHARES: [f64; 2] = [0.5, 0.75];
 /// The initial share, and the work after which it has fallen to a quarter.
 const TRIAL_SHARE: f64 = 0.25;
 const TRIAL_WORK: f64 = 1.5e9;
-/// A leading share halves in this work without progress, and falls by this factor at most. Most searches that finish do so early.
+/// A leading share falls to a quarter in this work without progress, and by this factor at most. Most searches that finish do so early.
 const STAGNATION_WORK: f64 = 6e9;
-const MAX_DECAY: f64 = 4.0;
+const MAX_DECAY: f64 = 8.0;
 /// As [`TRIAL_SHARE`] and [`TRIAL_WORK`], for the local searches.
 const LOCAL_SHARE: f64 = 0.1;
 const LOCAL_WORK: f64 = 1e9;
@@ -131,7 +131,7 @@ impl Progress {
         let leading_share = if is_stalled { STALLED_SHARE } else { leading_share };
         let decay = match self.suitability {
             Suitability::Trial => {
-                (1.0 + self.stagnant_work as f64 / STAGNATION_WORK).min(MAX_DECAY)
+                (1.0 + self.stagnant_work as f64 / STAGNATION_WORK).powi(2).min(MAX_DECAY)
             }
             _ => 1.0,
         };
@@ -165,7 +165,7 @@ mod tests {
         }
         assert_eq!(Progress { start_bound: Some(89.5), ..leading }.compute_share(), STALLED_SHARE);
         let stagnant = Progress { stagnant_work: leading.work, ..leading };
-        assert_eq!(stagnant.compute_share(), 0.125);
+        assert_eq!(stagnant.compute_share(), 0.0625);
         assert_eq!(
             Progress { suitability: Suitability::LogicalTrial, ..stagnant }.compute_share(),
             0.5
