@@ -26,10 +26,11 @@ enum Reduction {
     CliqueActivities,
     Probing,
     CliqueMerging,
+    ExclusiveRows,
     Sparsification,
 }
 
-const REDUCTIONS: [Reduction; 10] = [
+const REDUCTIONS: [Reduction; 11] = [
     Reduction::Doubletons,
     Reduction::ParallelRows,
     Reduction::SwitchedColumns,
@@ -39,6 +40,7 @@ const REDUCTIONS: [Reduction; 10] = [
     Reduction::CliqueActivities,
     Reduction::Probing,
     Reduction::CliqueMerging,
+    Reduction::ExclusiveRows,
     Reduction::Sparsification,
 ];
 
@@ -65,9 +67,20 @@ impl WorkingProblem<'_> {
             self.merge_parallel_rows()?;
             return Ok(Vec::new());
         }
+        let reformulates_schedules =
+            self.mode == Mode::Full && self.nonzero_count < LARGE_NONZERO_COUNT;
+        if reformulates_schedules {
+            self.eliminate_resource_levels();
+            self.log_step("resource levels");
+        }
         // Substitution can dissolve a block, and fixing can create one.
         self.tighten_small_blocks()?;
         self.run_rounds(&mut probing)?;
+        if reformulates_schedules && self.add_precedence_equations() {
+            self.log_step("precedences");
+            self.propagate_changes()?;
+            self.run_rounds(&mut probing)?;
+        }
         self.tighten_small_blocks()?;
         // These bounds do not follow from the rows, so they would block substitutions earlier.
         if self.allows_dual_reductions() {
@@ -151,7 +164,8 @@ impl WorkingProblem<'_> {
         let base_work = if self.mode == Mode::Fast { 20_000 } else { 5_000_000 };
         let is_large = self.nonzero_count >= LARGE_NONZERO_COUNT;
         match reduction {
-            Reduction::CliqueActivities | Reduction::Sparsification if is_large => {}
+            Reduction::CliqueActivities | Reduction::ExclusiveRows | Reduction::Sparsification
+                if is_large => {}
             Reduction::Doubletons => {
                 self.substitute_doubletons()?;
                 self.apply_congruences()?;
@@ -181,7 +195,10 @@ impl WorkingProblem<'_> {
             Reduction::CliqueActivities => {
                 self.reduce_rows_by_cliques(self.get_work_limit(10, base_work))?
             }
-            Reduction::Sparsification if self.mode != Mode::Full => {}
+            Reduction::ExclusiveRows | Reduction::Sparsification if self.mode != Mode::Full => {}
+            Reduction::ExclusiveRows => {
+                self.merge_exclusive_rows(self.get_work_limit(5, base_work))
+            }
             Reduction::Sparsification => self.cancel_nonzeros(self.get_work_limit(5, base_work)),
             Reduction::Probing => {
                 let budget = (20 * self.nonzero_count).clamp(200_000, 4_000_000);

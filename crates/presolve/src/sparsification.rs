@@ -62,7 +62,12 @@ impl WorkingProblem<'_> {
     }
 
     /// Changes nothing unless all results are exact.
-    fn subtract_equality(&mut self, equality: usize, multiplier: f64, row: usize) -> Option<()> {
+    pub fn subtract_equality(
+        &mut self,
+        equality: usize,
+        multiplier: f64,
+        row: usize,
+    ) -> Option<()> {
         let subtract = |value: f64, term: f64| {
             (Number::from(value) - Number::from(term) * multiplier).get_exact_value()
         };

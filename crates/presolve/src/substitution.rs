@@ -454,7 +454,7 @@ impl WorkingProblem<'_> {
     }
 
     /// Returns whether `column` has no cost and can take any value that its only row asks for.
-    fn is_slack_column(&mut self, column: usize) -> bool {
+    pub fn is_slack_column(&mut self, column: usize) -> bool {
         let state = &self.columns[column];
         let Some((row, pivot)) = self.iterate_column(column).next() else { return false };
         let sides = [self.rows[row].lower, self.rows[row].upper];
@@ -476,7 +476,7 @@ impl WorkingProblem<'_> {
                 })
     }
 
-    fn remove_slack_column(&mut self, column: usize) {
+    pub fn remove_slack_column(&mut self, column: usize) {
         let (row, value) = self.iterate_column(column).next().expect("a slack column has one row");
         // The charge keeps the copies on the postsolve stack within a few times the matrix.
         self.work += 10 * u64::from(self.rows[row].length);

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicBool;
 
 use crate::common::{
     generate_assignment_problem, generate_structured_problem,
-    near_structure::generate_near_structure,
+    near_structure::generate_near_structure, scheduling,
 };
 use shunter_acceptance::accept_solution;
 use shunter_generate::random::{
@@ -282,4 +282,50 @@ fn precedence_of_nearly_identical_parts_keeps_the_optimum() {
         }));
     }
     assert!(ordered_count > 20, "ordered_count = {ordered_count}");
+}
+
+/// Checks the optimum of each generated problem, and returns for how many the reduced problem `is_reformulated`.
+fn check_schedules(
+    generate_problem: fn(&mut rand_xoshiro::Xoshiro256PlusPlus) -> Problem,
+    is_reformulated: impl Fn(&Problem) -> bool,
+) -> usize {
+    let check_seed = |&seed: &u64| {
+        let problem = generate_problem(&mut rand::SeedableRng::seed_from_u64(seed));
+        let options = Options::new(Mode::Full);
+        check_optimum(&problem, &solve_by_enumeration(&problem), options, &format!("seed {seed}"));
+        run_presolve(&problem, options).is_ok_and(|presolved| is_reformulated(&presolved.problem))
+    };
+    (0..get_seed_count() / 10).filter(check_seed).count()
+}
+
+/// Yields the counts of the integer and of the other columns of each row.
+fn count_row_columns(problem: &Problem) -> impl Iterator<Item = (usize, usize)> {
+    (0..problem.row_count()).map(|row| problem.get_row(row)).map(|entries| {
+        let integer_count = entries.iter().filter(|entry| problem.is_integer[entry.0]).count();
+        (integer_count, entries.len() - integer_count)
+    })
+}
+
+#[test]
+fn equal_orders_keep_the_optimum() {
+    let count = check_schedules(scheduling::generate_successive_tracks, |problem| {
+        problem.is_integer.iter().filter(|is_integer| **is_integer).count() == 1
+    });
+    assert!(count > 30, "count = {count}");
+}
+
+#[test]
+fn merged_time_windows_keep_the_optimum() {
+    let count = check_schedules(scheduling::generate_time_windows, |problem| {
+        count_row_columns(problem).any(|counts| counts.0 >= 2 && counts.1 > 0)
+    });
+    assert!(count > 30, "count = {count}");
+}
+
+#[test]
+fn knapsacks_of_resource_levels_keep_the_optimum() {
+    let count = check_schedules(scheduling::generate_resource_levels, |problem| {
+        problem.row_count() > 0 && count_row_columns(problem).all(|counts| counts.1 == 0)
+    });
+    assert!(count > 30, "count = {count}");
 }

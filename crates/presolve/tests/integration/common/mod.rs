@@ -1,6 +1,7 @@
 //! Random problems with the structures that the reductions look for.
 
 pub mod near_structure;
+pub mod scheduling;
 
 use rand::{Rng, SeedableRng, seq::IndexedRandom, seq::index::sample};
 use rand_xoshiro::Xoshiro256PlusPlus;
