@@ -242,6 +242,7 @@ impl Job {
         {
             self.deliver_message(kind, Message { sender_index: process_index, payload });
         } else if self.unsent_bytes[kind].get_count() + payload.len() > MAX_UNSENT_BYTES {
+            tracing::debug!(?kind, ?recipient, "dropped an unsent message");
             self.state.lock().dropped_message_count += 1;
         } else if process_count > 1 {
             let payload = self.unsent_bytes[kind].track_payload(payload);
@@ -411,6 +412,7 @@ impl Job {
             && let Some(oldest) = mailbox.messages.pop_front()
         {
             mailbox.byte_count -= oldest.payload.len();
+            tracing::debug!(?kind, oldest.sender_index, "dropped an unread message");
             state.dropped_message_count += 1;
         }
     }

@@ -49,6 +49,18 @@ pub struct Statistics {
     /// Bounds that rely on the dual feasibility tolerance instead of a certificate.
     pub uncertified_bound_count: u64,
     pub thread_seconds: ThreadSeconds,
+    /// The part of `thread_seconds.search` that no leaf has caused, such as the rounds of cuts. It stays in the worker.
+    #[serde(skip)]
+    pub task_seconds: f64,
+}
+
+impl Statistics {
+    /// Removes `fraction` of the search time of the leaves from `thread_seconds`, and returns it.
+    pub fn take_leaf_seconds(&mut self, fraction: f64) -> f64 {
+        let seconds = fraction * (self.thread_seconds.search - self.task_seconds).max(0.0);
+        self.thread_seconds.search -= seconds;
+        seconds
+    }
 }
 
 impl AddAssign for Statistics {
@@ -57,5 +69,23 @@ impl AddAssign for Statistics {
         self.uncertified_bound_count =
             self.uncertified_bound_count.saturating_add(other.uncertified_bound_count);
         self.thread_seconds += other.thread_seconds;
+        self.task_seconds += other.task_seconds;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_time_of_tasks_stays_search_time() {
+        let thread_seconds = ThreadSeconds { search: 10.0, ..ThreadSeconds::default() };
+        let mut statistics =
+            Statistics { thread_seconds, task_seconds: 6.0, ..Statistics::default() };
+        assert_eq!(
+            [0.25, 1.0, 1.0].map(|fraction| statistics.take_leaf_seconds(fraction)),
+            [1.0, 3.0, 0.0]
+        );
+        assert_eq!(statistics.thread_seconds.search, 6.0);
     }
 }

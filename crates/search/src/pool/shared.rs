@@ -47,6 +47,8 @@ pub(crate) trait SharedStep: Send + Sync {
 pub(crate) enum Activity {
     Waiting,
     Search,
+    /// A task of a source that raises the bound.
+    Bounding,
     Heuristics,
 }
 
@@ -156,12 +158,14 @@ impl State {
 
     pub fn set_activity(&mut self, thread_index: usize, activity: Activity) {
         let (thread, now) = (&mut self.threads[thread_index], Instant::now());
-        let seconds = &mut self.statistics.thread_seconds;
+        let elapsed = (now - std::mem::replace(&mut thread.accounted_until, now)).as_secs_f64();
+        let Statistics { thread_seconds: seconds, task_seconds, .. } = &mut self.statistics;
+        *task_seconds += f64::from(thread.activity == Activity::Bounding) * elapsed;
         *match std::mem::replace(&mut thread.activity, activity) {
             Activity::Waiting => &mut seconds.waiting,
-            Activity::Search => &mut seconds.search,
+            Activity::Search | Activity::Bounding => &mut seconds.search,
             Activity::Heuristics => &mut seconds.heuristics,
-        } += (now - std::mem::replace(&mut thread.accounted_until, now)).as_secs_f64();
+        } += elapsed;
     }
 
     pub fn count_busy_threads(&self) -> usize {

@@ -173,6 +173,7 @@ impl ThreadContext<'_> {
 fn get_activity(kind: TaskKind) -> Activity {
     match kind {
         TaskKind::Construct | TaskKind::Improve | TaskKind::PassMessages => Activity::Heuristics,
-        _ => Activity::Search,
+        TaskKind::Tree => Activity::Search,
+        _ => Activity::Bounding,
     }
 }

@@ -263,11 +263,10 @@ impl<S: Search> Session<S> {
             // A racer's nodes count only if its tree wins or ends the job.
             self.statistics.node_count = std::mem::take(&mut statistics.node_count);
             if self.is_challenger {
-                statistics.thread_seconds.racing +=
-                    std::mem::take(&mut statistics.thread_seconds.search);
+                statistics.thread_seconds.racing += statistics.take_leaf_seconds(1.0);
             }
         }
-        statistics
+        Statistics { task_seconds: 0.0, ..statistics }
     }
 }
 

@@ -430,9 +430,8 @@ impl<S: Search> Session<S> {
         if remaining_count < previous_count {
             self.statistics += self.search.take_statistics();
             let revoked_fraction = 1.0 - remaining_count as f64 / previous_count as f64;
+            let revoked_seconds = self.statistics.take_leaf_seconds(revoked_fraction);
             let seconds = &mut self.statistics.thread_seconds;
-            let revoked_seconds = seconds.search * revoked_fraction;
-            seconds.search -= revoked_seconds;
             if self.raced_leaf.take_if(|root| ids.contains(root)).is_some() {
                 seconds.racing += revoked_seconds;
                 self.statistics.node_count = 0;
