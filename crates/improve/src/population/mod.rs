@@ -32,6 +32,8 @@ use crate::{
 };
 
 const MAX_DONOR_COUNT: usize = 8;
+/// The processes that get each dive of a dedicated diver as a donor.
+const MAX_DONOR_PEER_COUNT: usize = 8;
 const MAX_QUEUED_MESSAGE_COUNT: usize = 4096;
 /// See [`retain_useful_messages`].
 const MAX_BATCH_SIZE: usize = 3;
@@ -136,16 +138,27 @@ impl Update<'_> {
     fn forward_candidate(&mut self, Solution { objective, values }: &Solution) {
         let values = &mut values.to_vec();
         snap_values(self.problem, values);
+        let (assignment, main_objective) = (self.job.get_assignment(), self.main.get_objective());
+        let is_donor = objective - main_objective < main_objective - self.job.get_bound();
         // The incumbent reaches the main lineage without this, and as a move it would be large.
         if self.job.get_incumbent().is_none_or(|best| best.objective != *objective) {
             self.fuse_solution(values);
             // Each process then recombines the incumbent with other solutions than the others do.
-            let main_objective = self.main.get_objective();
-            if objective - main_objective < main_objective - self.job.get_bound() {
+            if is_donor {
                 self.population.add_donor(values);
             }
         }
-        let assignment = self.job.get_assignment();
+        // A dedicated diver has no threads for that.
+        if is_donor && assignment.diver.is_some() {
+            let peer_count = MAX_DONOR_PEER_COUNT.min(assignment.process_count / 4);
+            let indices =
+                rand::seq::index::sample(self.random, assignment.process_count, peer_count);
+            let message = PopulationMessage::Solution {
+                objective: *objective,
+                point: PackedPoint::new(values),
+            };
+            self.send_message(message, indices.into_iter().map(Recipient::Process));
+        }
         let message =
             PopulationMessage::Candidate { objective: *objective, point: PackedPoint::new(values) };
         let head_index =

@@ -2,7 +2,7 @@ use std::{ops::Range, sync::mpsc, time::Duration};
 
 use rand::SeedableRng;
 use shunter_lns::{RowStructure, WorkingPoint};
-use shunter_task::{Assignment, JobEvent, Message, PublishedState, TaskKind};
+use shunter_task::{Assignment, Diver, JobEvent, Message, PublishedState, TaskKind};
 
 use super::*;
 use crate::{
@@ -97,6 +97,20 @@ fn incumbent_takes_the_better_parts_of_a_costlier_candidate() {
     let group = Group::with_challenger();
     let expected = create_solution(&group.problem, |task| !(6..=17).contains(&task));
     assert_eq!(group.processes[1].1.get_point().get_values(), &expected.values[..]);
+}
+
+#[test]
+fn only_a_dedicated_diver_sends_its_candidate_to_further_processes() {
+    let diver = Diver { kind: TaskKind::Construct, index: 0 };
+    for (diver, expected) in [(None, 1), (Some(diver), 1 + MAX_DONOR_PEER_COUNT)] {
+        let mut group = Group::new();
+        let (problem, (job, main, population)) = (&group.problem, &group.processes[1]);
+        job.set_assignment(Assignment { process_count: 1000, diver, ..job.get_assignment() });
+        job.offer_candidate(create_solution(problem, |task| task > 17));
+        let (now, random) = (group.now, &mut group.random);
+        Update { population, job, main, problem, now, random }.update_population();
+        assert_eq!(group.events.try_iter().count(), expected);
+    }
 }
 
 #[test]
