@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio_rustls::LazyConfigAcceptor;
 
-use crate::handshake::{Greeting, PROTOCOL_VERSIONS, exchange_greetings};
+use crate::handshake::{Greeting, PROTOCOL_VERSIONS, exchange_greetings, get_max_version};
 use crate::tls::{NodeTls, get_role_host_name};
 use crate::{
     BoxStream, ClusterConfig, ClusterId, ConfigError, FrameReader, FrameWriter, Listener, Network,
@@ -70,7 +70,7 @@ impl Endpoint {
             cluster_id: config.cluster_id,
             role,
             min_version: Arc::new(AtomicU32::new(*PROTOCOL_VERSIONS.start())),
-            max_version: *PROTOCOL_VERSIONS.end(),
+            max_version: get_max_version(),
             tls,
             api: None,
         })

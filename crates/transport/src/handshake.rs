@@ -15,6 +15,14 @@ use crate::{BoxStream, ClusterId};
 pub const PROTOCOL_VERSIONS: RangeInclusive<u32> = 4..=4;
 const MAGIC: [u8; 4] = *b"SHNT";
 
+/// With `SHUNTER_TEST_NEXT_PROTOCOL` set, a debug build also offers the next version, so that one binary
+/// can test a rolling upgrade. A release build ignores it, because a raised cluster version is permanent.
+pub(crate) fn get_max_version() -> u32 {
+    let is_next =
+        cfg!(debug_assertions) && std::env::var_os("SHUNTER_TEST_NEXT_PROTOCOL").is_some();
+    PROTOCOL_VERSIONS.end() + u32::from(is_next)
+}
+
 /// What a node is, and so what it may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {

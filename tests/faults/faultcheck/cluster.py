@@ -34,6 +34,7 @@ class Node:
         self.data_directory = directory / name
         self.log_path = directory / f"{name}.log"
         self.command: list[str] = []
+        self.environment = {"SHUNTER_LOG": LOG_FILTER}
         self.replica_id = 0
         #: Faults may pause such a node and cut it off, but never end its process.
         self.is_long_lived = False
@@ -50,7 +51,7 @@ class Node:
             self.command,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
-            env={"SHUNTER_LOG": LOG_FILTER, **os.environ},
+            env={**self.environment, **os.environ},
             restore_signals=False,
         )
         threading.Thread(target=self._copy_log, args=[self.process.stdout], daemon=True).start()

@@ -1,5 +1,6 @@
 """The scenario `maintenance`: a rolling upgrade and a rotation of all credentials, under load."""
 
+import json
 import random
 import shutil
 import time
@@ -10,6 +11,7 @@ from pathlib import Path
 from .client import Credentials, HttpClient, read_credentials
 from .client_pool import LivenessError
 from .cluster import Node
+from .history import Interval, JsonObject, get_time
 from .local_run import LocalRun, RunOptions, open_local_run
 
 WORKER_FILE_NAMES = {"ca.pem", "worker.pem"}
@@ -21,6 +23,7 @@ def record_maintenance_run(options: RunOptions) -> None:
     generator = random.Random(f"maintenance-{options.seed}")
     with open_local_run(options) as run, suppress(LivenessError):
         run.workload.warm_up()
+        first_version = read_cluster_version(run)
         for node in generator.sample(run.cluster.nodes, len(run.cluster.nodes)):
             with run.recorder.record_interval("fault", description="upgrade"):
                 upgrade_node(run, node, options.upgrade_binary or options.binary)
@@ -29,7 +32,20 @@ def record_maintenance_run(options: RunOptions) -> None:
             with run.recorder.record_interval("fault", description="rotation_stage"):
                 distribute_stage(run, stage, generator)
         check_refusals(run, old_credentials)
+        if read_cluster_version(run) > first_version:
+            run.recorder.append(Interval("fault", get_time(), get_time(), [], "raised_version"))
         run.workload.drain()
+
+
+def read_cluster_version(run: LocalRun) -> int:
+    status: JsonObject = {}
+
+    def try_read() -> bool:
+        status.update(json.loads(run.cluster.commands.run("status").stdout))
+        return "cluster_version" in status
+
+    run.workload.expect("availability", "the cluster's status is answered", try_read)
+    return int(status["cluster_version"])
 
 
 def get_config_directory(node: Node) -> Path:
@@ -54,6 +70,8 @@ def upgrade_node(run: LocalRun, node: Node, binary: Path) -> None:
         run.workload.expect("recovery", f"{node.name} may stop", lambda: check().returncode == 0)
     node.terminate()
     node.command[0] = str(binary)
+    # A debug build then offers the next protocol version, as a later release would.
+    node.environment["SHUNTER_TEST_NEXT_PROTOCOL"] = "1"
     node.command[node.command.index("--cluster") + 1] = str(directory / "cluster.toml")
     node.start()
     if node.replica_id:

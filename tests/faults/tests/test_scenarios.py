@@ -82,9 +82,10 @@ def test_job_progresses_after_the_last_fault(runs, engine):
         assert counts[f"log {engine} engines"]
 
 
-def test_promises_hold_through_a_rolling_restart_and_a_rotation(runs):
+def test_promises_hold_through_a_rolling_restart_and_a_rotation(runs, binary):
     counts = check_scenario(runs, "maintenance")
     assert (counts["fault upgrade"], counts["fault rotation_stage"]) == (5, 3)
+    assert counts["fault raised_version"] or binary.parent.name != "debug"
     assert counts["jobs counted"] and counts["jobs optimal"]
 
 
