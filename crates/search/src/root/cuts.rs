@@ -7,7 +7,7 @@ use shunter_cuts::RootLoopOptions;
 use shunter_engine::SearchContext;
 use shunter_relax::{Certificate, LpStatus, RayColumns, Simplex};
 
-use super::{RootInput, cut_sources::CutSources};
+use super::{RootInput, class_cuts::add_class_cuts, cut_sources::CutSources};
 use crate::{
     domain::{Domain, Infeasible},
     pool::{Shared, ThreadContext},
@@ -47,7 +47,7 @@ pub(super) fn separate_cuts(
         row >= relaxation.problem.row_count() && !ray_columns.allows_cut(problem.get_row(row))
     };
     relaxation.lp.remove_rows(&Vec::from_iter((0..problem.row_count()).map(is_removed)));
-    if relaxation.solve_lp(context) != LpStatus::Optimal {
+    if !solve_with_class_cuts(context, relaxation) {
         return Ok(());
     }
     let mut options = RootLoopOptions {
@@ -77,7 +77,17 @@ pub(super) fn separate_cuts(
         shared.raise_root_bound(certificate.bound);
         sources.iter_mut().for_each(|sources| sources.finish_round(lp));
         on_round(lp, domain)
-    })
+    })?;
+    drop(sources);
+    solve_with_class_cuts(context, relaxation);
+    Ok(())
+}
+
+/// Returns whether the LP is optimal.
+fn solve_with_class_cuts(context: &mut ThreadContext, relaxation: &mut Relaxation) -> bool {
+    relaxation.solve_lp(context) == LpStatus::Optimal
+        && (context.shared.settings.limits_cut_work
+            || add_class_cuts(context, relaxation) == LpStatus::Optimal)
 }
 
 /// Returns the number of other threads that separate for a concurrent loop.

@@ -4,6 +4,7 @@
 //! for all leaves and the [`Formulation`](crate::formulation::Formulation) that tasks run on.
 
 mod abandoned;
+mod class_cuts;
 mod conflict;
 mod conflict_systems;
 mod core_search;

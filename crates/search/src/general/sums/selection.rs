@@ -2,6 +2,7 @@
 
 use ordered_float::OrderedFloat;
 use rustc_hash::{FxHashMap, FxHashSet};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
     general::mobility::{Direction, compute_mobility, compute_mobility_offset},
@@ -93,7 +94,7 @@ fn list_moving_columns(
     {
         let (full_column, fraction) =
             (columns.get_full_column(column as usize), fractions.get(&column));
-        let signature = fraction.map_or(0, |_| xxhash_rust::xxh3::xxh3_64(&column.to_le_bytes()));
+        let signature = fraction.map_or(0, |_| xxh3_64(&column.to_le_bytes()));
         let single = Candidate {
             direction,
             fraction: *fraction.unwrap_or(&0.0),
@@ -110,44 +111,101 @@ fn list_moving_columns(
     members
 }
 
-/// Returns the sums of all pairs of attributes of a fractional column, and the count of the visited pairs.
+/// The attributes of the fractional columns, and which of them each moving column has.
+struct AttributeTable {
+    attributes: Vec<Attribute>,
+    /// Indices of `attributes`, member after member. Of those with the same members, only the first is listed.
+    indices: Vec<u32>,
+    /// The end of each member in `indices`.
+    ends: Vec<usize>,
+}
+
+impl AttributeTable {
+    fn new(catalog: SumCatalog, members: &[(usize, Candidate)]) -> Self {
+        let (mut attributes, mut indices, mut ends) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut indices_by_key, mut signatures) = (FxHashMap::default(), Vec::<u64>::new());
+        for (column, single) in members {
+            let hash = xxh3_64(&column.to_le_bytes());
+            for attribute in catalog.iter_attributes(*column) {
+                let key = match attribute {
+                    Attribute::Entry { row, value } => (row, value.to_bits()),
+                    Attribute::Cost(cost) if cost != 0.0 => (u32::MAX, cost.to_bits()),
+                    _ => continue,
+                };
+                if single.signature != 0 {
+                    indices_by_key.entry(key).or_insert_with(|| {
+                        attributes.push(attribute);
+                        signatures.push(0);
+                        attributes.len() as u32 - 1
+                    });
+                }
+                if let Some(&index) = indices_by_key.get(&key) {
+                    signatures[index as usize] = signatures[index as usize].wrapping_add(hash);
+                    indices.push(index);
+                }
+            }
+            ends.push(indices.len());
+        }
+        let mut seen = FxHashSet::default();
+        let is_first = Vec::from_iter(signatures.iter().map(|signature| seen.insert(signature)));
+        let (mut start, mut distinct) = (0, Vec::with_capacity(indices.len()));
+        for end in &mut ends {
+            distinct.extend(indices[start..*end].iter().filter(|&&index| is_first[index as usize]));
+            start = std::mem::replace(end, distinct.len());
+        }
+        Self { attributes, indices: distinct, ends }
+    }
+
+    fn iter_members(&self) -> impl Iterator<Item = &[u32]> {
+        let starts = std::iter::once(&0).chain(&self.ends);
+        starts.zip(&self.ends).map(|(&start, &end)| &self.indices[start..end])
+    }
+
+    /// Returns which attributes form pairs: all, or a share that keeps the pairs within their limit. The
+    /// directions of a sum cancel only over all of its members, so no member may be skipped instead.
+    fn select_paired(&self, seed: u64) -> Vec<bool> {
+        let pair_count: usize = self.iter_members().map(|indices| indices.len().pow(2) / 2).sum();
+        let share = (MAX_PAIR_COUNT as f64 / pair_count as f64).sqrt();
+        let draw_number = |index: usize| xxh3_64_with_seed(&index.to_le_bytes(), seed) as f64;
+        (0..self.attributes.len())
+            .map(|index| draw_number(index) <= share * u64::MAX as f64)
+            .collect()
+    }
+}
+
+/// Returns the sums of the attributes of the fractional columns and of their pairs, and the count of the
+/// visited pairs.
 fn enumerate_pairs(
     catalog: SumCatalog,
     members: &[(usize, Candidate)],
 ) -> (Vec<([Attribute; 2], Candidate)>, usize) {
-    let (mut attribute_indices, mut sum_indices) = (FxHashMap::default(), FxHashMap::default());
-    let (mut candidates, mut attributes, mut pair_count) = (Vec::new(), Vec::new(), 0);
-    for (column, single) in members {
+    let table = AttributeTable::new(catalog, members);
+    let is_paired = table.select_paired(
+        members.first().map_or(0, |(_, single)| single.direction[0].to_bits().into()),
+    );
+    let create_sum = |&attribute| ([attribute; 2], Candidate::default());
+    let mut candidates = Vec::from_iter(table.attributes.iter().map(create_sum));
+    let (mut sum_indices, mut paired, mut pair_count) = (FxHashMap::default(), Vec::new(), 0);
+    for ((_, single), indices) in members.iter().zip(table.iter_members()) {
         let creates_sums = single.signature != 0 && candidates.len() < MAX_CANDIDATE_COUNT;
-        attributes.clear();
-        for attribute in catalog.iter_attributes(*column) {
-            let key = match attribute {
-                Attribute::Entry { row, value } => (row, value.to_bits()),
-                Attribute::Cost(cost) if cost != 0.0 => (u32::MAX, cost.to_bits()),
-                _ => continue,
-            };
-            let next_index = attribute_indices.len() as u32;
-            if creates_sums {
-                attribute_indices.entry(key).or_insert(next_index);
-            }
-            attributes.extend(attribute_indices.get(&key).map(|&index| (index, attribute)));
-        }
-        for (position, first) in attributes.iter().enumerate() {
-            for second in &attributes[position..] {
-                let key = u64::from(first.0) << 32 | u64::from(second.0);
+        indices.iter().for_each(|&index| candidates[index as usize].1.add_members(single));
+        paired.clear();
+        paired.extend(indices.iter().filter(|&&index| is_paired[index as usize]));
+        for (position, &first) in paired.iter().enumerate() {
+            for &second in &paired[position + 1..] {
+                let key = u64::from(first) << 32 | u64::from(second);
                 if let Some(&index) = sum_indices.get(&key) {
                     let (_, sum): &mut (_, Candidate) = &mut candidates[index];
                     sum.add_members(single);
                 } else if creates_sums {
                     sum_indices.insert(key, candidates.len());
-                    candidates.push(([first.1, second.1], *single));
+                    let attributes =
+                        [first, second].map(|index: u32| table.attributes[index as usize]);
+                    candidates.push((attributes, *single));
                 }
             }
         }
-        pair_count += attributes.len() * (attributes.len() + 3) / 2;
-        if pair_count > MAX_PAIR_COUNT {
-            break;
-        }
+        pair_count += 2 * indices.len() + paired.len().pow(2) / 2;
     }
     (candidates, pair_count)
 }
