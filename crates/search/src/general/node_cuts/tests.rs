@@ -20,7 +20,7 @@ use crate::{
 #[test]
 fn inherited_local_cuts_keep_the_optimum() {
     let (mut local_count, mut sum_count) = (0, 0);
-    for seed in 0..std::env::var("SHUNTER_SEED_COUNT").map_or(24, |count| count.parse().unwrap()) {
+    for seed in 0..std::env::var("SHUNTER_SEED_COUNT").map_or(64, |count| count.parse().unwrap()) {
         let (problem, expected) = generate_partitioning(seed);
         let optimum = solve(&problem, &SolveOptions::default()).values.unwrap();
         let create_settings = |prepared: &Prepared| Settings {
