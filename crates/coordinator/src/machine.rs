@@ -92,7 +92,7 @@ impl StateMachine for LedgerMachine {
     fn list_undeleted_blobs(&self, later_ids: &BTreeSet<BlobId>) -> Vec<BlobId> {
         // A job refers to its model until it is deleted.
         let jobs = self.0.iter_jobs().filter(|job| later_ids.contains(&job.record.spec.model.0));
-        jobs.flat_map(|job| job.list_blobs()).map(|hash| hash.0).collect()
+        jobs.flat_map(|job| job.list_stored_blobs()).map(|hash| hash.0).collect()
     }
 
     fn encode_snapshot(&self) -> io::Result<Vec<u8>> {

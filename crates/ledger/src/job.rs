@@ -87,6 +87,13 @@ impl Job {
         Some(LeafId::derive_root(&bytes))
     }
 
+    /// Returns [`Self::list_blobs`], and the audit archives of every level.
+    pub fn list_stored_blobs(&self) -> Vec<BlobHash> {
+        let searches = self.suspended_levels.values().chain([self]);
+        searches.flat_map(|search| search.audit_log.iter_blobs()).chain(self.list_blobs()).collect()
+    }
+
+    /// Returns the blobs that the job needs to run.
     pub fn list_blobs(&self) -> Vec<BlobHash> {
         let root_blobs = self.root.parts.values().flatten().map(|part| part.blob);
         let level_blobs = self.suspended_levels.values().flat_map(Job::list_blobs);

@@ -74,8 +74,7 @@ impl Ledger {
 
     /// Returns the blobs that the state refers to.
     pub fn list_blobs(&self) -> BTreeSet<BlobHash> {
-        let audit_blobs = self.iter_jobs().flat_map(|job| job.audit_log.iter_blobs());
-        self.iter_jobs().flat_map(|job| job.list_blobs()).chain(audit_blobs).collect()
+        self.iter_jobs().flat_map(Job::list_stored_blobs).collect()
     }
 
     pub fn apply(&mut self, command: Command) -> Result<Reply, LedgerError> {

@@ -267,3 +267,15 @@ fn guide_gives_its_level_solutions_but_no_bound() {
     let late_solution = Action::CommitGuidedSolution(JOB, create_solution(3.0));
     assert_eq!(fixture.apply_action(late_solution), Reply::Ignored);
 }
+
+#[test]
+fn audit_archive_of_an_earlier_level_stays_referenced() {
+    let mut fixture = Fixture::start_job(JobOptions { is_audited: true, ..JobOptions::default() });
+    fixture.raise_bound(4.0);
+    let (archive, _) = fixture.get_job().audit_log.encode_archive();
+    let action = Action::ArchiveAudit { job: JOB, tree_epoch: 0, archive };
+    assert_eq!(fixture.apply_action(action), Reply::Done);
+    fixture.raise_bound(5.0);
+    assert_eq!(fixture.begin_second_level(5.0, 100.0), Reply::Done);
+    assert!(fixture.0.list_blobs().contains(&archive.blob));
+}
