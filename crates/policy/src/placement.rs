@@ -60,6 +60,9 @@ const MIN_SEPARATION_SHARE: f32 = 0.125;
 const SPARED_PROCESS_COUNT: usize = 3;
 /// Only the repair of a plan that is ahead of the incumbent claims this much for `Improve`.
 const MIN_REPAIR_CLAIM: f32 = 0.5;
+/// A dedicated diver also runs the dives that claim nothing.
+const MIN_DIVER_WEIGHT: f32 = 0.25;
+const MAX_DECODING_SHARE: f32 = 0.5;
 /// A dedicated diver multiplies the claim of its source by this factor, because it dives for so many processes.
 const DIVER_CLAIM_FACTOR: f32 = 6.0;
 
@@ -154,6 +157,9 @@ impl ClusterShares {
         } else if let Some(Diver { kind, .. }) = assignment.diver {
             // The repair completes the previous dive. Until the next report, only the rank applies.
             shares[kind].claim_rank = DIVER_RANK;
+            shares[kind].weight = shares[kind].weight.max(MIN_DIVER_WEIGHT);
+            // The next dive waits for the latest relaxation, which one task of `Relax` decodes.
+            shares[Relax].reserved = (1.0 / thread_count).min(MAX_DECODING_SHARE);
             let kind = if claims[Improve] >= MIN_REPAIR_CLAIM { Improve } else { kind };
             match claims[kind] > 0.0 && shares[kind].is_claim_allowed {
                 true => shares[kind].reserved = (DIVER_CLAIM_FACTOR * claims[kind]).min(1.0),
