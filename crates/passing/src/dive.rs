@@ -15,6 +15,8 @@ const REINFORCEMENT: f64 = 2.0;
 /// From this progress on, the coupling rises at this rate, which removes the last conflicts.
 const GROWTH_PROGRESS: f64 = 1.0;
 const COUPLING_GROWTH: f64 = 0.1;
+/// See [`Sweep::max_skip_count`]. The equilibrium skips nothing, because it extrapolates the drift.
+const MAX_SKIP_COUNT: f32 = 10.0;
 /// No part of a fleet is reserved from this progress on.
 const RESERVE_PROGRESS: f64 = 1.4;
 /// Points are decoded from this progress on, at these intervals of progress and sweeps.
@@ -68,6 +70,7 @@ impl Dive {
                 * (1.0 - (progress / RESERVE_PROGRESS).powi(2)).max(0.0),
             coupling: 1.0 + (COUPLING_GROWTH * (progress - GROWTH_PROGRESS)).max(0.0) as f32,
             reinforcement: (REINFORCEMENT * progress.powi(2) / self.sweep_count as f64) as f32,
+            max_skip_count: MAX_SKIP_COUNT,
             ..self.first_sweep
         }
     }
@@ -86,14 +89,10 @@ impl Dive {
             if let Some((point, _)) = self.best.take_if(|best| progress > best.1) {
                 return point;
             }
-            let sweep = Sweep {
-                selects_tuples: progress >= FIRST_DECODED_PROGRESS
-                    && self.sweep_index.is_multiple_of(decoding_interval),
-                ..self.plan_sweep(progress)
-            };
+            let sweep = self.plan_sweep(progress);
             self.messages.run_sweep(graph, &sweep, threads.request_executor().await);
             self.sweep_index += 1;
-            if sweep.selects_tuples {
+            if progress >= FIRST_DECODED_PROGRESS && self.sweep_index.is_multiple_of(decoding_interval) {
                 self.decode_point(problem, graph, progress);
             }
         }

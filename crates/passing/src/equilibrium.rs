@@ -76,6 +76,6 @@ fn plan_sweep(graph: &FactorGraph, temperature: f64, premium: f64) -> Sweep {
         coupling: 1.0,
         step: STEP,
         reinforcement: 0.0,
-        selects_tuples: false,
+        max_skip_count: 0.0,
     }
 }

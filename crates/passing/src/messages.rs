@@ -24,6 +24,8 @@ const NOISE: f32 = 0.2;
 /// An extrapolation adds this share of the drift, which has a limit in bits. It saves three sweeps in four.
 const DRIFT_SHARE: f32 = 0.7;
 const MAX_DRIFT: f32 = 20.0;
+/// A factor skips one sweep for each of these margins of its least certain slot, in bits, up to a limit.
+const MARGIN_PER_SKIP: f32 = 30.0;
 /// The slots of one task of an extrapolation.
 const CHUNK_LENGTH: usize = 1 << 14;
 
@@ -71,7 +73,10 @@ impl Messages {
             executor.map(tasks.iter_mut(), |(first_index, states)| {
                 WORKSPACE.with_borrow_mut(|workspace| {
                     dispatch!(self.instruction_set, simd => {
-                        let mut pairs = graph.factors[*first_index..].iter().zip(states).peekable();
+                        let pairs = graph.factors[*first_index..].iter().zip(states);
+                        let mut pairs = pairs
+                            .filter_map(|(factor, state)| state.advance_pause().then_some((factor, state)))
+                            .peekable();
                         while let Some((factor, state)) = pairs.next() {
                             if let Some((factor, state)) = pairs.peek() {
                                 prefetch_factor(graph, &self.values, factor, state);
@@ -157,7 +162,7 @@ impl Messages {
         })
     }
 
-    /// Returns the best tuple of each scope in the last sweep with [`Sweep::selects_tuples`].
+    /// Returns the best tuple of each scope in the last sweep.
     pub fn list_best_tuples(&self, graph: &FactorGraph) -> Vec<u16> {
         let labels =
             self.iterate_scopes(graph).map(|(table, state)| table.labels.get(state.best_index));
@@ -220,14 +225,16 @@ fn update_factor<S: Simd>(
         Factor::Price(price) => price.update_price(sweep, state, workspace),
     }
     let (floor, max_cavity) = (simd.splat(-sweep.max_belief), MAX_CAVITY);
+    let mut runners_up = floor;
     for (block, multipliers) in state.multipliers.iter().enumerate() {
         let marginals = simd.load(&workspace.marginals[block]);
         let default_logarithms =
             convert_to_logarithms(simd, simd.load(&workspace.default_marginals[block]));
-        let beliefs = simd.sub(
-            simd.max(default_logarithms, floor),
-            simd.max(convert_to_logarithms(simd, marginals), floor),
-        );
+        let logarithms = convert_to_logarithms(simd, marginals);
+        let beliefs = simd.sub(simd.max(default_logarithms, floor), simd.max(logarithms, floor));
+        let is_likely = simd.compare_greater(logarithms, simd.splat(-0.5));
+        let alternatives = simd.select(is_likely, default_logarithms, logarithms);
+        runners_up = simd.select(priced_masks[block], runners_up, simd.max(runners_up, alternatives));
         let cavities = simd.sub(beliefs, simd.load(multipliers));
         let cavities =
             simd.min(simd.max(cavities, simd.splat(-max_cavity)), simd.splat(max_cavity));
@@ -235,5 +242,8 @@ fn update_factor<S: Simd>(
         for (message, value) in own_messages[block].iter().zip(output.0) {
             message.store(value.to_bits(), Relaxed);
         }
+    }
+    if !matches!(factor, Factor::Price(_)) {
+        state.skip_count = (-simd.reduce_max(runners_up) / MARGIN_PER_SKIP).min(sweep.max_skip_count) as u8;
     }
 }

@@ -62,8 +62,8 @@ pub struct Sweep {
     pub step: f32,
     /// The share of its belief that is added to the cost of a tuple.
     pub reinforcement: f32,
-    /// Whether the tables record their best tuples.
-    pub selects_tuples: bool,
+    /// A decided factor is left out of at most this many following sweeps.
+    pub max_skip_count: f32,
 }
 
 /// What one dive has changed in a factor.
@@ -81,6 +81,18 @@ pub struct FactorState {
     pub boost: f64,
     /// The moving average of the expected activity of that row.
     pub activity: f64,
+    /// The sweeps that leave this factor out, because it is decided.
+    pub skip_count: u8,
+}
+
+impl FactorState {
+    /// Returns whether this sweep updates the factor.
+    #[inline(always)]
+    pub fn advance_pause(&mut self) -> bool {
+        let is_due = self.skip_count == 0;
+        self.skip_count = self.skip_count.saturating_sub(1);
+        is_due
+    }
 }
 
 /// The buffers of one thread.

@@ -124,9 +124,12 @@ impl Table {
             (*energy, min_energies) = (simd.store(sum), simd.min(min_energies, sum));
         }
         let min_energy = reduce_min(simd, min_energies);
-        if sweep.selects_tuples {
-            let mut values = cast_slice::<_, f32>(energies).iter();
-            state.best_index = values.position(|&energy| energy == min_energy).unwrap_or(0);
+        for (block, energy) in energies.iter().enumerate() {
+            let is_best = !simd.compare_greater(simd.load(energy), simd.splat(min_energy));
+            if is_best != 0 {
+                state.best_index = LANE_COUNT * block + is_best.trailing_zeros() as usize;
+                break;
+            }
         }
 
         let (mut slots, mut totals) = (self.slots.iter(), [0.0; LANE_COUNT]);

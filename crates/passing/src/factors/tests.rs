@@ -13,7 +13,7 @@ const SWEEP: Sweep = Sweep {
     coupling: 1.0,
     step: 1.0,
     reinforcement: 0.0,
-    selects_tuples: false,
+    max_skip_count: 0.0,
     max_belief: 800.0,
     reserve: 0.0,
 };
