@@ -5,21 +5,29 @@ use shunter_task::{Job, StartPlan, TaskContext};
 
 use crate::{
     attempt::Attempt,
-    chain::ChainStructure,
+    chain::{ChainStructure, RepairState},
     dive::{DiveStart, RepairedDive},
     dive_variants::START_DIVE,
+    nearest_point::NearestPoint,
 };
 
-/// Returns a feasible point that chains reach from `values`. `context` has to verify points of `problem`.
+/// Returns a feasible point that chains reach from `values`, or else the point at which they stalled.
+/// `context` has to verify points of `problem`. With `is_urgent`, the chains fail less often and lose more.
 pub fn find_feasible_point(
     context: &mut dyn TaskContext,
     problem: &Problem,
     values: &[f64],
-) -> Option<Vec<f64>> {
+    is_urgent: bool,
+) -> Result<Vec<f64>, Vec<f64>> {
     let (job, structure) = (&Job::new(1, true, |_| {}), &ChainStructure::new(problem));
-    Attempt { is_polished: false, ..Attempt::new(context, job, problem, structure) }
-        .repair_point(values)?;
-    Some(job.take_candidates().pop()?.values.to_vec())
+    let stalled = NearestPoint::default();
+    let attempt = Attempt::new(context, job, problem, structure);
+    Attempt { is_polished: false, is_urgent, nearest_point: Some(&stalled), ..attempt }
+        .repair_point(values);
+    let solution = job.take_candidates().pop().map(|solution| solution.values.to_vec());
+    solution.ok_or_else(|| {
+        stalled.take_repair().as_ref().map_or(values, RepairState::get_values).to_vec()
+    })
 }
 
 impl Attempt<'_> {

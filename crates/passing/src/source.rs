@@ -67,20 +67,12 @@ impl PassingSource {
         Some(Self { problem, job, stocks: stocks?.into(), progress: Mutex::default(), next_task })
     }
 
-    /// Returns `None` if this process is not among those that dive.
-    fn get_diver_index(&self) -> Option<usize> {
-        let assignment = self.job.get_assignment();
-        // All other processes wait for the relaxation.
-        let is_excused = assignment.process_count > 2 && assignment.is_combiner[TaskKind::Relax];
-        assignment.get_diver_index(TaskKind::PassMessages).filter(|_| !is_excused)
-    }
-
     fn continue_dive(
         &self,
         context: &mut dyn TaskContext,
         progress: &mut Progress,
     ) -> Option<DivePoint> {
-        let (index, diver_index) = (progress.dive_count, self.get_diver_index().unwrap_or(0));
+        let (index, job, started_at) = (progress.dive_count, self.job.clone(), Instant::now());
         let dive = progress.dive.get_or_insert_with(|| {
             let (problem, stocks, graph) =
                 (self.problem.clone(), self.stocks.clone(), progress.graph.take());
@@ -90,6 +82,7 @@ impl PassingSource {
                     Some(pair) => pair,
                     None => {
                         let relaxation = Relaxation::solve_problem(&problem, None, &threads).await;
+                        tracing::debug!(time = ?started_at.elapsed(), "relaxation");
                         let stocks = Stocks::clone(&stocks);
                         let graph =
                             FactorGraph::new(&problem, stocks, &relaxation, None, &mut threads)
@@ -98,11 +91,17 @@ impl PassingSource {
                         (graph, equilibrium)
                     }
                 };
+                // The first task starts before the first assignment.
+                let diver_index = get_diver_index(&job).unwrap_or(0);
+                let thread_count = threads.request_count().await;
+                tracing::debug!(time = ?started_at.elapsed(), thread_count, diver_index, "graph");
                 let temperatures = TEMPERATURES[usize::from(graph.has_choices)];
                 let temperature = temperatures[(index + diver_index) % temperatures.len()];
                 let sweep_counts =
                     SWEEP_COUNTS[(index + diver_index % 3).min(SWEEP_COUNTS.len() - 1)];
                 equilibrium.run_sweeps(&graph, sweep_counts[0], temperature, &mut threads).await;
+                let thread_count = threads.request_count().await;
+                tracing::debug!(time = ?started_at.elapsed(), thread_count, "equilibrium");
                 let mut dive = Dive::new(&equilibrium, sweep_counts[1], &mut random);
                 if index + diver_index % 3 == 0 {
                     dive.tolerated_count = problem.row_count() / ROWS_PER_VIOLATION;
@@ -139,13 +138,21 @@ impl PassingSource {
     }
 }
 
+/// Returns `None` if this process is not among those that dive.
+fn get_diver_index(job: &Job) -> Option<usize> {
+    let assignment = job.get_assignment();
+    // All other processes wait for the relaxation.
+    let is_excused = assignment.process_count > 2 && assignment.is_combiner[TaskKind::Relax];
+    assignment.get_diver_index(TaskKind::PassMessages).filter(|_| !is_excused)
+}
+
 fn claim_share(job: &Job, share: f32) {
     job.set_minimum_share(TaskKind::PassMessages, TaskKind::PassMessages, share);
 }
 
 impl TaskSource for PassingSource {
     fn get_demand(&self) -> usize {
-        let is_diver = self.get_diver_index().is_some();
+        let is_diver = get_diver_index(&self.job).is_some();
         let task = self.next_task.lock().filter(|task| is_diver && Instant::now() >= task.0);
         let factor = (self.job.get_relative_gap() / FULL_SHARE_GAP).clamp(MIN_SHARE_FACTOR, 1.0);
         claim_share(&self.job, task.map_or(0.0, |task| task.1 * factor as f32));
@@ -168,8 +175,10 @@ impl TaskSource for PassingSource {
         let is_better = point.score < objective;
         let is_offered =
             is_better || point.score - objective <= MAX_GAP_SHARE * (objective - bound);
-        let pause = PAUSE_FACTORS[usize::from(!is_better) + usize::from(!is_offered)]
-            * std::mem::take(&mut progress.duration);
+        // The other processes of a dedicated diver improve and bound meanwhile.
+        let has_pause = !is_offered || !self.job.get_assignment().has_dedicated_divers();
+        let factor = PAUSE_FACTORS[usize::from(!is_better) + usize::from(!is_offered)];
+        let pause = u32::from(has_pause) * factor * std::mem::take(&mut progress.duration);
         *self.next_task.lock() = Some((Instant::now() + pause, SHARES[1]));
         if is_offered {
             self.submit_point(context, point);

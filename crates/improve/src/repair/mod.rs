@@ -1,11 +1,12 @@
 //! Makes a good plan with a few violations feasible, at the least cost that the neighbourhoods find.
 //!
 //! The plan is a solution of a problem that charges for its violations, so all threads improve it like any
-//! lineage. Sub-MIPs remove the violations of ordinary rows, and chains those that have to travel. Neither
-//! minds the budgets, such as fleets: their prices then rise until the search has saved the excess
+//! lineage. Sub-MIPs remove the violations of ordinary rows, and beside them chains those that have to travel.
+//! Neither minds the budgets, such as fleets: their prices then rise until the search has saved the excess
 //! wherever that is cheapest. That takes a while, so meanwhile chains make the plan feasible at any cost,
 //! if the incumbent is far worse (`journal/plan-repair.md`).
 
+mod chains;
 mod stage;
 #[cfg(test)]
 mod tests;
@@ -23,35 +24,37 @@ use crossbeam_queue::SegQueue;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use shunter_clock::Instant;
-use shunter_construct::find_feasible_point;
 use shunter_first_order::find_all_budgets;
-use shunter_lns::{ElasticRows, Move, WorkingPoint, find_fusion_move};
+use shunter_lns::{ElasticRows, Move, WorkingPoint};
 use shunter_model::Problem;
 use shunter_task::{Job, Solution, Submission, TaskContext, TaskKind};
 
-use self::stage::Stage;
-use crate::region_context::RegionContext;
+use self::{chains::ChainRun, stage::Stage};
 
 /// The prices double after this thread time without progress, for each matrix entry and for each thread.
 const STAGE_TIME_PER_NONZERO: Duration = Duration::from_micros(8);
 const STAGE_TIME_PER_THREAD: Duration = Duration::from_millis(600);
-/// After this many doublings, the chains take the budgets too.
+/// A plan is given up after this many doublings.
 const MAX_LEVEL: i32 = 4;
-/// The chains start after this many stage times at the latest, and may take as long again.
-const ROW_STAGE_COUNT: u32 = 3;
+/// One run of the chains may take this many stage times.
+const CHAIN_STAGE_COUNT: u32 = 3;
 /// A violation is expected to cost this share of its price, which is about one typical cost for an ordinary row.
 const REPAIR_COST_SHARE: f64 = 0.05;
 /// Sub-MIPs of this size surround a sample of the columns that the repair has changed.
 const POLISHING_SIZE: usize = 4000;
 const MAX_POLISHING_COUNT: usize = 300;
-/// The chains fail on one plan in three, so a plan gets this many tries.
-const MAX_FAILURE_COUNT: usize = 5;
+/// After this many runs of the chains without progress, every second one minds the costs less,
+const URGENT_FAILURE_COUNT: usize = 2;
+/// from this many on, or from this level on, the plan is stalled: it claims no threads, and a newer one replaces it,
+const STALL_FAILURE_COUNT: usize = 8;
+const STALL_LEVEL: i32 = 2;
+/// and after this many the chains give up.
+const MAX_FAILURE_COUNT: usize = 16;
+const MAX_CONCURRENT_RUN_COUNT: usize = 4;
 /// A plan claims threads if it is this share of the objective ahead of the incumbent,
 const MIN_LEAD: f64 = 0.002;
-/// and from this share on, it gets so many direct repairs, a few at a time.
+/// and from this share on, the chains also take its budgets.
 const MIN_DIRECT_LEAD: f64 = 0.01;
-const MAX_DIRECT_COUNT: usize = 24;
-const MAX_CONCURRENT_DIRECT_COUNT: usize = 3;
 
 /// Repairs the plans of [`Job::offer_plan`], one at a time.
 pub(crate) struct PlanRepair {
@@ -65,15 +68,24 @@ pub(crate) struct PlanRepair {
     /// The thread time of the attempts on this plan.
     microseconds: AtomicU64,
     polishing_seeds: SegQueue<u32>,
-    /// The direct repairs of this plan that have started, and those that are running.
-    direct_counts: Mutex<(usize, usize)>,
+    runs: Mutex<RunCounts>,
+}
+
+/// The runs of the chains.
+#[derive(Default)]
+struct RunCounts {
+    running_count: usize,
+    /// Of those that have started since the plan last lost a violated row.
+    started_count: usize,
+    failure_count: usize,
 }
 
 #[derive(Default)]
 struct Progress {
     plan: Vec<f64>,
+    /// Tells a late run of the chains that its plan was replaced.
+    plan_index: usize,
     are_rows_repaired: bool,
-    failure_count: usize,
     /// The lowest total violation of the budgets, and the thread time of that or of the latest stage.
     lowest_excess: (f64, Duration),
 }
@@ -89,14 +101,14 @@ impl PlanRepair {
             running_count: 0.into(),
             microseconds: 0.into(),
             polishing_seeds: SegQueue::new(),
-            direct_counts: Mutex::default(),
+            runs: Mutex::default(),
         }
     }
 
     /// A plan that is behind the incumbent gets one thread in eight.
     pub fn get_demand(&self) -> usize {
         let (stage, has_plan) = (self.stage.load(), self.job.has_plan());
-        let is_leading = stage.as_ref().map_or(has_plan, |stage| self.has_lead(stage, MIN_LEAD));
+        let is_leading = stage.as_ref().map_or(has_plan, |stage| self.is_promising(stage));
         let share = if is_leading { Job::PLAN_SHARE } else { 0.0 };
         self.job.set_minimum_share(TaskKind::Improve, TaskKind::Improve, share);
         match *stage {
@@ -110,6 +122,7 @@ impl PlanRepair {
     /// A plan may be ahead only because of its violations.
     pub fn get_time_share(&self, objective: f64) -> f64 {
         match &*self.stage.load() {
+            Some(stage) if self.is_stalled(stage) => 0.125,
             Some(stage) if stage.lineage.get_objective() < objective => 1.0,
             Some(stage) if estimate_repaired_objective(stage) >= objective => 0.125,
             _ => 0.5,
@@ -122,18 +135,28 @@ impl PlanRepair {
         })
     }
 
+    fn is_stalled(&self, stage: &Stage) -> bool {
+        let runs = self.runs.lock();
+        stage.level >= STALL_LEVEL
+            || (runs.failure_count >= STALL_FAILURE_COUNT && stage.has_violated_rows())
+    }
+
+    fn is_promising(&self, stage: &Stage) -> bool {
+        self.has_lead(stage, MIN_LEAD) && !self.is_stalled(stage)
+    }
+
     /// Runs one step. Returns false if the repair has no use for this thread.
     pub fn run_task(&self, context: &mut dyn TaskContext) -> bool {
         let is_due = self.running_count.fetch_add(1, Relaxed) < self.get_demand();
         if is_due {
             match self.stage.load_full() {
-                Some(stage) if self.job.has_plan() && !self.has_lead(&stage, MIN_LEAD) => {
+                Some(stage) if self.job.has_plan() && !self.is_promising(&stage) => {
                     self.start_plan()
                 }
-                Some(stage) if self.reserve_direct_repair(&stage) => {
-                    self.repair_directly(context, &stage)
-                }
-                Some(stage) => self.run_attempt(context, &stage),
+                Some(stage) => match self.reserve_run(&stage) {
+                    Some(run) => self.run_chains(context, &stage, run),
+                    None => self.run_attempt(context, &stage),
+                },
                 None => self.start_plan(),
             }
         }
@@ -151,9 +174,10 @@ impl PlanRepair {
         let Some(mut progress) = self.progress.try_lock() else { return };
         let Some(plan) = self.job.take_plan() else { return };
         self.microseconds.store(0, Relaxed);
-        self.direct_counts.lock().0 = 0;
+        self.reset_runs();
         while self.polishing_seeds.pop().is_some() {}
-        *progress = Progress { plan: plan.clone(), ..Progress::default() };
+        let plan_index = progress.plan_index + 1;
+        *progress = Progress { plan: plan.clone(), plan_index, ..Progress::default() };
         self.replace_stage(|| Some(self.create_first_stage(plan)));
     }
 
@@ -180,34 +204,86 @@ impl PlanRepair {
         self.is_paused.store(false, Relaxed);
     }
 
-    fn reserve_direct_repair(&self, stage: &Stage) -> bool {
-        let max_running_count = (self.job.thread_count / 3).clamp(1, MAX_CONCURRENT_DIRECT_COUNT);
-        let (started_count, running_count) = &mut *self.direct_counts.lock();
-        // The other attempts get some time in between, also on one thread.
-        let is_due = *started_count < MAX_DIRECT_COUNT
-            && *running_count < max_running_count
-            && Duration::from_micros(self.microseconds.load(Relaxed)) * MAX_DIRECT_COUNT as u32
-                >= self.get_stage_time()
-                    * started_count.saturating_sub(MAX_CONCURRENT_DIRECT_COUNT) as u32
-            && self.has_lead(stage, MIN_DIRECT_LEAD);
-        *started_count += usize::from(is_due);
-        *running_count += usize::from(is_due);
-        is_due
+    fn reset_runs(&self) {
+        let runs = &mut *self.runs.lock();
+        (runs.started_count, runs.failure_count) = (0, 0);
     }
 
-    /// Submits what the chains make of the present point of `stage`, within the budgets.
-    fn repair_directly(&self, context: &mut dyn TaskContext, stage: &Stage) {
-        let repaired = self.repair_by_chains(context, stage, false);
-        self.direct_counts.lock().1 -= 1;
-        if let Some(point) = repaired {
-            context.submit_solution(&point.get_values()[..stage.get_column_count()]);
+    fn reserve_run(&self, stage: &Stage) -> Option<ChainRun> {
+        let has_soft_budgets = stage.has_violated_rows();
+        let has_use = has_soft_budgets
+            || (sum_excess(stage, &stage.lineage.get_point()) > 0.0
+                && (stage.level == MAX_LEVEL || self.has_lead(stage, MIN_DIRECT_LEAD)));
+        let max_running_count = (self.job.thread_count / 2).clamp(1, MAX_CONCURRENT_RUN_COUNT);
+        let runs = &mut *self.runs.lock();
+        // The other attempts get some time in between, also on one thread.
+        let is_due = has_use
+            && runs.failure_count + runs.running_count < MAX_FAILURE_COUNT
+            && runs.running_count < max_running_count
+            && Duration::from_micros(self.microseconds.load(Relaxed)) * MAX_FAILURE_COUNT as u32
+                >= self.get_stage_time()
+                    * runs.started_count.saturating_sub(MAX_CONCURRENT_RUN_COUNT) as u32;
+        is_due.then(|| {
+            (runs.running_count, runs.started_count) =
+                (runs.running_count + 1, runs.started_count + 1);
+            let is_urgent =
+                runs.failure_count >= URGENT_FAILURE_COUNT && runs.started_count % 2 == 0;
+            let timeout = CHAIN_STAGE_COUNT * self.get_stage_time();
+            ChainRun { has_soft_budgets, is_urgent, timeout }
+        })
+    }
+
+    /// With hard budgets, a feasible result goes to the job. With soft ones, any progress goes to the plan.
+    fn run_chains(&self, context: &mut dyn TaskContext, stage: &Arc<Stage>, run: ChainRun) {
+        let plan_index = self.progress.try_lock().map(|progress| progress.plan_index);
+        let is_obsolete = |_: &dyn TaskContext| {
+            self.stage.load().as_ref().is_none_or(|current| {
+                run.has_soft_budgets && !current.has_violated_rows()
+            })
+        };
+        let start = stage.lineage.get_point();
+        let point = run.repair_point(context, stage, &start, &is_obsolete);
+        let values = &point.get_values()[..stage.get_column_count()];
+        if point.is_feasible() && sum_excess(stage, &point) == 0.0 {
+            context.submit_solution(values);
         }
+        let mut has_progress = false;
+        if run.has_soft_budgets {
+            let mut progress = self.progress.lock();
+            if plan_index.is_none_or(|index| index == progress.plan_index) {
+                let start = &start.get_values()[..values.len()];
+                has_progress = self.merge_repair(context, &mut progress, start, values);
+            }
+        } else if stage.level == MAX_LEVEL && point.is_feasible() {
+            let _progress = self.progress.lock();
+            self.finish_plan(context, values);
+        }
+        let runs = &mut *self.runs.lock();
+        runs.running_count -= 1;
+        runs.failure_count += usize::from(!has_progress && !context.should_stop());
+    }
+
+    /// Continues from the plan with the changes from `start` to `end`, if they remove a violated row.
+    fn merge_repair(
+        &self,
+        context: &mut dyn TaskContext,
+        progress: &mut Progress,
+        start: &[f64],
+        end: &[f64],
+    ) -> bool {
+        let Some(stage) = self.stage.load_full() else { return false };
+        let Some(values) = chains::merge_changes(&self.problem, &stage, start, end) else {
+            return false;
+        };
+        self.reset_runs();
+        self.replace_stage(|| Some(self.create_first_stage(values)));
+        self.advance_repair(context, progress);
+        true
     }
 
     fn run_attempt(&self, context: &mut dyn TaskContext, stage: &Arc<Stage>) {
         let started_at = Instant::now();
-        let has_open_row = stage.repair_row(context);
-        if !has_open_row {
+        if !stage.repair_row(context) {
             match self.polishing_seeds.pop() {
                 Some(column) => stage.search_around(context, (column, None), POLISHING_SIZE),
                 None => stage.improve_point(context),
@@ -215,43 +291,48 @@ impl PlanRepair {
         }
         self.microseconds.fetch_add(started_at.elapsed().as_micros() as u64, Relaxed);
         if let Some(mut progress) = self.progress.try_lock()
-            && self.stage.load().as_ref().is_some_and(|current| Arc::ptr_eq(current, stage))
             && !context.should_stop()
         {
-            self.advance_repair(context, stage, &mut progress, has_open_row);
+            self.advance_repair(context, &mut progress);
         }
     }
 
-    fn advance_repair(
-        &self,
-        context: &mut dyn TaskContext,
-        stage: &Stage,
-        progress: &mut Progress,
-        has_open_row: bool,
-    ) {
+    fn advance_repair(&self, context: &mut dyn TaskContext, progress: &mut Progress) {
+        let Some(stage) = &self.stage.load_full() else { return };
         let (point, time) =
             (stage.lineage.get_point(), Duration::from_micros(self.microseconds.load(Relaxed)));
-        let excess = sum_excess(stage, &point);
-        if !progress.are_rows_repaired {
-            if !has_open_row
-                || time > progress.lowest_excess.1 + ROW_STAGE_COUNT * self.get_stage_time()
-            {
-                progress.lowest_excess = (f64::INFINITY, time);
-                self.replace_stage(|| self.finish_rows(context, stage, progress));
+        let (excess, values) =
+            (sum_excess(stage, &point), &point.get_values()[..stage.get_column_count()]);
+        let has_runs_left = self.runs.lock().failure_count < MAX_FAILURE_COUNT;
+        if stage.has_violated_rows() {
+            if !has_runs_left {
+                self.replace_stage(|| None);
+            }
+        } else if !progress.are_rows_repaired {
+            (progress.are_rows_repaired, progress.lowest_excess) = (true, (f64::INFINITY, time));
+            // The job need not wait for the polishing.
+            if excess == 0.0 {
+                context.submit_solution(values);
+            }
+            self.queue_polishing(context, &progress.plan, values);
+            if stage.rows.columns.iter().any(|column| !column.is_budget) {
+                self.replace_stage(|| Some(self.create_first_stage(values.to_vec())));
             }
         } else if !self.polishing_seeds.is_empty()
             || (0.0 < excess && excess < progress.lowest_excess.0 * (1.0 - 1e-3))
         {
             progress.lowest_excess = (excess, time);
         } else if excess == 0.0 {
-            self.replace_stage(|| {
-                self.submit_point(context, &point.get_values()[..stage.get_column_count()]);
-                None
-            });
+            self.finish_plan(context, values);
+        } else if stage.level == MAX_LEVEL {
+            if !has_runs_left {
+                self.replace_stage(|| None);
+            }
         } else if time > progress.lowest_excess.1 + self.get_stage_time() {
             progress.lowest_excess.1 = time;
-            if stage.level == MAX_LEVEL {
-                return self.replace_stage(|| self.finish_rows(context, stage, progress));
+            // The last level has its own runs, whatever the lead.
+            if stage.level + 1 == MAX_LEVEL {
+                self.runs.lock().failure_count = MAX_FAILURE_COUNT - MAX_CONCURRENT_RUN_COUNT;
             }
             let rows = ElasticRows {
                 values: point.get_values().to_vec(),
@@ -263,79 +344,17 @@ impl PlanRepair {
         }
     }
 
-    /// Returns a stage in which only budgets are violated, or after a failure one that repeats this step.
-    fn finish_rows(
-        &self,
-        context: &mut dyn TaskContext,
-        stage: &Stage,
-        progress: &mut Progress,
-    ) -> Option<Stage> {
-        let repaired = self.repair_by_chains(context, stage, stage.level < MAX_LEVEL);
-        progress.are_rows_repaired = repaired.is_some();
-        progress.failure_count += usize::from(repaired.is_none() && !context.should_stop());
-        let can_repeat = progress.failure_count < MAX_FAILURE_COUNT && stage.level < MAX_LEVEL;
-        let point = repaired
-            .or_else(|| (can_repeat || context.should_stop()).then(|| stage.lineage.get_point()))?;
-        let values = &point.get_values()[..stage.get_column_count()];
-        if progress.are_rows_repaired {
-            let mut changes = Move::from_difference(&progress.plan, values).0;
-            changes.retain(|change| self.problem.is_integer[change.0 as usize]);
-            let count = changes.len().div_ceil(2).min(MAX_POLISHING_COUNT);
-            changes
-                .choose_multiple(context.get_random(), count)
-                .for_each(|change| self.polishing_seeds.push(change.0));
-        }
-        let next_stage = self.create_first_stage(values.to_vec());
-        // The job need not wait for the polishing.
-        if progress.are_rows_repaired
-            && sum_excess(&next_stage, &next_stage.lineage.get_point()) == 0.0
-        {
-            context.submit_solution(values);
-        }
-        Some(next_stage)
+    fn queue_polishing(&self, context: &mut dyn TaskContext, plan: &[f64], values: &[f64]) {
+        let mut changes = Move::from_difference(plan, values).0;
+        changes.retain(|change| self.problem.is_integer[change.0 as usize]);
+        let count = changes.len().div_ceil(2).min(MAX_POLISHING_COUNT);
+        changes
+            .choose_multiple(context.get_random(), count)
+            .for_each(|change| self.polishing_seeds.push(change.0));
     }
 
-    fn repair_by_chains(
-        &self,
-        parent: &mut dyn TaskContext,
-        stage: &Stage,
-        has_soft_budgets: bool,
-    ) -> Option<Arc<WorkingPoint>> {
-        let point = stage.lineage.get_point();
-        let row_count = stage.list_violations(&point, false).len();
-        if row_count == 0 && has_soft_budgets {
-            return Some(point);
-        }
-        let mut upper = point.get_problem().column_upper.to_vec();
-        for (upper, column) in upper[stage.get_column_count()..].iter_mut().zip(&stage.rows.columns)
-        {
-            *upper = if column.is_budget && has_soft_budgets { f64::INFINITY } else { 0.0 };
-        }
-        let problem = &Problem { column_upper: upper.into(), ..point.get_problem().clone() };
-        let deadline = Instant::now() + ROW_STAGE_COUNT * self.get_stage_time();
-        let context = &mut RegionContext { parent, problem, deadline, should_cancel: None };
-        let Some(values) = find_feasible_point(context, problem, point.get_values()) else {
-            tracing::debug!(row_count, has_soft_budgets, "chains failed");
-            return None;
-        };
-        let mut repaired = WorkingPoint::new(problem, values);
-        // The chains also leave the changes of the paths that they have abandoned.
-        let gain = repaired.apply_move(&find_fusion_move(
-            &repaired,
-            point.get_values(),
-            context.get_random(),
-        ));
-        tracing::debug!(
-            row_count,
-            has_soft_budgets,
-            objective = repaired.get_objective(),
-            gain,
-            "repaired by chains"
-        );
-        Some(repaired.into())
-    }
-
-    fn submit_point(&self, context: &mut dyn TaskContext, values: &[f64]) {
+    fn finish_plan(&self, context: &mut dyn TaskContext, values: &[f64]) {
+        self.replace_stage(|| None);
         let (submission, objective) =
             (context.submit_solution(values), self.problem.compute_objective(values));
         tracing::debug!(?submission, "repaired plan");

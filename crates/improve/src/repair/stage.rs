@@ -111,6 +111,11 @@ impl Stage {
             .collect()
     }
 
+    /// Returns whether a row other than a budget is violated.
+    pub fn has_violated_rows(&self) -> bool {
+        !self.list_violations(&self.lineage.get_point(), false).is_empty()
+    }
+
     /// Solves a sub-MIP around the violated row that has had the fewest. Returns false if all have had theirs.
     pub fn repair_row(&self, context: &mut dyn TaskContext) -> bool {
         let violations = self.list_violations(&self.lineage.get_point(), false);

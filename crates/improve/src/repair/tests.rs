@@ -1,6 +1,7 @@
 use shunter_model::ProblemBuilder;
 
 use super::*;
+use crate::region_context::RegionContext;
 
 const TRAIN_COUNT: usize = 200;
 
