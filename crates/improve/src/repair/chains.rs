@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shunter_clock::Instant;
 use shunter_construct::find_feasible_point;
-use shunter_lns::{Move, WorkingPoint, find_fusion_move};
+use shunter_lns::{ElasticRows, Move, WorkingPoint, find_fusion_move};
 use shunter_model::Problem;
 use shunter_task::{CancelCondition, TaskContext};
 
@@ -31,7 +31,12 @@ impl ChainRun {
         let mut upper = start.get_problem().column_upper.to_vec();
         for (upper, column) in upper[stage.get_column_count()..].iter_mut().zip(&stage.rows.columns)
         {
-            *upper = if column.is_budget && self.has_soft_budgets { f64::INFINITY } else { 0.0 };
+            // Urgent chains would exceed any budget that they may, so they keep its present limit.
+            if !column.is_budget || !self.has_soft_budgets {
+                *upper = 0.0;
+            } else if !self.is_urgent {
+                *upper = f64::INFINITY;
+            }
         }
         let problem = &Problem { column_upper: upper.into(), ..start.get_problem().clone() };
         let (deadline, should_cancel) = (Instant::now() + self.timeout, Some(should_cancel));
@@ -59,14 +64,11 @@ pub(super) fn merge_changes(
     end: &[f64],
 ) -> Option<Vec<f64>> {
     let current = stage.lineage.get_point();
-    let mut sides = [problem.row_lower.to_vec(), problem.row_upper.to_vec()];
-    for column in stage.rows.columns.iter().filter(|column| column.is_budget) {
-        (sides[0][column.row], sides[1][column.row]) = (f64::NEG_INFINITY, f64::INFINITY);
-    }
-    let [row_lower, row_upper] = sides.map(Into::into);
-    let mut point =
-        WorkingPoint::new(&Problem { row_lower, row_upper, ..problem.clone() }, end.to_vec());
+    let mut point = WorkingPoint::new(problem, end.to_vec());
     point.apply_move(&Move::from_difference(start, current.get_values()));
-    (point.violated_row_count() < stage.list_violations(&current, false).len())
-        .then(|| point.get_values().to_vec())
+    let budgets = stage.rows.columns.iter().filter(|column| column.is_budget);
+    let budgets = Vec::from_iter(budgets.map(|column| (column.row, -column.coefficient.signum())));
+    let columns = ElasticRows::new(&point, &budgets).columns;
+    let row_count = columns.iter().filter(|column| !column.is_budget).count();
+    (row_count < stage.list_violations(&current, false).len()).then(|| point.get_values().to_vec())
 }
