@@ -92,7 +92,9 @@ impl Dive {
             let sweep = self.plan_sweep(progress);
             self.messages.run_sweep(graph, &sweep, threads.request_executor().await);
             self.sweep_index += 1;
-            if progress >= FIRST_DECODED_PROGRESS && self.sweep_index.is_multiple_of(decoding_interval) {
+            if progress >= FIRST_DECODED_PROGRESS
+                && self.sweep_index.is_multiple_of(decoding_interval)
+            {
                 self.decode_point(problem, graph, progress);
             }
         }

@@ -75,7 +75,7 @@ impl Messages {
                     dispatch!(self.instruction_set, simd => {
                         let pairs = graph.factors[*first_index..].iter().zip(states);
                         let mut pairs = pairs
-                            .filter_map(|(factor, state)| state.advance_pause().then_some((factor, state)))
+                            .filter_map(|(factor, state)| state.advance_skip_count().then_some((factor, state)))
                             .peekable();
                         while let Some((factor, state)) = pairs.next() {
                             if let Some((factor, state)) = pairs.peek() {
@@ -234,7 +234,8 @@ fn update_factor<S: Simd>(
         let beliefs = simd.sub(simd.max(default_logarithms, floor), simd.max(logarithms, floor));
         let is_likely = simd.compare_greater(logarithms, simd.splat(-0.5));
         let alternatives = simd.select(is_likely, default_logarithms, logarithms);
-        runners_up = simd.select(priced_masks[block], runners_up, simd.max(runners_up, alternatives));
+        runners_up =
+            simd.select(priced_masks[block], runners_up, simd.max(runners_up, alternatives));
         let cavities = simd.sub(beliefs, simd.load(multipliers));
         let cavities =
             simd.min(simd.max(cavities, simd.splat(-max_cavity)), simd.splat(max_cavity));
@@ -244,6 +245,7 @@ fn update_factor<S: Simd>(
         }
     }
     if !matches!(factor, Factor::Price(_)) {
-        state.skip_count = (-simd.reduce_max(runners_up) / MARGIN_PER_SKIP).min(sweep.max_skip_count) as u8;
+        state.skip_count =
+            (-simd.reduce_max(runners_up) / MARGIN_PER_SKIP).min(sweep.max_skip_count) as u8;
     }
 }

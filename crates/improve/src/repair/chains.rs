@@ -45,7 +45,9 @@ impl ChainRun {
         let row_count = point.violated_row_count();
         match find_feasible_point(context, problem, start.get_values(), self.is_urgent) {
             Ok(values) => point.set_values(&values),
-            Err(values) => _ = point.apply_move(&Move::from_difference(point.get_values(), &values)),
+            Err(values) => {
+                _ = point.apply_move(&Move::from_difference(point.get_values(), &values))
+            }
         }
         // The chains also leave the changes of the paths that they have abandoned.
         point.apply_move(&find_fusion_move(&point, start.get_values(), context.get_random()));

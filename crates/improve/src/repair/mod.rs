@@ -227,7 +227,7 @@ impl PlanRepair {
             (runs.running_count, runs.started_count) =
                 (runs.running_count + 1, runs.started_count + 1);
             let is_urgent =
-                runs.failure_count >= URGENT_FAILURE_COUNT && runs.started_count % 2 == 0;
+                runs.failure_count >= URGENT_FAILURE_COUNT && runs.started_count.is_multiple_of(2);
             let timeout = CHAIN_STAGE_COUNT * self.get_stage_time();
             ChainRun { has_soft_budgets, is_urgent, timeout }
         })
@@ -237,9 +237,10 @@ impl PlanRepair {
     fn run_chains(&self, context: &mut dyn TaskContext, stage: &Arc<Stage>, run: ChainRun) {
         let plan_index = self.progress.try_lock().map(|progress| progress.plan_index);
         let is_obsolete = |_: &dyn TaskContext| {
-            self.stage.load().as_ref().is_none_or(|current| {
-                run.has_soft_budgets && !current.has_violated_rows()
-            })
+            self.stage
+                .load()
+                .as_ref()
+                .is_none_or(|current| run.has_soft_budgets && !current.has_violated_rows())
         };
         let start = stage.lineage.get_point();
         let point = run.repair_point(context, stage, &start, &is_obsolete);

@@ -88,7 +88,7 @@ pub struct FactorState {
 impl FactorState {
     /// Returns whether this sweep updates the factor.
     #[inline(always)]
-    pub fn advance_pause(&mut self) -> bool {
+    pub fn advance_skip_count(&mut self) -> bool {
         let is_due = self.skip_count == 0;
         self.skip_count = self.skip_count.saturating_sub(1);
         is_due
