@@ -155,7 +155,7 @@ impl<State> Portfolio<State> {
     /// Returns how many attempts can usefully run, the running ones included.
     pub fn get_demand(&self, status: JobStatus) -> usize {
         let running_count: usize = self.count_running_attempts().iter().sum();
-        let has_next = !self.interrupted.is_empty() || self.choose_method(status).is_some();
+        let has_next = self.find_next_method(status).is_some();
         let lane_count =
             if status.has_incumbent || status.is_early { 0 } else { status.lane_count };
         lane_count.max(running_count + usize::from(has_next))
@@ -164,8 +164,7 @@ impl<State> Portfolio<State> {
     /// Returns the share of the threads that the running or due dives claim. A dive gains nothing before its
     /// end, and then often replaces the incumbent that the other threads have been polishing.
     pub fn get_dive_share(&self, status: JobStatus) -> f32 {
-        let next =
-            self.interrupted.front().map(|entry| entry.0).or_else(|| self.choose_method(status));
+        let next = self.find_next_method(status);
         let get_share = |(method, is_promising): (Method, bool)| {
             let record = &self.records[method as usize];
             match record.finished_count {
@@ -194,8 +193,24 @@ impl<State> Portfolio<State> {
         dives.map(get_share).into_iter().fold(0.0, f32::max)
     }
 
+    fn find_next_method(&self, status: JobStatus) -> Option<Method> {
+        let mut methods = self.interrupted.iter().map(|entry| entry.0);
+        methods
+            .find(|&method| self.is_resumable(method, status))
+            .or_else(|| self.choose_method(status))
+    }
+
+    fn is_resumable(&self, method: Method, status: JobStatus) -> bool {
+        match method {
+            Method::QuickDive => !self.is_quick_dive_superseded(status),
+            _ => method.follows_objective() || !status.has_incumbent,
+        }
+    }
+
     pub fn start_attempt(&mut self, status: JobStatus) -> Option<Plan<State>> {
-        self.interrupted.retain(|(method, _)| method.follows_objective() || !status.has_incumbent);
+        let mut interrupted = std::mem::take(&mut self.interrupted);
+        interrupted.retain(|entry| self.is_resumable(entry.0, status));
+        self.interrupted = interrupted;
         let untried = self.find_untried_dive(status).filter(|_| !self.interrupted.is_empty());
         let (method, state) = self.interrupted.pop_front_if(|_| untried.is_none()).unzip();
         let method = method.or(untried).or_else(|| self.choose_method(status))?;
@@ -254,7 +269,8 @@ impl<State> Portfolio<State> {
     /// Beside a careful dive, a quick one would take half of the threads for a worse result.
     pub fn is_quick_dive_superseded(&self, status: JobStatus) -> bool {
         let careful = &self.records[Method::CarefulDive as usize];
-        status.gap <= TRIVIAL_GAP
+        status.has_incumbent
+            && status.gap <= TRIVIAL_GAP
             && match careful.fewest_violations {
                 None => self.is_careful_dive_due(status) || self.last_careful_dive.is_some(),
                 Some(count) => count == 0,
@@ -451,6 +467,9 @@ mod tests {
         assert!(!portfolio.is_quick_dive_superseded(early));
         assert!(portfolio.is_quick_dive_superseded(JobStatus { gap: 0.3, ..STATUS }));
         assert!(!portfolio.is_quick_dive_superseded(JobStatus { gap: 0.9, ..STATUS }));
+        portfolio.finish_attempt(Method::QuickDive, Duration::ZERO, Outcome::Interrupted(Some(())));
+        assert_eq!(portfolio.get_dive_share(STATUS), FIRST_DIVE_SHARE);
+        assert_eq!(portfolio.start_attempt(STATUS).unwrap().method, Method::CarefulDive);
     }
 
     #[test]
