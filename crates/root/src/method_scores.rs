@@ -16,6 +16,9 @@ const DECAY: f64 = 0.7;
 /// times the growth to the power of the index, so the cheap methods are tried first.
 const PRIOR_CALL_COUNT: f64 = 0.01;
 const PRIOR_GROWTH: f64 = 1.25;
+/// After the first rounds, the prior share of a method is at most this one plus a multiple of its measured share.
+const MIN_PRIOR_SHARE: f64 = 0.005;
+const MAX_PRIOR_FACTOR: f64 = 3.0;
 
 /// The source of a cut. Its gain is `violation` times its dual.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -47,7 +50,7 @@ fn get_prior_share(method: SeparationMethod) -> f64 {
         SeparationMethod::Splits { row_count: ..=160 }
         | SeparationMethod::ProbingHulls { column_count: ..=18 } => 0.08,
         SeparationMethod::WideZeroHalf { .. } => 0.03,
-        _ => 0.005,
+        _ => MIN_PRIOR_SHARE,
     }
 }
 
@@ -76,10 +79,13 @@ impl MethodScores {
     pub fn choose_method(&self, penalties: &[f64; METHOD_COUNT], random: &mut impl Rng) -> usize {
         let MethodCosts { seconds, call_counts } = &self.costs;
         let prior_seconds = PRIOR_CALL_COUNT * (seconds[0] + 1e-4) / (call_counts[0] + 1.0);
+        let unmeasured_share = (1.0 - self.gain_shares.iter().sum::<f64>()).powi(4);
         let compute_weight = |&method: &usize| {
             let seconds = seconds[method] + prior_seconds * PRIOR_GROWTH.powi(method as i32);
             let duration = seconds / (call_counts[method] + PRIOR_CALL_COUNT);
-            (self.gain_shares[method] + get_prior_share(SeparationMethod::ALL[method]))
+            let share = self.gain_shares[method];
+            let prior_limit = MIN_PRIOR_SHARE + unmeasured_share + MAX_PRIOR_FACTOR * share;
+            (share + get_prior_share(SeparationMethod::ALL[method]).min(prior_limit))
                 / (duration * penalties[method])
         };
         let methods: [usize; METHOD_COUNT] = std::array::from_fn(|method| method);

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-const FIRST_ITERATION_LIMIT: u64 = 2000;
+const FIRST_ITERATION_LIMIT: u64 = 1000;
 /// Short rounds find cuts sooner, and long rounds turn them into a bound. The length grows by `GROWTH`
 /// whenever a round raises the bound by less than the relative `SLOW_GAIN`.
-const SHORT_ITERATION_LIMIT: u64 = 1000;
+const SHORT_ITERATION_LIMIT: u64 = 600;
 const LONG_ITERATION_LIMIT: u64 = 3000;
 const OVERLAPPED_ITERATION_LIMIT: u64 = 500;
 const SLOW_GAIN: f64 = 1e-4;
@@ -15,15 +15,16 @@ const GROWTH: f64 = 1.25;
 /// A round is extended by half, up to this often, while the error of its objectives is more than
 /// `LAG_FACTOR` times what its cuts have added to the primal one. The first round assumes a relative `FIRST_GAIN`.
 const EXTENSION_LIMIT: u32 = 3;
+const MIN_EXTENSION_LENGTH: u64 = 500;
 const LAG_FACTOR: f64 = 2.0;
 const FIRST_GAIN: f64 = 0.005;
 /// Cuts for a point with this relative error are useless, so the first round is extended further.
 const USELESS_ERROR: f64 = 0.04;
-const USELESS_EXTENSION_LIMIT: u32 = 20;
+const USELESS_EXTENSION_LIMIT: u32 = 22;
 /// Below this relative change of a round, the primal weight is damped.
 const SETTLED_CHANGE: f64 = 0.015;
 /// The tolerance of a short round. One huge cost or side can make any fixed relative tolerance too
-/// loose, so it falls with the fourth power of the round length.
+/// loose, so it falls with the third power of the round length.
 const LP_TOLERANCE: f64 = 5e-8;
 /// A loop has stalled when this many rounds together have gained less than the relative `STALL_GAIN`, or
 /// for a small model `SMALL_STALL_GAIN`, with at least this effort.
@@ -87,7 +88,7 @@ impl RoundSchedule {
     }
 
     pub fn get_tolerance(&self) -> f64 {
-        LP_TOLERANCE * (SHORT_ITERATION_LIMIT as f64 / self.iteration_limit as f64).powi(4)
+        LP_TOLERANCE * (SHORT_ITERATION_LIMIT as f64 / self.iteration_limit as f64).powi(3)
     }
 
     /// Returns the time for the regions, after a round whose iterations have taken `lp_duration`.
@@ -140,7 +141,7 @@ impl RoundSchedule {
             && error > (LAG_FACTOR * gain).max(SLOW_GAIN * primal_objective.abs());
         if is_extended {
             self.extension_count += 1;
-            self.remaining_iteration_count = self.iteration_limit / 2;
+            self.remaining_iteration_count = MIN_EXTENSION_LENGTH.max(self.iteration_limit / 2);
         }
         is_extended
     }
