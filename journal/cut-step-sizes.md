@@ -1,0 +1,77 @@
+# Step sizes for cuts, and what else limits the bound
+
+**Problem.** On 1,000 cores a round of `consist` took 15 s, of which its LP had 6.4 s, at 5 ms an iteration. The plan was a faster kernel, or an LP on several machines.
+
+**Finding.** The LP was not slow but unconverged. After 800 iterations its primal objective was 0.6 to 1.2% above the Lagrangian, round after round. With 3,000 iterations
+the same separation gave a bound of 754,460 instead of 753,060, which is worth a doubling of its time. In the median fractional column, the cuts took 97% of the sum that sets the
+step size, so the flow rows worked at a thirtieth of their speed.
+
+**Decision.** A cut starts with the magnitude `1.2 / (largest coefficient * sqrt(length))`, and no longer with that of a row of the model. The adaptation forgets half as fast.
+Rounds have 500 to 600 iterations, and the first one 1,000.
+
+Figures are single runs with 20,000 variables and seed 1, unless stated. Replays add recorded cuts with fixed iteration counts, so they do not depend on the machine.
+
+## The magnitudes
+
+Six recorded rounds of `consist` with three divisions, 800 iterations each. With 3,000 iterations, the old rule ends at 754,847.
+
+| Magnitude of a cut | Bound of round 3 | Round 6 | Primal objective over the Lagrangian |
+|---|---:|---:|---:|
+| Inverse geometric mean of its coefficients (before) | 748,736 | 753,106 | 0.61% |
+| - a quarter of that | 749,272 | 753,191 | 0.21% |
+| - over the root of the length | 748,983 | 753,666 | 0.27% |
+| Inverse largest coefficient | 749,269 | 754,361 | 0.10% |
+| - over the root of the length | 749,395 | 754,390 | 0.03% |
+| - - and a quarter of that | 749,875 | 754,595 | 0.00% |
+| Half instead of a quarter, slower forgetting, 500 iterations (chosen) | 750,669 | 754,718 | -0.06% |
+
+The geometric mean had favoured long cuts, whose few large coefficients then were far above 1. `rail`, `refueling`, `outsourcing` and `hiring` were already within 0.005% of their LP value
+after 400 iterations, and still are. A quarter costs them up to 0.004%, hence the half. A region had derived its magnitudes from its rows and cuts together, so the adaptations
+that it received did not fit. It now builds its LP as the combiner does.
+
+With new separation, six rounds and about 80 core-seconds reach 754,568 and 754,573 in two seeds, against 753,060 and 753,073. The old final bound comes after about 40.
+
+## A preconditioner for the equations: a large gain that no cheap form keeps
+
+A prototype replaced the diagonal dual step of the equations by a solve with `A T A^T + 0.0001 D`. Iterations until the Lagrangian is within 0.05% at 50,000 variables:
+
+| Dual step of the equations | `rail` | `consist` |
+|---|---:|---:|
+| Diagonal | Over 2,000 | About 2,000 |
+| Sparse LU | 400 | 600 |
+| Diagonal plus the 16 lowest eigenvectors of each connected component | 800 | Over 1,000, and no better than the diagonal |
+| Diagonal plus the last dual movements | | The same |
+| Additive aggregation with five levels | Over 1,000 | The same |
+
+The exact solve also keeps the primal weight near 500, where the diagonal one runs to 40,000 and overshoots. But the gain comes from hundreds of modes, with eigenvalues from 0.002 to 0.1,
+and the factorization took 47 s on rail01, where the diagonal solve needs 6 s. A Chebyshev polynomial of degree 6 gave as much on the LP with cuts as 16 times larger magnitudes of the equations, which
+cost nothing. That observation led to the decision above.
+
+On rail03, an exact solve on a spanning forest of the flow arcs left the Lagrangian at -1,220 to -1,430 after 1,800 iterations, for an LP value of -921. So the long chains alone are not its
+slow mode. Its first LP still needs 11,000 iterations.
+
+## What failed
+
+| Idea | Result |
+|---|---|
+| **Wrong guess:** that long cuts are ballast. Those over 32 entries have 52% of the nonzeros of `consist`, and 5% of its dual weight | A limit of 32 costs it 800 after five rounds. `rail` falls from 479,106 to 477,428, and with a limit of 100 to 478,538 |
+| A smaller working set: margins of a quarter or a sixteenth | 5 to 26% less work, up to three times the rebuilds, and a bound that is 200 to 800 lower |
+| Dropping up to 70% instead of 25% of the cuts with small duals | 11% fewer nonzeros |
+| Cold solves: a cap on the primal weight, slower increases, faster adaptation, larger steps of the equations | None was ahead on both `rail` and `consist`. The weight has to be high while the duals of the fleet limits drift |
+| With four threads in a region, one that only solves its LP, or methods that stop when the solution changes | Up to three times the steps in 1.5 s, and 90 to 560 less bound |
+| Windows of twice the size, longer or more cuts in them, 250 iterations a step | All on one curve of bound against time on `rail` |
+
+## The limit of a round
+
+With 11.6 million nonzeros, the two products of an iteration visit 23 million slots, a quarter of them padding, and read 108 MB. At 0.44 ns for a gathered entry, 8 cores need 1.3 ms, and at
+40 GB/s they need 2.7 ms. A loaded machine took 4.7 ms, 70% of it in the products. Dense tiles of cuts would save at most half of those, which is a tenth of a round.
+
+**An LP on several machines** was calculated and not built. An iteration needs two exchanges of boundary values, so one round trip. On 8 machines it would take 0.6 ms plus that: 2.6 ms at a
+round trip of 2 ms, and 0.7 ms at 0.1 ms. That saves 1 or 2 s of the 500 iterations of a late round of about 8 s, before the cost of moving the cuts to their owners, and nothing in the early rounds, whose
+iterations take 0.5 to 2 ms.
+
+## Where the gap of `refueling` is not
+
+The rosters of a depot are a block of 250 to 700 columns. With the routes priced at the duals of the root, HiGHS raised the bounds of all twelve blocks by 21 in total, and its solutions
+limit the gain to 360, or 0.02%. So the cuts have closed the rosters. The numbers of service bays stay fractional, which is worth at most 0.4%, but each side of such a split is feasible near the
+point, so no local cut exists. The rest is the partition into routes. From round 5 on, a doubling of the separation adds about 0.03% on `refueling` and `rail`, and 0.2% on `consist`.
