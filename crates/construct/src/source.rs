@@ -32,6 +32,8 @@ const RELAXATION_TIME_PER_NONZERO: Duration = Duration::from_nanos(800);
 const MIN_RELAXATION_TIME: Duration = Duration::from_millis(600);
 /// The other kind of dive waits this many times as long, in the only process and in one of several.
 const SECOND_DIVE_FACTORS: [u32; 2] = [2, 4];
+/// A dive runs for this many times as long before it yields to a waiting one.
+const TURN_FACTOR: u32 = 2;
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The first careful dive waits this many times as long for its rounds of cuts.
 const CUT_TIMEOUT_FACTOR: u32 = 20;
@@ -123,11 +125,14 @@ impl ConstructionSource {
         })
     }
 
+    fn estimate_relaxation_time(&self) -> Duration {
+        MIN_RELAXATION_TIME + RELAXATION_TIME_PER_NONZERO * self.problem.nonzero_count() as u32
+    }
+
     fn get_status(&self) -> JobStatus {
         let assignment = self.job.get_assignment();
         let age = self.created_at.elapsed();
-        let timeout =
-            MIN_RELAXATION_TIME + RELAXATION_TIME_PER_NONZERO * self.problem.nonzero_count() as u32;
+        let timeout = self.estimate_relaxation_time();
         let round_count = self.job.get_relaxation().map(|root| root.round_count);
         let round_count = round_count.filter(|&count| count > 0 || age >= timeout);
         // Without its index, each process would start with the same variant.
@@ -205,6 +210,7 @@ impl TaskSource for ConstructionSource {
         let is_cold = method == Method::QuickDive
             && self.soft_rows.is_none()
             && plan.state.as_ref().map_or(!has_round(), RepairedDive::is_cold);
+        let turn_end = Instant::now() + TURN_FACTOR * self.estimate_relaxation_time();
         let mut attempt = Attempt {
             effort,
             ends_at_incumbent,
@@ -221,7 +227,9 @@ impl TaskSource for ConstructionSource {
             },
             is_dive_waiting: &|| {
                 let status = self.get_status();
-                method != Method::Start && self.portfolio.lock().is_dive_waiting(status)
+                method != Method::Start
+                    && Instant::now() >= turn_end
+                    && self.portfolio.lock().is_dive_waiting(status)
             },
             get_thread_limit: &|| self.get_thread_limit(method),
             on_dive_objective: &|objective| {
