@@ -14,7 +14,11 @@ const REINFORCEMENT: f64 = 2.0;
 
 /// From this progress on, the coupling rises at this rate, which removes the last conflicts.
 const GROWTH_PROGRESS: f64 = 1.0;
-const COUPLING_GROWTH: f64 = 0.1;
+const COUPLING_GROWTH: f64 = 0.04;
+/// From this progress on, reinforcement is this much stronger. A conflict erases the messages of a whole
+/// station, and the fields then restore its decisions.
+const LATE_PROGRESS: f64 = 1.1;
+const LATE_REINFORCEMENT_FACTOR: f64 = 5.0;
 /// See [`Sweep::max_skip_count`]. The equilibrium skips nothing, because it extrapolates the drift.
 const MAX_SKIP_COUNT: f32 = 10.0;
 /// No part of a fleet is reserved from this progress on.
@@ -55,21 +59,33 @@ pub struct Dive {
     pub tolerated_count: usize,
     /// With the progress at which the dive ends unless it finds a better one.
     best: Option<(DivePoint, f64)>,
+    /// Keeps its activities between merges, which change few of them.
+    merged_point: Option<WorkingPoint>,
 }
 
 impl Dive {
     pub fn new(equilibrium: &Equilibrium, sweep_count: usize, random: &mut impl Rng) -> Self {
         let (messages, first_sweep) =
             (equilibrium.messages.fork_messages(random), equilibrium.sweep);
-        Self { sweep_count, first_sweep, messages, sweep_index: 0, tolerated_count: 0, best: None }
+        Self {
+            sweep_count,
+            first_sweep,
+            messages,
+            sweep_index: 0,
+            tolerated_count: 0,
+            best: None,
+            merged_point: None,
+        }
     }
 
     fn plan_sweep(&self, progress: f64) -> Sweep {
+        let factor = if progress > LATE_PROGRESS { LATE_REINFORCEMENT_FACTOR } else { 1.0 };
         Sweep {
             reserve: self.first_sweep.reserve
                 * (1.0 - (progress / RESERVE_PROGRESS).powi(2)).max(0.0),
             coupling: 1.0 + (COUPLING_GROWTH * (progress - GROWTH_PROGRESS)).max(0.0) as f32,
-            reinforcement: (REINFORCEMENT * progress.powi(2) / self.sweep_count as f64) as f32,
+            reinforcement: (factor * REINFORCEMENT * progress.powi(2) / self.sweep_count as f64)
+                as f32,
             max_skip_count: MAX_SKIP_COUNT,
             ..self.first_sweep
         }
@@ -112,11 +128,10 @@ impl Dive {
             if point.violation_count.max(best.violation_count) <= MAX_MERGED_COUNT {
                 let [first, second] =
                     if point.score < best.score { [&point, best] } else { [best, &point] };
-                let merged = rate_point(
-                    problem,
-                    graph,
-                    merge_points(problem, &first.values, &second.values),
-                );
+                let create_point = || WorkingPoint::new(problem, first.values.clone());
+                let merged = self.merged_point.get_or_insert_with(create_point);
+                merge_points(merged, &first.values, &second.values);
+                let merged = rate_point(problem, graph, merged.get_values().to_vec());
                 if merged.score < point.score {
                     point = merged;
                 }
@@ -143,12 +158,11 @@ impl Dive {
     }
 }
 
-/// Returns `values` with those independent parts of `other` that remove a violation or gain. Conflicts
+/// Sets `point` to `values` with those independent parts of `other` that remove a violation or gain. Conflicts
 /// flare up in some places while they end in others, so no single sweep has few.
-fn merge_points(problem: &Problem, values: &[f64], other: &[f64]) -> Vec<f64> {
-    let mut point = WorkingPoint::new(problem, values.to_vec());
+fn merge_points(point: &mut WorkingPoint, values: &[f64], other: &[f64]) {
+    point.set_values(values);
     point.apply_move(&Move::from_difference(values, other));
-    point.get_values().to_vec()
 }
 
 fn rate_point(problem: &Problem, graph: &FactorGraph, mut values: Vec<f64>) -> DivePoint {

@@ -35,6 +35,8 @@ pub struct FactorGraph {
     pub(crate) peers: Vec<u32>,
     /// By block, the slots that exchange a marginal for a price, and the padding.
     pub(crate) priced_masks: Vec<Mask>,
+    /// By block, the index of its factor.
+    pub(crate) owners: Vec<u32>,
     pub(crate) decoder: Decoder,
     /// The expected cost of one unit of violation, for each row with a [`Price`].
     pub(crate) row_prices: FxHashMap<usize, f64>,
@@ -132,6 +134,8 @@ impl FactorGraph {
             scopes.list.iter().filter(is_choice).filter(|scope| scope.groups.len() > 1).count();
         let has_choices = choice_count as f64 > MIN_CHOICE_SHARE * scopes.list.len() as f64;
         let GraphBuilder { factors, peers, priced_masks, row_prices, .. } = builder;
+        let mut owners = vec![0; priced_masks.len()];
+        factors.iter().zip(0..).for_each(|((_, blocks), index)| owners[blocks.clone()].fill(index));
         tracing::trace!(
             cost_scale,
             vehicle_cost,
@@ -146,6 +150,7 @@ impl FactorGraph {
             factors,
             peers,
             priced_masks,
+            owners,
             decoder,
             row_prices,
             cost_scale,

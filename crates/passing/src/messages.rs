@@ -3,12 +3,14 @@
 use std::{
     cell::RefCell,
     ops::Range,
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    sync::atomic::{AtomicU8, AtomicU32, Ordering::Relaxed},
 };
 
 use rand::Rng;
 use shunter_first_order::Executor;
-use shunter_simd::{Block, InstructionSet, LANE_COUNT, Simd, dispatch, prefetch_slice};
+use shunter_simd::{
+    Block, InstructionSet, LANE_COUNT, Simd, dispatch, iterate_lanes, prefetch_slice,
+};
 
 use crate::{
     FactorGraph,
@@ -26,6 +28,8 @@ const DRIFT_SHARE: f32 = 0.7;
 const MAX_DRIFT: f32 = 20.0;
 /// A factor skips one sweep for each of these margins of its least certain slot, in bits, up to a limit.
 const MARGIN_PER_SKIP: f32 = 30.0;
+/// A message that changes by this share of [`Sweep::max_belief`] makes both of its factors due.
+const MIN_JUMP: f32 = 0.1;
 /// The slots of one task of an extrapolation.
 const CHUNK_LENGTH: usize = 1 << 14;
 
@@ -33,9 +37,23 @@ thread_local! {
     static WORKSPACE: RefCell<Workspace> = RefCell::default();
 }
 
-pub struct Messages {
-    /// By slot, the last message of its factor. Threads read whichever version they find.
+/// Threads read whichever version of an element they find.
+struct SharedArrays {
+    /// By slot, the last message of its factor.
     values: Vec<AtomicU32>,
+    /// By factor, the sweeps that leave it out, because it is decided.
+    skip_counts: Vec<AtomicU8>,
+}
+
+impl SharedArrays {
+    fn new(values: impl Iterator<Item = u32>, factor_count: usize) -> Self {
+        let skip_counts = (0..factor_count).map(|_| 0.into()).collect();
+        Self { values: values.map(AtomicU32::new).collect(), skip_counts }
+    }
+}
+
+pub struct Messages {
+    shared: SharedArrays,
     /// For the scopes and for the rows: the first factor of each task, and the states from there on.
     tasks: [Vec<(usize, Vec<FactorState>)>; 2],
     pub instruction_set: InstructionSet,
@@ -62,8 +80,8 @@ impl Messages {
             work += factor.estimate_work() + LANE_COUNT * blocks.len();
             tasks.last_mut().expect("there is a task").1.push(state);
         }
-        let values = graph.peers.iter().map(|_| AtomicU32::new(0)).collect();
-        Self { values, tasks, instruction_set: InstructionSet::detect_fastest() }
+        let shared = SharedArrays::new(graph.peers.iter().map(|_| 0), graph.factors.len());
+        Self { shared, tasks, instruction_set: InstructionSet::detect_fastest() }
     }
 
     /// Updates each factor once.
@@ -73,15 +91,14 @@ impl Messages {
             executor.map(tasks.iter_mut(), |(first_index, states)| {
                 WORKSPACE.with_borrow_mut(|workspace| {
                     dispatch!(self.instruction_set, simd => {
-                        let pairs = graph.factors[*first_index..].iter().zip(states);
-                        let mut pairs = pairs
-                            .filter_map(|(factor, state)| state.advance_skip_count().then_some((factor, state)))
-                            .peekable();
-                        while let Some((factor, state)) = pairs.next() {
-                            if let Some((factor, state)) = pairs.peek() {
-                                prefetch_factor(graph, &self.values, factor, state);
+                        let factors = graph.factors[*first_index..].iter().zip(&self.shared.skip_counts[*first_index..]);
+                        let mut due_factors = factors.zip(states).filter(|((_, count), _)| advance_skip_count(count)).peekable();
+                        while let Some(((factor, count), state)) = due_factors.next() {
+                            if let Some(((factor, _), state)) = due_factors.peek() {
+                                prefetch_factor(graph, &self.shared.values, factor, state);
                             }
-                            update_factor(simd, graph, &self.values, factor, sweep, state, workspace);
+                            let skip_count = update_factor(simd, graph, &self.shared, factor, sweep, state, workspace);
+                            count.store(skip_count, Relaxed);
                         }
                     })
                 })
@@ -99,8 +116,8 @@ impl Messages {
         executor: &Executor,
     ) {
         let share = if previous.is_empty() { 0.0 } else { DRIFT_SHARE };
-        previous.resize(self.values.len(), 0.0);
-        let chunks = self.values.chunks(CHUNK_LENGTH).zip(previous.chunks_mut(CHUNK_LENGTH));
+        previous.resize(self.shared.values.len(), 0.0);
+        let chunks = self.shared.values.chunks(CHUNK_LENGTH).zip(previous.chunks_mut(CHUNK_LENGTH));
         let masks = graph.priced_masks.chunks(CHUNK_LENGTH / LANE_COUNT);
         executor.map(chunks.zip(masks), |((values, previous), masks)| {
             for (slot, (message, previous)) in values.iter().zip(previous).enumerate() {
@@ -122,7 +139,8 @@ impl Messages {
                             .iter_mut()
                             .zip(peers)
                     {
-                        *multiplier = f32::from_bits(self.values[peer as usize].load(Relaxed));
+                        *multiplier =
+                            f32::from_bits(self.shared.values[peer as usize].load(Relaxed));
                     }
                 }
             });
@@ -136,8 +154,9 @@ impl Messages {
         for field in states.flat_map(|state| &mut state.fields) {
             *field = Block(std::array::from_fn(|_| NOISE * random.random::<f32>()));
         }
-        let values = self.values.iter().map(|value| value.load(Relaxed).into()).collect();
-        Self { values, tasks, instruction_set: self.instruction_set }
+        let values = self.shared.values.iter().map(|value| value.load(Relaxed));
+        let shared = SharedArrays::new(values, self.shared.skip_counts.len());
+        Self { shared, tasks, instruction_set: self.instruction_set }
     }
 
     /// Returns the highest [`Price::get_premium`](crate::factors::Price::get_premium), or 0.
@@ -192,16 +211,27 @@ fn prefetch_factor(
     }
 }
 
+/// Returns whether this sweep updates the factor with `skip_count`.
+#[inline(always)]
+fn advance_skip_count(skip_count: &AtomicU8) -> bool {
+    let count = skip_count.load(Relaxed);
+    if count > 0 {
+        skip_count.store(count - 1, Relaxed);
+    }
+    count == 0
+}
+
+/// Returns how many sweeps may skip the factor.
 #[inline(always)]
 fn update_factor<S: Simd>(
     simd: S,
     graph: &FactorGraph,
-    messages: &[AtomicU32],
+    SharedArrays { values: messages, skip_counts }: &SharedArrays,
     (factor, blocks): &(Factor, Range<usize>),
     sweep: &Sweep,
     state: &mut FactorState,
     workspace: &mut Workspace,
-) {
+) -> u8 {
     let own_messages = &messages.as_chunks::<LANE_COUNT>().0[blocks.clone()];
     let peers = &graph.peers.as_chunks::<LANE_COUNT>().0[blocks.clone()];
     let priced_masks = &graph.priced_masks[blocks.clone()];
@@ -225,7 +255,9 @@ fn update_factor<S: Simd>(
         Factor::Price(price) => price.update_price(sweep, state, workspace),
     }
     let (floor, max_cavity) = (simd.splat(-sweep.max_belief), MAX_CAVITY);
-    let mut runners_up = floor;
+    let (mut runners_up, mut has_jumped) = (floor, false);
+    let min_jump =
+        simd.splat(if sweep.max_skip_count > 0.0 { MIN_JUMP * sweep.max_belief } else { f32::MAX });
     for (block, multipliers) in state.multipliers.iter().enumerate() {
         let marginals = simd.load(&workspace.marginals[block]);
         let default_logarithms =
@@ -239,13 +271,40 @@ fn update_factor<S: Simd>(
         let cavities = simd.sub(beliefs, simd.load(multipliers));
         let cavities =
             simd.min(simd.max(cavities, simd.splat(-max_cavity)), simd.splat(max_cavity));
+        let previous = Block(
+            own_messages[block].each_ref().map(|message| f32::from_bits(message.load(Relaxed))),
+        );
+        let change = simd.sub(cavities, simd.load(&previous));
+        let jumps = simd
+            .compare_greater(simd.max(change, simd.sub(simd.splat(0.0), change)), min_jump)
+            & !priced_masks[block];
+        for lane in iterate_lanes(jumps) {
+            let count =
+                &skip_counts[graph.owners[peers[block][lane] as usize / LANE_COUNT] as usize];
+            // A store would take the cache line from the other threads.
+            if count.load(Relaxed) > 0 {
+                count.store(0, Relaxed);
+            }
+            has_jumped = true;
+        }
         let output = simd.store(simd.select(priced_masks[block], marginals, cavities));
         for (message, value) in own_messages[block].iter().zip(output.0) {
             message.store(value.to_bits(), Relaxed);
         }
     }
-    if !matches!(factor, Factor::Price(_)) {
-        state.skip_count =
-            (-simd.reduce_max(runners_up) / MARGIN_PER_SKIP).min(sweep.max_skip_count) as u8;
+    if has_jumped || matches!(factor, Factor::Price(_)) {
+        return 0;
+    }
+    (-simd.reduce_max(runners_up) / MARGIN_PER_SKIP).min(sweep.max_skip_count) as u8
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_factor_is_due_after_its_skip_count() {
+        let skip_count = AtomicU8::new(2);
+        assert_eq!([(); 4].map(|()| advance_skip_count(&skip_count)), [false, false, true, true]);
     }
 }

@@ -81,18 +81,6 @@ pub struct FactorState {
     pub boost: f64,
     /// The moving average of the expected activity of that row.
     pub activity: f64,
-    /// The sweeps that leave this factor out, because it is decided.
-    pub skip_count: u8,
-}
-
-impl FactorState {
-    /// Returns whether this sweep updates the factor.
-    #[inline(always)]
-    pub fn advance_skip_count(&mut self) -> bool {
-        let is_due = self.skip_count == 0;
-        self.skip_count = self.skip_count.saturating_sub(1);
-        is_due
-    }
 }
 
 /// The buffers of one thread.
