@@ -54,6 +54,9 @@ const MIN_RELAX_FACTOR: f32 = 0.4;
 const EARLY_RELAX_SHARE: f32 = 0.45;
 /// The claim of the neighbourhood search. Its first seconds on a new schedule have the best rate of any kind.
 const IMPROVEMENT_SHARE: f32 = 0.25;
+/// From this size on, a process finds its first schedule little sooner with all its threads than with a third. So the
+/// relaxation, message passing and the repair run beside that search (`journal/dedicated-divers.md`).
+const MIN_WIDE_THREAD_COUNT: usize = 16;
 /// One thread of eight. A round takes the regions of every process, however little it gains.
 const MIN_SEPARATION_SHARE: f32 = 0.125;
 /// See [`ClusterShares::get_separation_share`].
@@ -138,6 +141,12 @@ impl ClusterShares {
         if self.schedule == Schedule::Good {
             for kind in [Construct, PassMessages] {
                 shares[kind].is_claim_allowed = !is_too_long[kind];
+            }
+        }
+        if self.schedule == Schedule::MissingOrTrivial && thread_count >= MIN_WIDE_THREAD_COUNT {
+            let construction_rank = shares[Construct].claim_rank;
+            for kind in [Relax, PassMessages, Improve] {
+                shares[kind].claim_rank = shares[kind].claim_rank.min(construction_rank);
             }
         }
         if assignment.process_count == 1 {

@@ -249,6 +249,18 @@ fn a_first_dive_gets_threads_beside_a_repair_and_from_rounds_without_a_gain() {
 }
 
 #[test]
+fn only_a_wide_process_passes_messages_beside_the_search_for_a_first_solution() {
+    for (thread_count, expected) in [(8, 0..=1), (32, 10..=13)] {
+        let mut cluster = Cluster { objective: None, ..Cluster::new(1, thread_count) };
+        let process = &mut cluster.processes[0];
+        (process.claims[Relax], process.claims[Improve], process.demands[Improve]) = (0.6, 0.0, 0);
+        cluster.run_steps(10.0);
+        let count = cluster.processes[0].count_threads(PassMessages);
+        assert!(expected.contains(&count), "{count} of {thread_count} threads");
+    }
+}
+
+#[test]
 fn the_first_rounds_yield_only_to_the_search_for_a_first_solution() {
     for (objective, expected) in [(None, 1..=2), (Some(9000.0), 3..=4), (Some(1400.0), 3..=4)] {
         let mut cluster = Cluster { objective, ..Cluster::new(1, 8) };
