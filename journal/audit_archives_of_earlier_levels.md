@@ -11,4 +11,5 @@ lagging replica keeps lacked the archives of every job. No answer was wrong, but
 **Why no test saw it.** The tests of levels had trees below that size, and the tests of archives had one level. The harness had no job with levels.
 
 **Fix.** `Job::list_stored_blobs` is the one list for both uses, and covers every level. No release had levels.
-The tests are `audit_archive_of_an_earlier_level_stays_referenced` and the scenario.
+The tests are `audit_archive_of_an_earlier_level_stays_referenced`, and `test_results_survive_the_replacement_of_every_disk`, which compares every kind of
+result before and after all disks are replaced, and fails without the fix.

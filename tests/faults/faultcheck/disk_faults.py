@@ -14,7 +14,7 @@ def get_backup_directory(node: Node) -> Path:
 
 
 def write_large_model(path: Path, generator: random.Random, column_count: int = 290_000) -> None:
-    """Writes a trivial model. By default its column names exceed the 64 MiB of a snapshot."""
+    """Writes a trivial model. By default its blob has over half of the 64 MiB of a snapshot."""
     with path.open("w") as file:
         file.write("NAME large\nROWS\n N cost\nCOLUMNS\n")
         file.writelines(f" x{generator.randbytes(120).hex()} cost 1\n" for _ in range(column_count))

@@ -9,7 +9,8 @@ LOG_FILTER = (
     "info,shunter_search::root::exchange=debug,shunter_worker::root_states=debug,"
     "shunter_search::root::portable=debug,shunter_decompose=debug,"
     "shunter_search::root::special=debug,shunter_sat::certificate=debug,"
-    "shunter_worker::peers=debug,shunter_worker::guest_evaluations=debug"
+    "shunter_worker::peers=debug,shunter_worker::guest_evaluations=debug,"
+    "shunter_coordinator::audit_archives=debug,shunter_scheduler::sharing::topology=debug"
 )
 EVENT_PATTERNS = {
     "races": r"a racer has won",
@@ -21,6 +22,9 @@ EVENT_PATTERNS = {
     "window engines": r"special engine.*WindowEngine",
     "checked clause proofs": r"checked a clause proof",
     "closed peer links": r"a link between workers is closed",
+    "replaced heads": r"the head of a group is unreachable",
+    "thread loans": r"lending the threads",
+    "audit archives": r"archived refinements",
     "guest evaluations": r"as a guest",
     "decomposition evaluations": r"new evaluation",
     "committed tree states": r"root state kind=Tree .*is_taken=true",
