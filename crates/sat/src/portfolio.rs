@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
-use rand::{Rng, SeedableRng};
+use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_task::{BoundOffer, Solution, Submission, TaskContext};
 
@@ -184,10 +184,7 @@ impl Portfolio {
         let variant = if kind == StrategyKind::Ejection { 0 } else { variant };
         solver.set_parameters(Parameters::select_variant(variant));
         solver.set_phases(&self.phases);
-        solver.reset_order(|sequence| {
-            let start = random.random_range(0..=sequence.len());
-            sequence.rotate_left(start);
-        });
+        solver.rotate_order(&mut random);
         Searcher {
             strategy: kind.create_strategy(&mut solver),
             solver,

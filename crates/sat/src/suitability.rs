@@ -15,6 +15,8 @@ const LEADING_SHARES: [f64; 2] = [0.5, 0.75];
 /// The initial share, and the work after which it has fallen to a quarter.
 const TRIAL_SHARE: f64 = 0.25;
 const TRIAL_WORK: f64 = 1.5e9;
+/// A logical problem is often refuted without any rise of the bound before, so its trial is this many times as long.
+const LOGICAL_TRIAL_FACTOR: f64 = 4.0;
 /// A leading share falls to a quarter in this work without progress, and by this factor at most. Most searches that finish do so early.
 const STAGNATION_WORK: f64 = 6e9;
 const MAX_DECAY: f64 = 8.0;
@@ -115,7 +117,9 @@ pub(crate) fn compute_pricing_share(work: u64, mean_lbd: f64) -> f64 {
 impl Progress {
     /// A proof gains nothing before its end. It is likely while the relaxation proves no more than the cores.
     pub fn compute_share(&self) -> f64 {
-        let trial_share = TRIAL_SHARE / (1.0 + self.work as f64 / TRIAL_WORK).powi(2);
+        let is_logical = self.suitability == Suitability::LogicalTrial;
+        let trial_work = TRIAL_WORK * if is_logical { LOGICAL_TRIAL_FACTOR } else { 1.0 };
+        let trial_share = TRIAL_SHARE / (1.0 + self.work as f64 / trial_work).powi(2);
         let is_preferred = self.suitability == Suitability::Preferred;
         if !self.own_bound.is_finite() {
             return if is_preferred { 3.0 * trial_share } else { trial_share };

@@ -105,6 +105,11 @@ impl Solver {
         });
     }
 
+    /// Forgets all activities, and starts the initial sequence at a random variable.
+    pub fn rotate_order(&mut self, random: &mut impl rand::Rng) {
+        self.reset_order(|sequence| sequence.rotate_left(random.random_range(0..=sequence.len())));
+    }
+
     pub fn get_activity(&self, view: View) -> f32 {
         self.order.get_activity(view.get_variable())
     }

@@ -3,18 +3,27 @@
 use rand::Rng;
 
 use super::Strategy;
-use crate::{portfolio::Slice, solver::Outcome};
+use crate::{
+    portfolio::Slice,
+    solver::{Outcome, compute_luby_term},
+};
 
 /// After this many steps, it chooses again whether cost terms follow the best assignment or their cheapest value.
 const GUIDE_STEP_COUNT: u64 = 8;
 /// The work for one hint, and for all hints of a step.
 const HINT_WORK: u64 = 500_000;
 const TOTAL_HINT_WORK: u64 = 15_000_000;
+/// The activities can hold a search in a hard part of the formula, although another part has a short refutation. So it
+/// forgets them at intervals of a Luby sequence with this unit (`journal/conflict-driven-search.md`).
+const RESET_WORK: u64 = 150_000_000;
 
 #[derive(Default)]
 pub(super) struct Descent {
     step_count: u64,
     guide_cost: Option<i64>,
+    reset_count: u64,
+    /// The work of the solver at the latest reset of its order.
+    reset_work: u64,
 }
 
 impl Strategy for Descent {
@@ -30,6 +39,12 @@ impl Strategy for Descent {
                 slice.solver.minimize_cost_terms(&mut guide);
             }
             slice.solver.search.guide = guide;
+        }
+        if slice.solver.work - self.reset_work
+            > RESET_WORK * compute_luby_term(self.reset_count + 1)
+        {
+            (self.reset_count, self.reset_work) = (self.reset_count + 1, slice.solver.work);
+            slice.solver.rotate_order(slice.random);
         }
         derive_hints(slice);
         if let Outcome::Satisfied(values) = slice.continue_search() {
