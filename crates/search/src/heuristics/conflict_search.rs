@@ -71,6 +71,11 @@ impl ConflictSearch {
             is_replaced: false.into(),
         }
     }
+
+    /// An attempt that was running at the replacement still stores its estimate afterwards.
+    fn get_suitability(&self) -> f64 {
+        if self.is_replaced.load(Relaxed) { 0.0 } else { self.suitability.load() }
+    }
 }
 
 impl Heuristic for ConflictSearch {
@@ -81,7 +86,7 @@ impl Heuristic for ConflictSearch {
     fn is_applicable(&self, has_solution: bool) -> bool {
         // Without a tree it would be the only heuristic, and get all threads of that kind.
         let is_retired = has_solution
-            && self.suitability.load() < MIN_SUITABILITY_WITHOUT_TREE
+            && self.get_suitability() < MIN_SUITABILITY_WITHOUT_TREE
             && is_unraced(&self.root.relaxation.problem);
         !is_retired
             && !self.is_replaced.load(Relaxed)
@@ -90,16 +95,16 @@ impl Heuristic for ConflictSearch {
 
     fn get_weight(&self, has_solution: bool) -> f64 {
         let min_suitability = if has_solution { 0.0 } else { MIN_SUITABILITY_WITHOUT_SOLUTION };
-        0.5 + MAX_SCHEDULE_WEIGHT * self.suitability.load().max(min_suitability)
+        0.5 + MAX_SCHEDULE_WEIGHT * self.get_suitability().max(min_suitability)
     }
 
     fn get_share_factor(&self) -> f64 {
-        1.0 + (MAX_SHARE_FACTOR - 1.0) * self.suitability.load()
+        1.0 + (MAX_SHARE_FACTOR - 1.0) * self.get_suitability()
     }
 
     /// Where nodes and dives are slow, the credit is negative for long periods.
     fn needs_thread(&self) -> bool {
-        self.running_count.load(Relaxed) == 0 && self.suitability.load() >= INITIAL_SUITABILITY
+        self.running_count.load(Relaxed) == 0 && self.get_suitability() >= INITIAL_SUITABILITY
     }
 
     fn run_attempt(&self, context: &mut ThreadContext, call_index: u64) {
@@ -113,7 +118,6 @@ impl Heuristic for ConflictSearch {
                 .is_some_and(|presolved| shunter_sat::is_search_complete(presolved))
         {
             self.is_replaced.store(true, Relaxed);
-            self.suitability.store(0.0);
             return self.paused.lock().clear();
         }
         context.columns = Some(self.root.columns.clone());
@@ -356,5 +360,22 @@ impl Search {
         domain.backtrack(trail_length);
         self.decisions.truncate(level);
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::root::testing::{create_witnessed_pool, run_job, solve_first_root};
+
+    #[test]
+    fn replaced_search_asks_for_no_thread_after_a_late_estimate() {
+        let search =
+            ConflictSearch::new(run_job(&create_witnessed_pool(1).0, solve_first_root).unwrap());
+        assert!(search.needs_thread());
+        search.is_replaced.store(true, Relaxed);
+        search.suitability.store(1.0);
+        assert!(!search.needs_thread());
+        assert_eq!(search.get_share_factor(), 1.0);
     }
 }
