@@ -19,6 +19,8 @@ const PRIOR_GROWTH: f64 = 1.25;
 /// After the first rounds, the prior share of a method is at most this one plus a multiple of its measured share.
 const MIN_PRIOR_SHARE: f64 = 0.005;
 const MAX_PRIOR_FACTOR: f64 = 3.0;
+/// Added to both shares of a rate, so that a few calls do not decide it.
+const RATE_SMOOTHING: f64 = 0.01;
 
 /// The source of a cut. Its gain is `violation` times its dual.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -74,21 +76,55 @@ impl MethodScores {
         self.costs = costs;
     }
 
-    /// Draws a method, such that its share of the time is its share of the gains over its penalty. The
-    /// draws are independent, so any number of threads divide their time alike.
+    /// Draws a method, such that its share of the time is its share of the gains, times its relative gain
+    /// per second, over its penalty. The draws are independent, so any number of threads divide their time alike.
     pub fn choose_method(&self, penalties: &[f64; METHOD_COUNT], random: &mut impl Rng) -> usize {
         let MethodCosts { seconds, call_counts } = &self.costs;
         let prior_seconds = PRIOR_CALL_COUNT * (seconds[0] + 1e-4) / (call_counts[0] + 1.0);
+        let total_seconds = seconds.iter().sum::<f64>().max(f64::MIN_POSITIVE);
         let unmeasured_share = (1.0 - self.gain_shares.iter().sum::<f64>()).powi(4);
         let compute_weight = |&method: &usize| {
             let seconds = seconds[method] + prior_seconds * PRIOR_GROWTH.powi(method as i32);
             let duration = seconds / (call_counts[method] + PRIOR_CALL_COUNT);
             let share = self.gain_shares[method];
+            let time_share = self.costs.seconds[method] / total_seconds;
+            let relative_rate = (share + RATE_SMOOTHING) / (time_share + RATE_SMOOTHING);
             let prior_limit = MIN_PRIOR_SHARE + unmeasured_share + MAX_PRIOR_FACTOR * share;
             (share + get_prior_share(SeparationMethod::ALL[method]).min(prior_limit))
+                * relative_rate
                 / (duration * penalties[method])
         };
         let methods: [usize; METHOD_COUNT] = std::array::from_fn(|method| method);
         methods.choose_weighted(random, compute_weight).map_or(0, |&method| method)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn time_moves_to_the_faster_gain_and_away_from_a_prior_without_gain() {
+        let [fast, slow, useless] = [
+            SeparationMethod::Splits { row_count: 64 },
+            SeparationMethod::Splits { row_count: 24 },
+            SeparationMethod::ProbingHulls { column_count: 18 },
+        ]
+        .map(|method| SeparationMethod::ALL.iter().position(|&other| other == method).unwrap());
+        let (mut gains, mut seconds) = ([0.0; METHOD_COUNT], [1.0; METHOD_COUNT]);
+        (gains[fast], gains[slow]) = (1.0, 1.0);
+        (seconds[fast], seconds[slow], seconds[useless]) = (20.0, 60.0, 20.0);
+        let mut scores = MethodScores::default();
+        for _ in 0..10 {
+            scores.record_round(gains, MethodCosts { seconds, call_counts: seconds });
+        }
+        let mut random = rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1);
+        let mut counts = [0; METHOD_COUNT];
+        (0..10_000)
+            .for_each(|_| counts[scores.choose_method(&[1.0; METHOD_COUNT], &mut random)] += 1);
+        assert!(counts[fast] > 2 * counts[slow] && counts[useless] < 20, "{counts:?}");
+        assert!(counts[0] > 0, "a method without gain is never tried again: {counts:?}");
     }
 }
