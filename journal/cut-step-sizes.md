@@ -61,13 +61,37 @@ slow mode. Its first LP still needs 11,000 iterations.
 | With four threads in a region, one that only solves its LP, or methods that stop when the solution changes | Up to three times the steps in 1.5 s, and 90 to 560 less bound |
 | Windows of twice the size, longer or more cuts in them, 250 iterations a step | All on one curve of bound against time on `rail` |
 
+## Shorter rounds
+
+On 1,000 cores, commit `0942e1cb` had a bound of 10,030,000 on `consist` (seed 41) after 60 s and 13,000 thread-seconds of separation. Before, 10,024,000 had taken 65 s and 15,700, and 10,034,000 took 80 s.
+The LP, dividing and rebuilding now took 1.0 to 2.9 s of a round instead of 1.2 to 6.4 s. Less of that reached the bound than on one machine, for two reasons. The dives had most threads in rounds 3 to 7, when 170 to 380 separated.
+And the late rounds still separated for 8 s.
+
+From a bound of 754,850, a round with 5, 10 and 34 steps in each region gains about 220, 340 and 770, the last with three divisions. A gain that grows with the power 0.43 of the time is fastest
+when the separation takes about as long as the LP. A cluster therefore separates for 1.5 instead of 3 times as long. Bounds with one thread for the LP and seven for the regions:
+
+| Factor | `consist`, 10 s | 20 s | rail01, 7 s | 14 s |
+|---|---:|---:|---:|---:|
+| 3 | 752,193; 753,083 | 755,240; 755,347 | -71.74 | -70.59 |
+| 1.5 | 753,750; 753,498 | 755,700; 755,394 | -74.03 | -70.57 |
+
+That factor has not run on 1,000 cores yet.
+
+A step in a region is worth about two thirds of one on the whole LP. With the same three methods, 18 steps reach 752,243 in 18 rounds, 750,249 in 3 rounds of regions, and 751,059 if the one region is the whole
+model with exact reduced costs. Sending the cuts that a region has dropped, solving its LP four times longer, and other limits on its boundary gain nothing.
+
+## Dividing the time
+
+Probing hulls had a fifth of the time on `rail` and no gain, through their prior share. After the first rounds, a prior is now at most three times the measured share. The time also follows the gain per second:
+from recorded states, the same bound took about a fifth less time on `consist` and `refueling`, and a tenth less on `rail`. From the start of four other models it is within the noise. The square of that rate was no better.
+
 ## The limit of a round
 
 With 11.6 million nonzeros, the two products of an iteration visit 23 million slots, a quarter of them padding, and read 108 MB. At 0.44 ns for a gathered entry, 8 cores need 1.3 ms, and at
 40 GB/s they need 2.7 ms. A loaded machine took 4.7 ms, 70% of it in the products. Dense tiles of cuts would save at most half of those, which is a tenth of a round.
 
 **An LP on several machines** was calculated and not built. An iteration needs two exchanges of boundary values, so one round trip. On 8 machines it would take 0.6 ms plus that: 2.6 ms at a
-round trip of 2 ms, and 0.7 ms at 0.1 ms. That saves 1 or 2 s of the 500 iterations of a late round of about 8 s, before the cost of moving the cuts to their owners, and nothing in the early rounds, whose
+round trip of 2 ms, and 0.7 ms at 0.1 ms. That saves 1 or 2 s of the 500 iterations of a late round of 7 to 11 s, before the cost of moving the cuts to their owners, and nothing in the early rounds, whose
 iterations take 0.5 to 2 ms.
 
 ## Where the gap of `refueling` is not

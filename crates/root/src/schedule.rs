@@ -40,8 +40,9 @@ const MAX_SIZE_FACTOR: usize = 4;
 /// The separation time per unit of LP time, and its limit.
 const SEPARATION_FACTOR: f64 = 3.0;
 const MAX_SEPARATION_DURATION: Duration = Duration::from_secs(8);
-/// Where the LP is the only serial stage, even the first regions get this multiple.
-const MIN_OVERLAPPED_FACTOR: f64 = 1.2;
+/// That multiple where the LP is the only serial stage, at an effort of 1. The gain of a region grows with
+/// less than the root of its steps, so more rounds are worth more than longer ones (`journal/cut-step-sizes.md`).
+const OVERLAPPED_FACTORS: (f64, f64) = (1.2, 1.5);
 /// On few threads, the limit is this multiple of the LP time instead.
 const SLOW_LP_FACTOR: f64 = 1.2;
 /// The early rounds move the duals too far for the LP of a region to predict the solution. So the steps
@@ -99,15 +100,15 @@ impl RoundSchedule {
     ) -> Duration {
         let factor = SEPARATION_FACTOR
             .min((self.effort as usize * self.get_round_count()) as f64 / ROUNDS_PER_LP_DURATION);
-        let factor = factor.max(if is_overlapped { MIN_OVERLAPPED_FACTOR } else { 0.0 });
         let limit =
             (self.effort * MAX_SEPARATION_DURATION).max(lp_duration.mul_f64(SLOW_LP_FACTOR));
-        let limit = if is_overlapped {
-            limit.min(self.get_step_limit() as u32 * MAX_OVERLAPPED_STEP_DURATION)
-        } else {
-            limit
-        };
-        lp_duration.mul_f64(factor).min(limit)
+        if !is_overlapped {
+            return lp_duration.mul_f64(factor).min(limit);
+        }
+        let factor =
+            factor.clamp(OVERLAPPED_FACTORS.0, f64::from(self.effort) * OVERLAPPED_FACTORS.1);
+        let step_duration = self.get_step_limit() as u32 * MAX_OVERLAPPED_STEP_DURATION;
+        lp_duration.mul_f64(factor).min(limit).min(step_duration)
     }
 
     /// Returns the most steps of the loop of a region.
@@ -242,6 +243,19 @@ mod tests {
         };
         let expected = [0, EXTENSION_LIMIT, USELESS_EXTENSION_LIMIT];
         assert_eq!([0.1, 2.0, 50.0].map(count_extensions), expected);
+    }
+
+    #[test]
+    fn overlapped_separation_is_shorter_until_the_effort_grows() {
+        let compute_seconds = |relative_gain: f64, is_overlapped: bool| {
+            let schedule = run_rounds(20, relative_gain);
+            schedule.compute_separation_duration(Duration::from_secs(2), is_overlapped).as_secs()
+        };
+        let cases = [(1e-3, false), (1e-3, true), (1e-7, true)];
+        assert_eq!(
+            cases.map(|(gain, is_overlapped)| compute_seconds(gain, is_overlapped)),
+            [6, 3, 6]
+        );
     }
 
     #[test]
