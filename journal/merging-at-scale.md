@@ -85,3 +85,31 @@ With both changes and message passing, `consist` with 50,000 variables on three 
 **The goal of a third of the time is missed.** The new week lacks 110 of the plan's variables, and 771 rows are violated. Chains repair that in under a second, at a cost of 8%. From there
 the search needs 24 core-seconds to reach 4.2%, while message passing gives a schedule with 5% after about 10 s without using the start. The repair by sub-MIPs did not finish its 637 rows in 25 s.
 Untried: repair only the locomotives, solve each day's crews again by belief propagation, and run no fresh dive meanwhile.
+
+## The processes did not have the combiner's point
+
+A process rebuilt that point from the latest incumbent and the updates since. But an incumbent lies between two updates, so a column that changed and changed back within one update kept
+the incumbent's value. The verifier also changes continuous values. The result was then infeasible, and the process went back to the incumbent, which is a commit older.
+The symptom in a trace: an attempt that found 4,000 gained 216,000 when it was rebased, so the process's point had become worse than the attempt's start.
+
+Updates are now numbered and applied to an exact copy, and a gap leads to a request for the whole point. Also, 60% of all regions started at one of the few used penalty columns, whoever owned them.
+
+10 x 8 emulated threads, 50,000 variables, 1.6 s, one run each, before and after both changes:
+
+| Start | Lost gain | Gap |
+|---|---:|---:|
+| `held_out_c`, 19.8% | 87%; 76% | 11.0%; 10.8% |
+| `refueling`, 14.9% | 76%; 59% | 12.0%; 12.0% |
+| `held_out_d`, 3.2% | 81%; 55% | 2.46%; 2.50% |
+
+**Half as much is found twice, and the gap is the same.** So the repeats are a symptom: the descent is limited by the latency of dependent moves, and the repeats use threads that have nothing else to find.
+One process of 80 threads, without any latency, still loses 70% on `held_out_c`, and reaches a gap 2 to 3 times sooner than ten processes.
+
+| Also tried on `held_out_c` | Gap at 1.2 s |
+|---|---:|
+| Moves merged by decreasing gain, and sent again after 1.5 s (kept) | 11.6% |
+| In their order of arrival, so that a move follows the one that it depends on | 11.8% |
+| Each of the two with a resend after 0.08 s. Hardly a move was sent again, so this is the noise | 11.3%; 11.2% |
+
+Disjoint regions for large moves were not built. Regions of message passing found 4 to 13 times what was merged on 1,000 cores, but mostly on a schedule that a whole dive then replaced.
+After that dive, `consist` lost 30 to 50% of its gain in most periods of 10 s. What would shorten the descent is a region dive on all threads of a worker.

@@ -15,8 +15,8 @@ const MAX_REVERTED_COUNT: usize = 32;
 
 pub struct MoveMerger {
     point: WorkingPoint,
-    /// The applied parts that may be reverted, by serial number.
-    history: BTreeMap<u64, Move>,
+    /// The applied parts that may be reverted, with their estimated gains, by serial number.
+    history: BTreeMap<u64, (Move, f64)>,
     history_entry_count: usize,
     next_serial: u64,
     /// The serial number of the latest part that changed each column, and each row's activity.
@@ -62,12 +62,16 @@ impl MoveMerger {
             return None;
         }
         let (mut combined, mut reverted) = (step.clone(), BTreeSet::new());
+        let mut gain = self.point.estimate_gain(step);
         while let Some(serial) = self.find_conflict(&combined, &reverted) {
+            let (part, part_gain) = &self.history[&serial];
             reverted.insert(serial);
-            combined = subtract_move(&combined, &self.history[&serial]);
-            if reverted.len() > MAX_REVERTED_COUNT || self.point.estimate_gain(&combined) <= 0.0 {
+            gain -= part_gain;
+            // A part can be far larger than `step`, so this test precedes the subtraction.
+            if reverted.len() > MAX_REVERTED_COUNT || gain <= 0.0 {
                 return None;
             }
+            combined = subtract_move(&combined, part);
         }
         reverted.first()?;
         let parts = self.point.apply_parts(&combined);
@@ -117,9 +121,10 @@ impl MoveMerger {
         let changed_rows = self.sum_row_changes(&part).into_iter().filter(|entry| entry.1 != 0.0);
         self.row_serials.extend(changed_rows.map(|(row, _)| (row, serial)));
         self.history_entry_count += part.0.len();
-        self.history.insert(serial, part);
+        let gain = self.point.estimate_gain(&part);
+        self.history.insert(serial, (part, gain));
         while self.history_entry_count > HISTORY_LIMIT
-            && let Some((_, oldest)) = self.history.pop_first()
+            && let Some((_, (oldest, _))) = self.history.pop_first()
         {
             self.history_entry_count -= oldest.0.len();
         }

@@ -66,6 +66,8 @@ const MIN_REPAIR_CLAIM: f32 = 0.5;
 /// A dedicated diver also runs the dives that claim nothing.
 const MIN_DIVER_WEIGHT: f32 = 0.25;
 const MAX_DECODING_SHARE: f32 = 0.5;
+/// From this size on, a diver keeps a thread for the plans that are too near the incumbent to claim any.
+const MIN_REPAIRING_THREAD_COUNT: f32 = 6.0;
 /// A dedicated diver multiplies the claim of its source by this factor, because it dives for so many processes.
 const DIVER_CLAIM_FACTOR: f32 = 6.0;
 
@@ -169,6 +171,9 @@ impl ClusterShares {
             shares[kind].weight = shares[kind].weight.max(MIN_DIVER_WEIGHT);
             // The next dive waits for the latest relaxation, which one task of `Relax` decodes.
             shares[Relax].reserved = (1.0 / thread_count).min(MAX_DECODING_SHARE);
+            if kind == PassMessages && thread_count >= MIN_REPAIRING_THREAD_COUNT {
+                shares[Improve].reserved = 1.0 / thread_count;
+            }
             let kind = if claims[Improve] >= MIN_REPAIR_CLAIM { Improve } else { kind };
             match claims[kind] > 0.0 && shares[kind].is_claim_allowed {
                 true => shares[kind].reserved = (DIVER_CLAIM_FACTOR * claims[kind]).min(1.0),

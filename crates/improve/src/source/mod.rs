@@ -275,6 +275,10 @@ impl TaskSource for ImproveSource {
         let (main, started_at) = (search.get_main_lineage(), Instant::now());
         let is_repair =
             (main.is_none() || search.repair_share.is_due()) && search.repair.run_task(context);
+        if is_repair {
+            // This renews the claim for a plan that the task has started. A diver runs no further task without it.
+            search.repair.get_demand();
+        }
         let Some(main) = &main else { return };
         if !is_repair {
             self.search_neighbourhood(context, main);
