@@ -38,6 +38,8 @@ pub const QUICK_DIVE: DiveSettings = DiveSettings {
         first_level: 0.1,
         level_growth: 1.1,
         epoch_length: 36,
+        phase_epoch_count: 25,
+        stall_epoch_count: 75,
         epoch_limit: 600,
     },
     margin_share: 0.0,
@@ -56,6 +58,8 @@ pub const CAREFUL_DIVE: DiveSettings = DiveSettings {
         level_growth: 1.03,
         warm_up_epoch_count: 3,
         epoch_length: 40,
+        phase_epoch_count: 40,
+        stall_epoch_count: 160,
         epoch_limit: 1200,
         ..QUICK_DIVE.schedule
     },

@@ -27,8 +27,6 @@ pub use self::{
 
 /// Progress means that at most this share of the unsettled columns remains.
 const PROGRESS_SHARE: f64 = 0.7;
-/// The rounding gives up after this many epochs without progress.
-const STALL_EPOCH_COUNT: usize = 75;
 const MAX_DECISION_RANGE: f64 = 3.0;
 
 /// Returns whether `column` is continuous or has so large a range that it usually follows from the
@@ -52,6 +50,11 @@ pub struct RoundingSchedule {
     pub level_growth: f32,
     /// Iterations per epoch.
     pub epoch_length: usize,
+    /// The epochs of a phase, after which the penalties stiffen unless there is progress. The first phase
+    /// also lasts while the level rises. [`RoundingRequest::is_urgent`] halves this.
+    pub phase_epoch_count: usize,
+    /// The rounding stalls after this many epochs without progress.
+    pub stall_epoch_count: usize,
     pub epoch_limit: usize,
 }
 
@@ -126,7 +129,7 @@ impl Rounding {
     }
 
     fn has_stalled(&self) -> bool {
-        let stall_epoch = self.milestone.1 + STALL_EPOCH_COUNT;
+        let stall_epoch = self.milestone.1 + self.state.schedule.stall_epoch_count;
         self.state.get_epoch() >= stall_epoch.min(self.state.schedule.epoch_limit)
     }
 

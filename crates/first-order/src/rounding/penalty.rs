@@ -20,7 +20,7 @@ const INTEGRALITY_TOLERANCE: f64 = 0.05;
 /// The tolerance of a column shrinks if its coefficient exceeds a continuous one's by this factor.
 const BIG_M_RATIO: f64 = 10.0;
 /// The share of the level that pulls on every column.
-const LEVEL_SHARE: f32 = 0.47;
+const LEVEL_SHARE: f32 = 0.85;
 /// In each epoch, a column halfway between two integers gains this share of the level and of its own
 /// weight. Nearer to an integer, it gains less by the exponent.
 const LEVEL_GAIN: f32 = 0.25;

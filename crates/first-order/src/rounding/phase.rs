@@ -26,10 +26,8 @@ const NONZEROS_PER_THREAD: usize = 50_000;
 const WARM_UP_EPOCH_LENGTH: usize = 80;
 /// A working set lasts this many iterations. Selecting and building it takes as long as about 25.
 const SET_ITERATION_COUNT: usize = 140;
-/// The epochs of a phase. The first one also lasts while the level rises.
+/// The epochs of a phase that reaches its goal.
 const MIN_EPOCH_COUNT: usize = 8;
-/// The second value of each pair is for [`RoundingRequest::is_urgent`].
-const MAX_EPOCH_COUNTS: [usize; 2] = [40, 12];
 const MAX_LEVEL: f32 = 1.5;
 const STIFFNESS_GROWTH: f64 = 2.0;
 const MAX_STIFFNESS: f64 = 256.0;
@@ -38,8 +36,9 @@ const WEIGHT_DAMPING: f64 = 0.2;
 /// The range of the primal weight, relative to that after the warm-up. At a vertex that resists the
 /// pulls only the duals move, and an unlimited correction would freeze the columns.
 const WEIGHT_RANGE: (f64, f64) = (0.3, 10.0);
-/// The duals have to outgrow the pulls along a whole path, so their steps rise with the level.
-const MIN_WEIGHTS_PER_PULL: [f64; 2] = [5.0, 12.0];
+/// The duals have to outgrow the pulls along a whole path, so their steps rise with the level. The second
+/// value is for [`RoundingRequest::is_urgent`].
+const MIN_WEIGHTS_PER_PULL: [f64; 2] = [4.0, 12.0];
 /// A working set can be infeasible, so its duals may move only by this many typical costs.
 const DUAL_RADIUS: f64 = 30.0;
 
@@ -205,7 +204,7 @@ impl PhaseState {
             self.schedule;
         let rising_count = (MAX_LEVEL / first_level).log(level_growth) as usize;
         let first_epoch = self.phase_start_epoch;
-        let max_count = MAX_EPOCH_COUNTS[usize::from(self.is_urgent)];
+        let max_count = self.schedule.phase_epoch_count / if self.is_urgent { 2 } else { 1 };
         let last_epoch = rising_count.max(first_epoch).saturating_add(max_count);
         let reference_weight = self.reference_weight?;
         let weight_per_pull = MIN_WEIGHTS_PER_PULL[usize::from(self.is_urgent)];

@@ -10,6 +10,8 @@ const SCHEDULE: RoundingSchedule = RoundingSchedule {
     first_level: 0.02,
     level_growth: 1.05,
     epoch_length: 25,
+    phase_epoch_count: 25,
+    stall_epoch_count: 75,
     epoch_limit: 600,
 };
 

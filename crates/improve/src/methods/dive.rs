@@ -18,6 +18,8 @@ const SCHEDULE: RoundingSchedule = RoundingSchedule {
     first_level: 0.02,
     level_growth: 1.04,
     epoch_length: 30,
+    phase_epoch_count: 25,
+    stall_epoch_count: 75,
     epoch_limit: 400,
 };
 const TIME_LIMIT_PER_NONZERO: Duration = Duration::from_micros(120);
