@@ -57,6 +57,8 @@ pub struct Attempt<'a> {
     pub stall_timeout: Duration,
     /// The fewest violated rows that a repair has left.
     pub fewest_violations: usize,
+    /// Whether the latest repair has stalled above the limit of a fleet.
+    pub has_fleet_excess: bool,
     pub started_at: Instant,
 }
 
@@ -86,6 +88,7 @@ impl<'a> Attempt<'a> {
             get_thread_limit: &|| MAX_THREAD_COUNT,
             on_dive_objective: &|_| {},
             fewest_violations: problem.row_count(),
+            has_fleet_excess: false,
             started_at: Instant::now(),
         }
     }
@@ -99,7 +102,7 @@ impl<'a> Attempt<'a> {
     pub fn is_dive_obsolete(&self) -> bool {
         let has_failed = (1..self.problem.row_count()).contains(&self.fewest_violations);
         (self.is_urgent && self.has_useful_incumbent())
-            || (self.is_superseded)()
+            || ((self.is_superseded)() && (has_failed || self.job.get_incumbent().is_some()))
             || (has_failed && (self.is_start_outdated)())
     }
 

@@ -21,6 +21,7 @@ const LATE_REPAIR_SHARE: f64 = 0.35;
 const MAX_STALL_COUNT: usize = 3;
 /// A stall with more than one in this many columns unsettled gives no new point to repair.
 const STALLED_COLUMNS_PER_UNSETTLED: usize = 25;
+const SMALL_MARGIN_SHARE: f64 = 0.01;
 const MAX_UNIMPROVED_REPAIR_COUNT: usize = 2;
 const MIN_UNIMPROVED_ROW_COUNT: usize = 15;
 
@@ -96,6 +97,12 @@ impl RepairedDive {
         self.settings.cold_epoch_count > 0
     }
 
+    /// Stiff penalties cannot free a vehicle any more, so a new dive with a larger margin succeeds sooner.
+    fn is_margin_small(&self) -> bool {
+        !self.settings.repairs_early
+            && (1e-9..SMALL_MARGIN_SHARE).contains(&self.settings.margin_share)
+    }
+
     /// Returns whether the violations do not fall with the unsettled columns. They then stem from a
     /// relaxation that had not converged, and the pulls keep it from converging.
     pub fn has_infeasible_start(&self) -> bool {
@@ -148,7 +155,9 @@ impl RepairedDive {
                     return self.objective;
                 } else if is_final && attempt.should_stop() {
                     return None;
-                } else if is_repeated && attempt.is_urgent && self.stall_count > 0 {
+                } else if (is_repeated && attempt.is_urgent && self.stall_count > 0)
+                    || (is_final && attempt.has_fleet_excess && self.is_margin_small())
+                {
                     return self.objective;
                 }
             }

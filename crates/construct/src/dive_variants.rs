@@ -59,7 +59,7 @@ pub const CAREFUL_DIVE: DiveSettings = DiveSettings {
         warm_up_epoch_count: 3,
         epoch_length: 40,
         phase_epoch_count: 40,
-        stall_epoch_count: 160,
+        stall_epoch_count: 120,
         epoch_limit: 1200,
         ..QUICK_DIVE.schedule
     },

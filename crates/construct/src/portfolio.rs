@@ -124,6 +124,12 @@ struct Record {
     fewest_violations: Option<usize>,
 }
 
+impl Record {
+    fn is_untried(&self) -> bool {
+        self.running_count == 0 && self.finished_count == 0 && self.seconds == 0.0
+    }
+}
+
 pub struct Portfolio<State> {
     records: [Record; 8],
     /// The age at the start of the last careful dive.
@@ -237,7 +243,9 @@ impl<State> Portfolio<State> {
             }
             Outcome::Finished(count) => {
                 let step = 1.0 / (ATTEMPTS_PER_DOUBLING * record.running_count as f64);
-                record.level = (record.level + step).min(MAX_LEVEL);
+                if method != Method::CarefulDive || count == 0 || record.finished_count > 0 {
+                    record.level = (record.level + step).min(MAX_LEVEL);
+                }
                 record.finished_count += 1;
                 self.failed_dive_count += usize::from(
                     count > 0 && matches!(method, Method::QuickDive | Method::CarefulDive),
@@ -252,10 +260,7 @@ impl<State> Portfolio<State> {
 
     /// Returns a dive for a first solution that is due and has not started. It can lack a thread.
     fn find_untried_dive(&self, status: JobStatus) -> Option<Method> {
-        let is_untried = |&method: &Method| {
-            let record = &self.records[method as usize];
-            record.running_count == 0 && record.finished_count == 0 && record.seconds == 0.0
-        };
+        let is_untried = |&method: &Method| self.records[method as usize].is_untried();
         let is_due = status.is_second_dive_due && !status.has_incumbent && !status.has_start;
         [Method::FeasibilityDive, Method::QuickDive].into_iter().find(is_untried).filter(|_| is_due)
     }
@@ -269,11 +274,10 @@ impl<State> Portfolio<State> {
     /// Beside a careful dive, a quick one would take half of the threads for a worse result.
     pub fn is_quick_dive_superseded(&self, status: JobStatus) -> bool {
         let careful = &self.records[Method::CarefulDive as usize];
-        status.has_incumbent
-            && status.gap <= TRIVIAL_GAP
+        (!status.has_incumbent || status.gap <= TRIVIAL_GAP)
             && match careful.fewest_violations {
                 None => self.is_careful_dive_due(status) || self.last_careful_dive.is_some(),
-                Some(count) => count == 0,
+                Some(count) => count == 0 || (careful.finished_count == 1 && status.has_incumbent),
             }
     }
 
@@ -281,11 +285,23 @@ impl<State> Portfolio<State> {
         let (Some(round_count), Some(index)) = (status.round_count, status.diver_index) else {
             return false;
         };
+        let careful = &self.records[Method::CarefulDive as usize];
         match self.last_careful_dive {
+            // Its point is far easier to repair than those of the dives that have failed.
+            _ if !status.has_incumbent => {
+                let feasibility = &self.records[Method::FeasibilityDive as usize];
+                careful.running_count == 0
+                    && careful.finished_count < 2
+                    && status.is_second_dive_due
+                    && !feasibility.is_untried()
+                    && round_count >= FIRST_CAREFUL_ROUNDS[0]
+            }
             None => {
                 round_count >= FIRST_CAREFUL_ROUNDS[index % FIRST_CAREFUL_ROUNDS.len()]
                     || !status.are_cuts_expected
             }
+            // The second dive has a larger margin.
+            Some(_) if careful.finished_count == 1 && careful.fewest_violations != Some(0) => true,
             Some(_) if status.is_dedicated && status.is_dive_promising => true,
             Some(age) if status.has_tree => status.age > age.mul_f64(AGE_GROWTH_WITH_TREE),
             Some(age) => status.age > age.mul_f64(AGE_GROWTH),
@@ -303,6 +319,8 @@ impl<State> Portfolio<State> {
             return None;
         } else if status.has_incumbent {
             return self.choose_improving_method(status);
+        } else if self.is_careful_dive_due(status) {
+            return Some(Method::CarefulDive);
         } else if self.is_continuation_due(status) && !self.is_feasibility_dive_overdue() {
             return Some(Method::Continuation);
         }
@@ -338,6 +356,7 @@ impl<State> Portfolio<State> {
                     (single_count == 0 && (is_due || has_free_lane))
                         || (has_free_lane && status.lane_count > 3)
                 }
+                Method::QuickDive if self.is_quick_dive_superseded(status) => false,
                 Method::Continuation => has_free_lane && status.violation_count.is_some(),
                 Method::Rounding => has_free_lane && status.round_count.is_some(),
                 // A dive can go on for long without success, where the other kind needs seconds.
@@ -423,11 +442,14 @@ mod tests {
         portfolio.finish_attempt(method, Duration::ZERO, Outcome::Interrupted(Some("state")));
         assert_eq!(portfolio.start_attempt(STATUS).unwrap().state, Some("state"));
         portfolio.finish_attempt(method, Duration::ZERO, Outcome::Finished(3));
+        let retry = portfolio.start_attempt(STATUS).unwrap();
+        assert!(retry.method == method && retry.effort == 1.0 && retry.failed_dive_count == 1);
+        portfolio.finish_attempt(method, Duration::ZERO, Outcome::Finished(3));
         assert_eq!(portfolio.get_demand(STATUS), 0);
         let later = JobStatus { age: 2 * STATUS.age, ..STATUS };
         assert_eq!(portfolio.get_demand(JobStatus { has_tree: true, ..later }), 0);
         let plan = portfolio.start_attempt(later).unwrap();
-        assert!(plan.effort > 1.0 && plan.failed_dive_count == 1);
+        assert!(plan.effort > 1.0 && plan.failed_dive_count == 2);
     }
 
     #[test]
@@ -446,8 +468,13 @@ mod tests {
     #[test]
     fn two_dives_take_turns_on_one_thread() {
         let mut portfolio = Portfolio::default();
-        let status =
-            JobStatus { has_incumbent: false, is_second_dive_due: true, lane_count: 1, ..STATUS };
+        let status = JobStatus {
+            has_incumbent: false,
+            is_second_dive_due: true,
+            round_count: Some(1),
+            lane_count: 1,
+            ..STATUS
+        };
         for expected in [Method::QuickDive, Method::FeasibilityDive, Method::QuickDive] {
             assert_eq!(portfolio.start_attempt(status).unwrap().method, expected);
             assert!(portfolio.is_dive_waiting(status));
@@ -470,6 +497,19 @@ mod tests {
         portfolio.finish_attempt(Method::QuickDive, Duration::ZERO, Outcome::Interrupted(Some(())));
         assert_eq!(portfolio.get_dive_share(STATUS), FIRST_DIVE_SHARE);
         assert_eq!(portfolio.start_attempt(STATUS).unwrap().method, Method::CarefulDive);
+    }
+
+    #[test]
+    fn the_careful_dive_does_not_wait_for_a_solution() {
+        let mut portfolio = Portfolio::<()>::default();
+        let status =
+            JobStatus { has_incumbent: false, is_second_dive_due: true, lane_count: 1, ..STATUS };
+        for expected in [Method::QuickDive, Method::FeasibilityDive] {
+            let plan = portfolio.start_attempt(JobStatus { round_count: Some(1), ..status });
+            assert_eq!(plan.unwrap().method, expected);
+        }
+        assert_eq!(portfolio.start_attempt(status).unwrap().method, Method::CarefulDive);
+        assert!(portfolio.is_quick_dive_superseded(status));
     }
 
     #[test]

@@ -131,6 +131,7 @@ impl Attempt<'_> {
             if (chain_count > 0 && count >= chain_count)
                 || count as f64 > PROGRESS_SHARE * previous_count as f64
             {
+                self.has_fleet_excess = repair.has_fleet_excess();
                 let state = repair.into_state(stall_count + usize::from(!self.should_stop()));
                 // The last violations of a point may have no repair, so each stall lowers its rank.
                 self.nearest_point

@@ -110,7 +110,7 @@ impl ConstructionSource {
         let due_count = usize::from(portfolio.get_demand(status) > single_count + count);
         let available_count =
             self.job.thread_count.saturating_sub(single_count + due_count + count - 1);
-        let limit = if status.has_incumbent {
+        let limit = if status.has_incumbent || method == Method::CarefulDive {
             self.count_usable_threads()
         } else {
             self.get_useful_thread_count()
@@ -200,7 +200,10 @@ impl TaskSource for ConstructionSource {
         };
         let Plan { method, effort, index: attempt_index, .. } = plan;
         let _span = tracing::debug_span!("construction", ?method).entered();
-        self.needs_slacks.store(self.is_slack_used() || plan.failed_dive_count % 2 == 1, Relaxed);
+        // The second careful dive changes only its margin.
+        let is_strict_retry = method == Method::CarefulDive && attempt_index == 1;
+        let has_failed = plan.failed_dive_count % 2 == 1 && !is_strict_retry;
+        self.needs_slacks.store(self.is_slack_used() || has_failed, Relaxed);
         let strict = self.soft_rows.as_ref().filter(|_| self.is_strict());
         let problem = strict.map_or(&self.problem, |soft| &soft.strict_problem);
         let index = usize::from(strict.is_some());
@@ -266,11 +269,13 @@ impl TaskSource for ConstructionSource {
 fn run_method(attempt: &mut Attempt, plan: &mut Plan<RepairedDive>) -> Option<f64> {
     let problem = attempt.problem;
     let assignment = attempt.job.get_assignment();
-    let variant = plan.index
-        + match plan.method {
-            Method::CarefulDive => assignment.get_diver_index(TaskKind::Construct).unwrap_or(0) / 4,
-            _ => assignment.process_index / 2,
-        };
+    let variant = match plan.method {
+        Method::CarefulDive => {
+            assignment.get_diver_index(TaskKind::Construct).unwrap_or(0) / 4
+                + usize::from(plan.effort > 1.0)
+        }
+        _ => plan.index + assignment.process_index / 2,
+    };
     if matches!(plan.method, Method::Origin | Method::Propagation | Method::Rounding) {
         let timeout =
             MIN_STALL_TIMEOUT + STALL_TIMEOUT_PER_NONZERO * problem.nonzero_count() as u32;

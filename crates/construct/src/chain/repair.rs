@@ -192,6 +192,10 @@ impl<'a> ChainRepair<'a> {
         self.schedule.work
     }
 
+    pub fn has_fleet_excess(&self) -> bool {
+        self.get_violated_rows().iter().any(|row| self.schedule.budget_rows.contains(row))
+    }
+
     /// Counts the violated rows, and a budget once for each unit of its excess.
     pub fn count_violations(&self) -> usize {
         let count_units = |row: &u32| match self.schedule.budget_rows.contains(row) {

@@ -28,6 +28,8 @@ const WARM_UP_EPOCH_LENGTH: usize = 80;
 const SET_ITERATION_COUNT: usize = 140;
 /// The epochs of a phase that reaches its goal.
 const MIN_EPOCH_COUNT: usize = 8;
+/// With more than one in this many columns unsettled, the other epochs of the phase shorten the repair.
+const COLUMNS_PER_UNSETTLED: usize = 150;
 const MAX_LEVEL: f32 = 1.5;
 const STIFFNESS_GROWTH: f64 = 2.0;
 const MAX_STIFFNESS: f64 = 256.0;
@@ -208,6 +210,8 @@ impl PhaseState {
         let last_epoch = rising_count.max(first_epoch).saturating_add(max_count);
         let reference_weight = self.reference_weight?;
         let weight_per_pull = MIN_WEIGHTS_PER_PULL[usize::from(self.is_urgent)];
+        let unsettled_limit =
+            unsettled_limit.min(self.model.column_count() / COLUMNS_PER_UNSETTLED);
         let mut first_count = None;
         while self.epoch < last_epoch.min(epoch_limit) {
             self.update_thread_count(request_threads)?;
