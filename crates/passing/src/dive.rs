@@ -21,7 +21,7 @@ const LATE_PROGRESS: f64 = 1.1;
 const LATE_REINFORCEMENT_FACTOR: f64 = 5.0;
 /// See [`Sweep::max_skip_count`]. The equilibrium skips nothing, because it extrapolates the drift.
 const MAX_SKIP_COUNT: f32 = 10.0;
-/// No part of a fleet is reserved from this progress on.
+/// Only the lasting reserve of a fleet remains from this progress on.
 const RESERVE_PROGRESS: f64 = 1.4;
 /// Points are decoded from this progress on, at these intervals of progress and sweeps.
 const FIRST_DECODED_PROGRESS: f64 = 0.8;
@@ -36,6 +36,8 @@ const MAX_PROGRESS: f64 = 3.0;
 const MAX_MERGED_COUNT: usize = 400;
 /// What the repair of a violated row is expected to cost, in typical costs.
 const VIOLATION_COST: f64 = 4.0;
+/// The excess of a row is large from this share of its usage and this many of its largest coefficients on.
+const LARGE_EXCESS: (f64, f64) = (0.02, 3.0);
 
 /// An integral point within the column bounds.
 pub struct DivePoint {
@@ -43,6 +45,8 @@ pub struct DivePoint {
     pub violation_count: usize,
     /// Whether a row without a price is violated.
     has_conflicts: bool,
+    /// Whether a row with a price is exceeded by more than a repair is likely to save.
+    pub has_large_excess: bool,
     /// The objective that its repair is expected to have.
     pub score: f64,
     pub sweep_count: usize,
@@ -53,6 +57,8 @@ pub struct Dive {
     sweep_count: usize,
     /// That of the equilibrium.
     first_sweep: Sweep,
+    /// The part of its reserve that does not fade.
+    lasting_reserve: f64,
     messages: Messages,
     sweep_index: usize,
     /// The dive ends at this many violated rows, which a repair can take over.
@@ -70,6 +76,7 @@ impl Dive {
         Self {
             sweep_count,
             first_sweep,
+            lasting_reserve: equilibrium.get_lasting_reserve(),
             messages,
             sweep_index: 0,
             tolerated_count: 0,
@@ -81,8 +88,9 @@ impl Dive {
     fn plan_sweep(&self, progress: f64) -> Sweep {
         let factor = if progress > LATE_PROGRESS { LATE_REINFORCEMENT_FACTOR } else { 1.0 };
         Sweep {
-            reserve: self.first_sweep.reserve
-                * (1.0 - (progress / RESERVE_PROGRESS).powi(2)).max(0.0),
+            reserve: self.lasting_reserve
+                + (self.first_sweep.reserve - self.lasting_reserve)
+                    * (1.0 - (progress / RESERVE_PROGRESS).powi(2)).max(0.0),
             coupling: 1.0 + (COUPLING_GROWTH * (progress - GROWTH_PROGRESS)).max(0.0) as f32,
             reinforcement: (factor * REINFORCEMENT * progress.powi(2) / self.sweep_count as f64)
                 as f32,
@@ -176,12 +184,38 @@ fn rate_point(problem: &Problem, graph: &FactorGraph, mut values: Vec<f64>) -> D
         + VIOLATION_COST * graph.cost_scale * violation_count as f64
         + excess_costs.iter().sum::<f64>();
     let has_conflicts = excess_costs.len() < violation_count;
-    DivePoint { values, violation_count, has_conflicts, score, sweep_count: 0 }
+    let has_large_excess = violations.iter().any(|&(row, violation)| {
+        graph.row_prices.contains_key(&row) && is_large_excess(problem, &values, row, violation)
+    });
+    DivePoint { values, violation_count, has_conflicts, has_large_excess, score, sweep_count: 0 }
+}
+
+fn is_large_excess(problem: &Problem, values: &[f64], row: usize, violation: f64) -> bool {
+    let (mut usages, mut largest) = ([0.0; 2], 0.0);
+    for (column, value) in problem.get_row(row).iter() {
+        usages[usize::from(value < 0.0)] += (value * values[column]).abs();
+        largest = value.abs().max(largest);
+    }
+    violation >= (LARGE_EXCESS.0 * usages[0].max(usages[1])).max(LARGE_EXCESS.1 * largest)
 }
 
 #[cfg(test)]
 mod tests {
+    use super::*;
     use crate::testing::*;
+
+    #[test]
+    fn an_excess_is_large_both_in_units_and_as_a_share() {
+        let mut builder = shunter_model::ProblemBuilder::default();
+        let column = builder.add_column(1.0, 0.0, 1000.0, true);
+        builder.add_row(f64::NEG_INFINITY, 0.0, [(column, 2.0)]);
+        let problem = builder.build();
+        for (value, violation, expected) in
+            [(100.0, 6.0, true), (10.0, 4.0, false), (500.0, 6.0, false)]
+        {
+            assert_eq!(is_large_excess(&problem, &[value], 0, violation), expected);
+        }
+    }
 
     #[test]
     fn dives_are_feasible_and_reproducible_on_one_thread() {

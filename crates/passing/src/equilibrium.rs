@@ -21,6 +21,9 @@ const MAX_RAISED_TEMPERATURE: f64 = 0.12;
 /// A fleet grows while the tables freeze, and then no longer follows its price. So this share of it is
 /// reserved.
 const RESERVE: f64 = 0.04;
+/// With [`Equilibrium::has_tight_budgets`]: a further share that stays reserved to the end, and the gain of the prices.
+const LASTING_RESERVE: f64 = 0.06;
+const TIGHT_PRICE_GAIN: f64 = 3.0;
 /// The sweeps between two extrapolations.
 const INTERVAL: usize = 10;
 
@@ -28,6 +31,8 @@ pub struct Equilibrium {
     pub(crate) messages: Messages,
     /// The latest one.
     pub(crate) sweep: Sweep,
+    /// Makes the dives meet fleet limits without a margin, and costs them 0.4 to 0.9%.
+    pub has_tight_budgets: bool,
 }
 
 impl Equilibrium {
@@ -35,7 +40,12 @@ impl Equilibrium {
         Self {
             messages: Messages::new(graph).fork_messages(random),
             sweep: plan_sweep(graph, 1.0, 0.0),
+            has_tight_budgets: false,
         }
+    }
+
+    pub(crate) fn get_lasting_reserve(&self) -> f64 {
+        if self.has_tight_budgets { LASTING_RESERVE } else { 0.0 }
     }
 
     /// Ends at `temperature`, in typical costs.
@@ -50,7 +60,11 @@ impl Equilibrium {
         for remaining_count in (0..interval_count).rev() {
             let heat = HEATS[usize::from(graph.has_choices)]
                 .powf((2.0 * remaining_count as f64 / interval_count as f64).min(1.0));
-            let sweep = plan_sweep(graph, temperature * heat, self.messages.get_max_premium(graph));
+            let sweep = Sweep {
+                reserve: RESERVE + self.get_lasting_reserve(),
+                price_gain: if self.has_tight_budgets { TIGHT_PRICE_GAIN } else { 1.0 },
+                ..plan_sweep(graph, temperature * heat, self.messages.get_max_premium(graph))
+            };
             let scale = self.sweep.temperature / sweep.temperature;
             let executor = threads.request_executor().await;
             self.messages.extrapolate_values(graph, &mut previous, scale, executor);
@@ -73,6 +87,7 @@ fn plan_sweep(graph: &FactorGraph, temperature: f64, premium: f64) -> Sweep {
         temperature: temperature as f32,
         max_belief: conflict_bits.max(CONFLICT_BITS.0).min(CONFLICT_BITS.1) as f32,
         reserve: RESERVE,
+        price_gain: 1.0,
         coupling: 1.0,
         step: STEP,
         reinforcement: 0.0,

@@ -20,6 +20,8 @@ const SWEEP_COUNTS: [[usize; 2]; 5] =
     [[250, 150], [400, 300], [600, 600], [800, 1200], [1200, 2400]];
 /// In typical costs, without and with [`FactorGraph::has_choices`]. Dives and processes take turns.
 const TEMPERATURES: [[f64; 4]; 2] = [[0.08, 0.1, 0.08, 0.05], [0.04, 0.05, 0.03, 0.04]];
+/// One diver in so many starts with [`Equilibrium::has_tight_budgets`], and the others after a large excess.
+const TIGHT_DIVER_INTERVAL: usize = 4;
 /// The share of the threads for the first dive, and for the later ones.
 const SHARES: [f32; 2] = [0.75, 0.5];
 /// Below this gap, the share falls in proportion, down to this part of itself.
@@ -99,6 +101,8 @@ impl PassingSource {
                 let temperature = temperatures[(index + diver_index) % temperatures.len()];
                 let sweep_counts =
                     SWEEP_COUNTS[(index + diver_index % 3).min(SWEEP_COUNTS.len() - 1)];
+                equilibrium.has_tight_budgets |=
+                    (diver_index + 1).is_multiple_of(TIGHT_DIVER_INTERVAL);
                 equilibrium.run_sweeps(&graph, sweep_counts[0], temperature, &mut threads).await;
                 let thread_count = threads.request_count().await;
                 tracing::debug!(time = ?started_at.elapsed(), thread_count, "equilibrium");
@@ -114,6 +118,8 @@ impl PassingSource {
                     sweep_count,
                     score,
                     violation_count,
+                    point.has_large_excess,
+                    equilibrium.has_tight_budgets,
                     "dive"
                 );
                 Some(((graph, equilibrium), point))
@@ -176,10 +182,17 @@ impl TaskSource for PassingSource {
         let is_offered =
             is_better || point.score - objective <= MAX_GAP_SHARE * (objective - bound);
         // The other processes of a dedicated diver improve and bound meanwhile.
-        let has_pause = !is_offered || !self.job.get_assignment().has_dedicated_divers();
+        let is_dedicated = self.job.get_assignment().has_dedicated_divers();
+        // The repair of this point is likely to fail, so the next dive has to meet the budgets.
+        let is_repeated = point.has_large_excess
+            && progress.graph.as_mut().is_some_and(|(_, equilibrium)| {
+                !std::mem::replace(&mut equilibrium.has_tight_budgets, true)
+            });
+        let has_pause = !is_offered || !(is_dedicated || is_repeated);
         let factor = PAUSE_FACTORS[usize::from(!is_better) + usize::from(!is_offered)];
         let pause = u32::from(has_pause) * factor * std::mem::take(&mut progress.duration);
-        *self.next_task.lock() = Some((Instant::now() + pause, SHARES[1]));
+        *self.next_task.lock() = Some((Instant::now() + pause, SHARES[usize::from(!is_repeated)]));
+        progress.dive_count -= usize::from(is_repeated);
         if is_offered {
             self.submit_point(context, point);
         }

@@ -13,7 +13,10 @@ use crate::region_context::RegionContext;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct ChainRun {
+    /// Whether a budget that is exceeded may stay so.
     pub has_soft_budgets: bool,
+    /// Whether the other budgets may be exceeded too.
+    pub can_exceed_budgets: bool,
     /// See [`find_feasible_point`].
     pub is_urgent: bool,
     pub timeout: Duration,
@@ -31,10 +34,9 @@ impl ChainRun {
         let mut upper = start.get_problem().column_upper.to_vec();
         for (upper, column) in upper[stage.get_column_count()..].iter_mut().zip(&stage.rows.columns)
         {
-            // Urgent chains would exceed any budget that they may, so they keep its present limit.
             if !column.is_budget || !self.has_soft_budgets {
                 *upper = 0.0;
-            } else if !self.is_urgent {
+            } else if self.can_exceed_budgets {
                 *upper = f64::INFINITY;
             }
         }

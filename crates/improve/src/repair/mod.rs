@@ -43,7 +43,7 @@ const REPAIR_COST_SHARE: f64 = 0.05;
 /// Sub-MIPs of this size surround a sample of the columns that the repair has changed.
 const POLISHING_SIZE: usize = 4000;
 const MAX_POLISHING_COUNT: usize = 300;
-/// After this many runs of the chains without progress, every second one minds the costs less,
+/// After this many runs of the chains without progress, they take turns in minding the costs and the budgets less,
 const URGENT_FAILURE_COUNT: usize = 2;
 /// from this many on, or from this level on, the plan is stalled: it claims no threads, and a newer one replaces it,
 const STALL_FAILURE_COUNT: usize = 8;
@@ -226,10 +226,11 @@ impl PlanRepair {
         is_due.then(|| {
             (runs.running_count, runs.started_count) =
                 (runs.running_count + 1, runs.started_count + 1);
-            let is_urgent =
-                runs.failure_count >= URGENT_FAILURE_COUNT && runs.started_count.is_multiple_of(2);
+            let has_failed = runs.failure_count >= URGENT_FAILURE_COUNT;
+            let is_urgent = has_failed && runs.started_count.is_multiple_of(2);
+            let can_exceed_budgets = has_failed && !is_urgent;
             let timeout = CHAIN_STAGE_COUNT * self.get_stage_time();
-            ChainRun { has_soft_budgets, is_urgent, timeout }
+            ChainRun { has_soft_budgets, can_exceed_budgets, is_urgent, timeout }
         })
     }
 

@@ -56,6 +56,8 @@ pub struct Sweep {
     pub max_belief: f32,
     /// The share of its usage that a priced row keeps free.
     pub reserve: f64,
+    /// A factor on the speed at which a price follows its row.
+    pub price_gain: f64,
     /// The weight of the peer's message: 1 is belief propagation, and 0.5 ascends the smoothed dual.
     pub coupling: f32,
     /// The share of its distance to the target that a multiplier moves.

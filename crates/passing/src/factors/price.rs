@@ -96,9 +96,10 @@ impl Price {
             false => error.signum(),
         };
         let max_premium = MAX_PREMIUM * f64::from(sweep.max_belief) * temperature / self.unit;
-        state.price = (integral + compute_change(INTEGRAL_GAIN * state.boost.abs()))
-            .max(self.initial_price - max_premium)
-            .min(self.initial_price + max_premium);
+        state.price = (integral
+            + compute_change(INTEGRAL_GAIN * sweep.price_gain * state.boost.abs()))
+        .max(self.initial_price - max_premium)
+        .min(self.initial_price + max_premium);
         let price = ((integral + error - self.initial_price) / temperature) as f32;
         for (cost, activity) in cast_slice_mut::<_, f32>(&mut workspace.marginals)
             .iter_mut()

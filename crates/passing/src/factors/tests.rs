@@ -14,6 +14,7 @@ const SWEEP: Sweep = Sweep {
     step: 1.0,
     reinforcement: 0.0,
     max_skip_count: 0.0,
+    price_gain: 1.0,
     max_belief: 800.0,
     reserve: 0.0,
 };
