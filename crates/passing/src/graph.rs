@@ -345,7 +345,7 @@ impl GraphBuilder<'_> {
                 .iter()
                 .fold(0.0, |max, value| value.abs().max(max));
             self.row_prices.insert(row, dual.abs() + self.cost_scale / largest);
-            self.add_factor(Factor::Price(Price::new(&terms, cost, dual)), peers);
+            self.add_factor(Factor::Price(Price::new(&terms, cost, dual, has_stock)), peers);
         }
     }
 }

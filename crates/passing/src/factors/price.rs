@@ -29,10 +29,12 @@ pub struct Price {
     pub initial_price: f64,
     /// The activity of a typical term.
     unit: f64,
+    /// Whether the row counts stocks.
+    is_fleet: bool,
 }
 
 impl Price {
-    pub fn new(terms: &[Term], cost: RowCost, dual: f64) -> Self {
+    pub fn new(terms: &[Term], cost: RowCost, dual: f64, is_fleet: bool) -> Self {
         let (mut activities, mut total, mut count) = (Lists::default(), 0.0, 0.0);
         for term in terms {
             activities.push_list(term.activities.iter().map(|&activity| activity as f32));
@@ -41,12 +43,13 @@ impl Price {
             let usage = term.relaxed_activity.abs() / unit + 1e-6;
             (total, count) = (total + usage * unit, count + usage);
         }
-        Self { activities, cost, initial_price: -dual, unit: total / count }
+        Self { activities, cost, initial_price: -dual, unit: total / count, is_fleet }
     }
 
-    /// Returns what a typical term costs beyond its dual.
+    /// Returns what a vehicle costs beyond its dual. The price of a row that is no fleet can rise without
+    /// end for a margin that is out of reach, and must not raise the cost of a conflict.
     pub fn get_premium(&self, state: &FactorState) -> f64 {
-        (state.price.abs() - self.initial_price.abs()) * self.unit
+        f64::from(self.is_fleet) * (state.price.abs() - self.initial_price.abs()) * self.unit
     }
 
     pub fn estimate_work(&self) -> usize {
