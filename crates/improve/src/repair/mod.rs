@@ -145,12 +145,18 @@ impl PlanRepair {
         self.has_lead(stage, MIN_LEAD) && !self.is_stalled(stage)
     }
 
+    /// The prices need long for an excess that the chains cannot remove, and a newer dive may have none.
+    fn is_replaceable(&self, stage: &Stage) -> bool {
+        let has_failed = self.runs.lock().failure_count >= URGENT_FAILURE_COUNT;
+        !self.is_promising(stage) || (has_failed && !stage.has_violated_rows())
+    }
+
     /// Runs one step. Returns false if the repair has no use for this thread.
     pub fn run_task(&self, context: &mut dyn TaskContext) -> bool {
         let is_due = self.running_count.fetch_add(1, Relaxed) < self.get_demand();
         if is_due {
             match self.stage.load_full() {
-                Some(stage) if self.job.has_plan() && !self.is_promising(&stage) => {
+                Some(stage) if self.job.has_plan() && self.is_replaceable(&stage) => {
                     self.start_plan()
                 }
                 Some(stage) => match self.reserve_run(&stage) {

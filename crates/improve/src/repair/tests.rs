@@ -60,3 +60,19 @@ fn plan_above_its_fleet_limit_gives_a_solution_before_its_prices_rise() {
     assert!(job.get_incumbent().is_some());
     assert_eq!(repair.stage.load().as_ref().map(|stage| stage.level), Some(0));
 }
+
+#[test]
+fn newer_plan_replaces_one_whose_excess_the_chains_cannot_remove() {
+    let (problem, plan) = (build_fleet_problem(), [1.0, 0.0].repeat(TRAIN_COUNT));
+    let problem = Problem { column_upper: plan.clone().into(), ..problem };
+    let job = Arc::new(Job::new(1, true, |_| {}));
+    job.offer_plan(0.0, plan.clone());
+    let repair = PlanRepair::new(&problem, job.clone());
+    let context = &mut crate::testing::TestContext::new(&problem, &job, 1);
+    repair.run_task(context);
+    job.offer_plan(0.0, plan);
+    for expected in [true, true, false] {
+        repair.run_task(context);
+        assert_eq!(job.has_plan(), expected);
+    }
+}
