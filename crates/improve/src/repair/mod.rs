@@ -68,6 +68,7 @@ pub(crate) struct PlanRepair {
     /// The thread time of the attempts on this plan.
     microseconds: AtomicU64,
     polishing_seeds: SegQueue<u32>,
+    /// The pool calls [`Self::get_demand`] under its own lock, so this one is never held across a call of a context.
     runs: Mutex<RunCounts>,
 }
 
@@ -266,9 +267,10 @@ impl PlanRepair {
             let _progress = self.progress.lock();
             self.finish_plan(context, values);
         }
+        let has_failed = !has_progress && !context.should_stop();
         let runs = &mut *self.runs.lock();
         runs.running_count -= 1;
-        runs.failure_count += usize::from(!has_progress && !context.should_stop());
+        runs.failure_count += usize::from(has_failed);
     }
 
     /// Continues from the plan with the changes from `start` to `end`, if they remove a violated row.

@@ -76,3 +76,23 @@ fn newer_plan_replaces_one_whose_excess_the_chains_cannot_remove() {
         assert_eq!(job.has_plan(), expected);
     }
 }
+
+#[test]
+fn no_context_is_called_under_the_lock_that_the_demand_takes() {
+    let (problem, job) = (&build_fleet_problem(), Arc::new(Job::new(1, true, |_| {})));
+    let mut plan = [1.0, 0.0].repeat(TRAIN_COUNT);
+    plan[200..204].fill(0.0);
+    job.offer_plan(0.0, plan);
+    let repair = PlanRepair::new(problem, job.clone());
+    let check_lock = |_: &dyn TaskContext| {
+        assert!(!repair.runs.is_locked(), "should_stop was called under the lock of runs");
+        false
+    };
+    let (deadline, should_cancel) =
+        (Instant::now() + Duration::from_secs(600), Some(&check_lock as _));
+    shunter_search::run_with_task_context(0, |parent| {
+        let context = &mut RegionContext { parent, problem, deadline, should_cancel };
+        while repair.run_task(context) {}
+    });
+    assert!(job.has_candidates());
+}
