@@ -32,3 +32,18 @@ A cycle of positive length through two switched rows also gives implications tha
 - The rows save two thirds of the nodes and triple the LP, which leaves nothing. A first single run had promised 1596 against 1547.
 - Mixing (star) inequalities over the bounds that binaries imply raised the root of supportcase26 from 1441 to 1449, and did nothing for neos-3046615-murg, lotsize, uccase8, tavua or icir97_tension.
 - Removing the binaries that make `n = max(0, d)` exact, where only `n >= d` matters, left radiationm18-12-05 at 17570/17566.
+
+## Common sums
+
+The rows of icir97_tension are cycles of 25 durations on average, which share paths. CP-SAT's log showed that its presolve replaces such "common rectangles" by variables.
+Taking the most frequent pair of columns first, with all terms that its rows share, turns 14,416 nonzeros into 3,793. The new columns are integer.
+
+| Variant | Result |
+|---|---|
+| Cores alone, 15 s, no incumbent: bound without and with the sums | 6368 and 6373, of 6375 |
+| Whole job, 8 threads, loaded: before | 6375/6371 at 60 s |
+| With the sums | 6375/6371 at 60 s |
+| Also with the durations declared integer, two seeds | 6371 and 6369 at 50 s. A first run on a rewritten file had ended in 32 s |
+| With the sums, and [cores that ignore the incumbent](conflict-driven-search.md#cores-beside-a-good-incumbent) | Optimal in 52 s |
+
+The sums are appended after presolve, which would substitute them again. They apply only if they save a third of the nonzeros, so that other models keep the rows in which their structure is detected.

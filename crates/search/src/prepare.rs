@@ -45,6 +45,7 @@ pub fn prepare_with_blocks(
     Prepared::from_outcome(match presolve_with_blocks(original, row_blocks, &options, stop) {
         Ok(mut presolved) => {
             if mode != Mode::CountPreserving {
+                crate::sum_columns::append_common_sums(&mut presolved);
                 crate::sum_columns::append_unbounded_sums(&mut presolved);
             }
             Outcome::Reduced(Arc::new(declare_slacks_integer(presolved)))

@@ -1,6 +1,7 @@
 //! Adds integer columns for sums of other columns to a presolved problem, so that a search can branch on them.
 
 mod catalog;
+mod common;
 mod implied;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -9,6 +10,7 @@ use shunter_presolve::{CliqueTable, Presolved, find_integral_scale, is_integer};
 
 pub use self::catalog::append_named_sums;
 pub(crate) use self::catalog::{Attribute, SumCatalog, insert_sum_columns};
+pub(crate) use self::common::append_common_sums;
 use crate::sources::relax_cost_totals;
 
 /// A branch on a shorter sum is hardly stronger than one on its columns.
@@ -140,16 +142,21 @@ fn find_balance_sum(problem: &Problem, row: usize) -> Option<Sum> {
     })
 }
 
-/// `sums` has the columns of `presolved`.
-fn append_definitions(presolved: &mut Presolved, sums: Vec<Sum>) {
-    let Presolved { problem, cliques, is_implied_integer, .. } = presolved;
+/// Returns a builder with the columns and the objective of `problem`.
+fn copy_columns(problem: &Problem) -> ProblemBuilder {
     let mut builder = ProblemBuilder::default();
     builder.objective_offset = problem.objective_offset;
     for (column, &is_integer) in problem.is_integer.iter().enumerate() {
         let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
         builder.add_column(problem.objective[column], lower, upper, is_integer);
     }
-    let mut replacements = FxHashMap::default();
+    builder
+}
+
+/// `sums` has the columns of `presolved`.
+fn append_definitions(presolved: &mut Presolved, sums: Vec<Sum>) {
+    let problem = &presolved.problem;
+    let (mut builder, mut replacements) = (copy_columns(problem), FxHashMap::default());
     for Sum { terms, replacement } in &sums {
         let is_nonnegative =
             |&(column, value): &(usize, f64)| value > 0.0 && problem.column_lower[column] >= 0.0;
@@ -169,7 +176,13 @@ fn append_definitions(presolved: &mut Presolved, sums: Vec<Sum>) {
     for (column, Sum { terms, .. }) in (problem.column_count()..).zip(sums) {
         builder.add_row(0.0, 0.0, terms.into_iter().chain([(column, -1.0)]));
     }
-    *problem = builder.build();
+    replace_problem(presolved, builder.build());
+}
+
+/// `extended` has the columns of `presolved`, followed by sum columns.
+fn replace_problem(presolved: &mut Presolved, extended: Problem) {
+    let Presolved { problem, cliques, is_implied_integer, .. } = presolved;
+    *problem = extended;
     is_implied_integer.resize(problem.column_count(), false);
     let literals = (0..cliques.clique_count()).map(|clique| cliques.get_clique(clique).to_vec());
     *cliques = CliqueTable::new(problem.column_count(), &Vec::from_iter(literals));
