@@ -104,3 +104,37 @@ stays within 20%, unless the rows are logical. Its effect on that model is not m
 in 29 to 43 s, were still open after 60 s on a loaded machine.
 
 The conflict search of the tree ends once this source covers the same problem. It stays for continuous and unbounded columns, for one thread, and for the first second of a small model.
+
+## Cores beside a good incumbent
+
+CP-SAT's core-guided thread raised the bound of icir97_tension to 6374 of 6375 in 25 s, while this one stayed at its first bound. The earlier tests of the crate had no incumbent, and hid the cause.
+The search assumes heavy terms first, and new sums only once the other terms are *satisfiable*. Under the cost limit of a near-optimal incumbent nothing is satisfiable, so it became a descent.
+
+Bound after 10 s on half a core, with a cutoff near the optimum:
+
+| Model | Optimum | Before | More assumptions after 50M work | After 500M | No cost limit | Both, on a whole core |
+|---|--:|--:|--:|--:|--:|--:|
+| icir97_tension with common sums, without its offset | 5515 | 5420 | 5497 | 5469 | 5510 | 5510 |
+| comp21-2idx | 74 | 0 | 29 | 22 | 44 | 48 |
+| neos-3656078-kumeu | -13,172 | -17,102 | -14,805 | -14,844 | -14,814 | -14,789 |
+| vpphard | 5 | 2 | 3 | solved | 2 | solved, as it was before on a whole core |
+| neos-3216931-puriri, priced | 71,320 | solved | solved | solved | 70,390 | 70,310 |
+
+So a plain search has no cost limit until a search with all assumptions is long, and a priced one has it from the start. The earlier finding that assuming sums early makes no difference was also made without an incumbent.
+Such a bound trails the tree for its first seconds, so a trial now decays with the work since its last progress, and not with all its work.
+
+## Heavy tail of a refutation
+
+A descent refuted chromaticindex1024-7 in 0.3 to 2.6 s on 11 of 16 seeds, and was open after 5 or 6 s on the others. Forgetting the activities at Luby intervals made that 14 of 16.
+bnatt500, traininstance6, radiationm18-12-05 and peg-solitaire-a3 showed no difference. The trial of a logical problem is also four times as long, since two of three whole jobs had been open after 20 s.
+
+## A replaced search that kept asking for a thread
+
+wachplan on 8 threads once spent 360 of 480 thread-seconds in the heuristics of the tree, and otherwise a tenth. The tree's conflict search is replaced by this source after a second, but an attempt
+that was still running stored its suitability afterwards. The schedule then saw a heuristic that needs a thread and never runs, and gave each free thread another heuristic instead of a node.
+It could affect any model with only integer columns on 4 or more threads. **Wrong guess:** that the shares of the task kinds explained those regressions. They cost at most 46% (csched008).
+
+## What was not the cause
+
+supportcase26 is solved by `d1d5aa71` in 12 to 22 s with seed 1. Its bound after 7 s is 1705, 1565, 1520 and 1640 with seeds 1 to 4, against 1489 to 1570 for three seeds of `a679cd47`. Switching off sums, cuts at nodes or mobilities,
+propagating the implications between orders, and giving local roots the propagated bounds of continuous columns each left it at 1516 to 1598 after 12 s. The time depends on the top of the tree, and the cause of the difference is open.

@@ -223,7 +223,6 @@ impl SatisfySource {
             }
             let progress = Progress {
                 suitability: self.suitability,
-                work: account.work,
                 stagnant_work: account.work - account.progress_work,
                 mean_lbd: set.map_or(0.0, |set| set.mean_lbd),
                 start_bound: state.priced_start_bound.filter(|_| index == PRICED),

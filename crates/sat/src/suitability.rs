@@ -12,7 +12,7 @@ const MIN_LOGICAL_ROW_FRACTION: f64 = 0.9;
 const SAMPLED_ROW_COUNT: usize = 5000;
 /// The share while the cores give the bound of the job, and while no relaxation competes with them either.
 const LEADING_SHARES: [f64; 2] = [0.5, 0.75];
-/// The initial share, and the work after which it has fallen to a quarter.
+/// The initial share, and the work without progress after which it has fallen to a quarter.
 const TRIAL_SHARE: f64 = 0.25;
 const TRIAL_WORK: f64 = 1.5e9;
 /// A logical problem is often refuted without any rise of the bound before, so its trial is this many times as long.
@@ -88,9 +88,7 @@ fn is_logical_row(problem: &Problem, row: usize) -> bool {
 #[derive(Clone, Copy)]
 pub(crate) struct Progress {
     pub suitability: Suitability,
-    /// The total of the searchers of this formula in this process.
-    pub work: u64,
-    /// The part of `work` since the last progress.
+    /// The work of the searchers of this formula in this process since their last progress.
     pub stagnant_work: u64,
     /// That of the first searcher.
     pub mean_lbd: f64,
@@ -119,7 +117,7 @@ impl Progress {
     pub fn compute_share(&self) -> f64 {
         let is_logical = self.suitability == Suitability::LogicalTrial;
         let trial_work = TRIAL_WORK * if is_logical { LOGICAL_TRIAL_FACTOR } else { 1.0 };
-        let trial_share = TRIAL_SHARE / (1.0 + self.work as f64 / trial_work).powi(2);
+        let trial_share = TRIAL_SHARE / (1.0 + self.stagnant_work as f64 / trial_work).powi(2);
         let is_preferred = self.suitability == Suitability::Preferred;
         if !self.own_bound.is_finite() {
             return if is_preferred { 3.0 * trial_share } else { trial_share };
@@ -153,7 +151,6 @@ mod tests {
     fn share_after_the_trial_needs_a_leading_bound_and_local_conflicts() {
         let leading = Progress {
             suitability: Suitability::Trial,
-            work: 20_000_000_000,
             stagnant_work: 0,
             mean_lbd: 30.0,
             start_bound: None,
@@ -164,11 +161,13 @@ mod tests {
         };
         assert_eq!(leading.compute_share(), 0.5);
         assert_eq!(Progress { relaxation_bound: Some(0.0), ..leading }.compute_share(), 0.75);
+        let stagnant = Progress { stagnant_work: 20_000_000_000, ..leading };
         for own_bound in [50.0, f64::NEG_INFINITY] {
-            assert!(Progress { own_bound, ..leading }.compute_share() < 0.01);
+            assert!(Progress { own_bound, ..stagnant }.compute_share() < 0.01);
+            assert_eq!(Progress { own_bound, ..leading }.compute_share(), TRIAL_SHARE);
         }
-        assert_eq!(Progress { start_bound: Some(89.5), ..leading }.compute_share(), STALLED_SHARE);
-        let stagnant = Progress { stagnant_work: leading.work, ..leading };
+        let stalled = Progress { start_bound: Some(89.5), ..stagnant };
+        assert_eq!(stalled.compute_share(), STALLED_SHARE / MAX_DECAY);
         assert_eq!(stagnant.compute_share(), 0.0625);
         assert_eq!(
             Progress { suitability: Suitability::LogicalTrial, ..stagnant }.compute_share(),

@@ -1,4 +1,7 @@
 //! Assumes the lowest value of each cost term, and relaxes each core until the rest is satisfiable.
+//!
+//! Below the cost of a good incumbent, no subset of the assumptions is easy to satisfy. So the search ignores the cost limit while
+//! it finds cores quickly, and adds further assumptions when a search is long (`journal/conflict-driven-search.md`).
 
 use std::cmp::Reverse;
 
@@ -8,6 +11,11 @@ use crate::{
     portfolio::Slice,
     solver::{Outcome, Solver},
 };
+
+/// A search is long after this work, plus that for each entry of the formula.
+const LONG_SEARCH_WORK: (u64, u64) = (80_000_000, 200);
+/// A search with all assumptions gets the cost limit once it is this many times as long.
+const COST_LIMIT_DELAY_FACTOR: u64 = 10;
 
 pub(super) struct CoreGuided {
     /// Their sum equals the cost.
@@ -21,22 +29,39 @@ pub(super) struct CoreGuided {
 }
 
 impl CoreGuided {
-    pub fn new(terms: Vec<Term>) -> Self {
+    pub fn new(terms: Vec<Term>, solver: &mut Solver) -> Self {
+        // On reduced costs, the limit fixes many terms at once.
+        solver.search.keeps_cost_limit = solver.formula.prices.is_none();
         let min_weight = terms.iter().map(|term| term.weight / 2 + 1).max().unwrap_or(1);
         let active_variable_count =
             terms.iter().map(|term| term.view.get_variable() + 1).max().unwrap_or(0);
         Self { terms, min_weight, active_variable_count, search_start_work: None }
     }
 
+    fn is_assumed(&self, term: &Term) -> bool {
+        term.weight >= self.min_weight && term.view.get_variable() < self.active_variable_count
+    }
+
+    /// Restricts a long search further, so that it ends with a core.
+    fn restrict_long_search(&mut self, solver: &mut Solver, search_work: u64) {
+        let long_work =
+            LONG_SEARCH_WORK.0 + LONG_SEARCH_WORK.1 * solver.formula.count_entries() as u64;
+        if search_work > long_work && !self.terms.iter().all(|term| self.is_assumed(term)) {
+            self.extend_assumptions(solver);
+            self.search_start_work = None;
+        } else if search_work > COST_LIMIT_DELAY_FACTOR * long_work {
+            solver.search.keeps_cost_limit = false;
+        }
+    }
+
     fn start_search(&mut self, slice: &mut Slice) {
-        slice.solver.lower_cost_limit(slice.get_cost_limit());
+        if !slice.solver.search.keeps_cost_limit {
+            slice.solver.lower_cost_limit(slice.get_cost_limit());
+        }
         slice.solver.limit_cost_terms(&self.terms);
         slice.offer_bound(&self.terms);
-        let is_assumed = |term: &&Term| {
-            term.weight >= self.min_weight && term.view.get_variable() < self.active_variable_count
-        };
         let solver = &mut *slice.solver;
-        let views = self.terms.iter().filter(is_assumed).map(|term| term.view);
+        let views = self.terms.iter().filter(|term| self.is_assumed(term)).map(|term| term.view);
         let assumptions =
             Vec::from_iter(views.map(|view| Literal::at_most(view, solver.get_root_lower(view))));
         solver.set_assumptions(assumptions);
@@ -62,20 +87,20 @@ impl CoreGuided {
 impl Strategy for CoreGuided {
     fn advance_search(&mut self, slice: &mut Slice) {
         if self.search_start_work.is_none()
-            || slice.get_cost_limit() < slice.solver.get_cost_limit()
+            || (!slice.solver.search.keeps_cost_limit
+                && slice.get_cost_limit() < slice.solver.get_cost_limit())
         {
             self.start_search(slice);
         }
-        match slice.continue_search() {
-            Outcome::Unknown => return,
+        let outcome = slice.continue_search();
+        let search_work = slice.solver.work - self.search_start_work.unwrap_or(0);
+        match outcome {
+            Outcome::Unknown => return self.restrict_long_search(slice.solver, search_work),
             Outcome::Satisfied(values) => {
                 slice.submit_assignment(&values);
                 self.extend_assumptions(slice.solver);
             }
-            Outcome::Refuted(core) => {
-                let search_work = slice.solver.work - self.search_start_work.unwrap_or(0);
-                relax_core(slice, &mut self.terms, core, search_work);
-            }
+            Outcome::Refuted(core) => relax_core(slice, &mut self.terms, core, search_work),
         }
         self.search_start_work = None;
     }

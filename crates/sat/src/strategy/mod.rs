@@ -28,7 +28,7 @@ impl StrategyKind {
     pub(crate) fn create_strategy(self, solver: &mut Solver) -> Box<dyn Strategy> {
         let terms = solver.formula.list_objective_terms();
         match self {
-            Self::CoreGuided => Box::new(CoreGuided::new(terms)),
+            Self::CoreGuided => Box::new(CoreGuided::new(terms, solver)),
             Self::Ejection => Box::new(Ejection::new(terms, solver)),
             Self::Neighbourhood => Box::new(Neighbourhood::default()),
             Self::Descent => Box::new(Descent::default()),
