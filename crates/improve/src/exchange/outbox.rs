@@ -18,8 +18,9 @@ pub(super) const RESEND_DELAY: Duration = Duration::from_millis(1500);
 /// A move of this size has too many conflicts to be replayed, so fusion recovers it.
 const MIN_FUSED_ENTRY_COUNT: usize = 100;
 const MAX_MOVE_COUNT: usize = 4096;
-/// For all processes together. An entry takes 12 bytes.
-const MAX_ENTRIES_IN_TRANSIT: usize = 1 << 20;
+/// For all processes together. It is half of what one exchange merges, because a move that the recipient skips keeps its
+/// sender waiting for [`RESEND_DELAY`] (`journal/merging-at-scale.md`).
+const MAX_ENTRIES_IN_TRANSIT: usize = 48 << 10;
 
 /// Each move with the time at which it was last sent.
 #[derive(Default)]
@@ -81,7 +82,7 @@ mod tests {
         let (job, mut outbox, now) =
             (Job::new(1, false, |_| {}), Outbox::default(), Instant::now());
         job.set_assignment(Assignment { process_count: 1024, ..job.get_assignment() });
-        let shared = SharedMove { step: Move(vec![(0, 1.0); 256]), credit: None };
+        let shared = SharedMove { step: Move(vec![(0, 1.0); 12]), credit: None };
         outbox.add_moves(vec![shared; 100]);
         let counts =
             [now, now, now + RESEND_DELAY].map(|now| outbox.take_due_moves(&job, now).len());
