@@ -20,7 +20,7 @@ const SWEEP_COUNTS: [[usize; 2]; 5] =
     [[250, 150], [400, 300], [600, 600], [800, 1200], [1200, 2400]];
 /// In typical costs, without and with [`FactorGraph::has_choices`]. Dives and processes take turns.
 const TEMPERATURES: [[f64; 4]; 2] = [[0.08, 0.1, 0.08, 0.05], [0.04, 0.05, 0.03, 0.04]];
-/// One diver in so many starts with [`Equilibrium::has_tight_budgets`], and the others after a large excess.
+/// One diver in so many always sets [`Equilibrium::has_tight_budgets`], and the others for one dive after a large excess.
 const TIGHT_DIVER_INTERVAL: usize = 4;
 /// The share of the threads for the first dive, and for the later ones.
 const SHARES: [f32; 2] = [0.75, 0.5];
@@ -45,6 +45,8 @@ struct Progress {
     graph: Option<(FactorGraph, Equilibrium)>,
     dive: Option<Coroutine<DiveResult>>,
     dive_count: usize,
+    /// Whether the next or current dive repeats one with a large excess.
+    is_repetition: bool,
     /// Of the tasks of the current dive.
     duration: Duration,
 }
@@ -75,6 +77,7 @@ impl PassingSource {
         progress: &mut Progress,
     ) -> Option<DivePoint> {
         let (index, job, started_at) = (progress.dive_count, self.job.clone(), Instant::now());
+        let is_repetition = progress.is_repetition;
         let dive = progress.dive.get_or_insert_with(|| {
             let (problem, stocks, graph) =
                 (self.problem.clone(), self.stocks.clone(), progress.graph.take());
@@ -101,8 +104,8 @@ impl PassingSource {
                 let temperature = temperatures[(index + diver_index) % temperatures.len()];
                 let sweep_counts =
                     SWEEP_COUNTS[(index + diver_index % 3).min(SWEEP_COUNTS.len() - 1)];
-                equilibrium.has_tight_budgets |=
-                    (diver_index + 1).is_multiple_of(TIGHT_DIVER_INTERVAL);
+                equilibrium.has_tight_budgets =
+                    is_repetition || (diver_index + 1).is_multiple_of(TIGHT_DIVER_INTERVAL);
                 equilibrium.run_sweeps(&graph, sweep_counts[0], temperature, &mut threads).await;
                 let thread_count = threads.request_count().await;
                 tracing::debug!(time = ?started_at.elapsed(), thread_count, "equilibrium");
@@ -184,10 +187,13 @@ impl TaskSource for PassingSource {
         // The other processes of a dedicated diver improve and bound meanwhile.
         let is_dedicated = self.job.get_assignment().has_dedicated_divers();
         // The repair of this point is likely to fail, so the next dive has to meet the budgets.
-        let is_repeated = point.has_large_excess
-            && progress.graph.as_mut().is_some_and(|(_, equilibrium)| {
-                !std::mem::replace(&mut equilibrium.has_tight_budgets, true)
-            });
+        let is_repeated = is_offered
+            && point.has_large_excess
+            && progress
+                .graph
+                .as_ref()
+                .is_some_and(|(_, equilibrium)| !equilibrium.has_tight_budgets);
+        progress.is_repetition = is_repeated;
         let has_pause = !is_offered || !(is_dedicated || is_repeated);
         let factor = PAUSE_FACTORS[usize::from(!is_better) + usize::from(!is_offered)];
         let pause = u32::from(has_pause) * factor * std::mem::take(&mut progress.duration);
