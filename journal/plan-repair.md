@@ -72,7 +72,7 @@ nothing against an incumbent that is 20% worse. So direct repairs now run beside
   776,008 at 6.9 s (0.53% lost), and the job had 774,054 at 42 s (0.28%). Those losses include the rise of the optimum.
 - A full-size plan of 10,759,541, five vehicles over a lowered limit, on 8 threads of a loaded machine: every direct repair failed. The prices gave 10,770,637 after 41 s (0.10% lost).
   HiGHS accepted the final schedules of both jobs.
-- The four jobs of the first table were not repeated.
+- [dive-endings.md](dive-endings.md) continues from here.
 
 ## Open
 
