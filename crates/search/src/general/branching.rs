@@ -194,7 +194,7 @@ impl Brancher {
         if !self.ranking.is_empty() {
             self.ranking.sort_unstable_by(|first, second| second.0.total_cmp(&first.0));
             let work = relaxation.get_work();
-            let plan = self.plan_probes(uses_lockstep);
+            let plan = self.plan_probes(uses_lockstep, depth);
             let is_tightened =
                 self.branch_strongly(relaxation, state, plan, &mut best, activity, context);
             let iteration_count =
@@ -248,7 +248,7 @@ impl Brancher {
         RACING_FACTORS[self.shared.signals.racing_variant.load(Relaxed) % RACING_FACTORS.len()]
     }
 
-    fn plan_probes(&self, uses_lockstep: bool) -> ProbePlan {
+    fn plan_probes(&self, uses_lockstep: bool, depth: usize) -> ProbePlan {
         let mean = self.mean_node_iteration_count;
         let (max_iteration_count, lookahead) = if uses_lockstep {
             let lookahead =
@@ -266,6 +266,7 @@ impl Brancher {
             uses_lockstep,
             iteration_limit: (2.0 * mean).clamp(10.0, max_iteration_count) as u64,
             lookahead: self.get_racing_factors().1 * lookahead,
+            records_sums: depth < TOP_DEPTH,
         }
     }
 
@@ -299,7 +300,7 @@ impl Brancher {
         &mut self,
         relaxation: &mut Relaxation,
         state: &State,
-        ProbePlan { uses_lockstep, iteration_limit, lookahead }: ProbePlan,
+        ProbePlan { uses_lockstep, iteration_limit, lookahead, records_sums }: ProbePlan,
         best: &mut Best,
         activity: &ConflictActivity,
         context: &mut dyn SearchContext,
@@ -332,6 +333,12 @@ impl Brancher {
             for (fractional, children) in results {
                 failure_count += 1;
                 match children {
+                    Outcome::Pruned { side, start }
+                        if records_sums && self.history.is_sum(fractional.column) =>
+                    {
+                        *best = Best::from_pruned_side(fractional, side, start);
+                        return Ok(false);
+                    }
                     Outcome::Pruned { side, start } => {
                         changes.push(fractional.get_change(side.get_opposite()));
                         restart = start.or(restart);
@@ -364,6 +371,9 @@ struct ProbePlan {
     iteration_limit: u64,
     /// The probes end after this many candidates without a better one.
     lookahead: usize,
+    /// Whether a sum with a pruned side becomes the branch. Only the path keeps its bound in other
+    /// processes and under other roots (`journal/class-cuts.md`).
+    records_sums: bool,
 }
 
 /// The candidate with the highest score so far.
@@ -372,4 +382,14 @@ struct Best {
     fractional: Fractional,
     child_bounds: [CertifiedBound; 2],
     child_starts: [Option<WarmStart>; 2],
+}
+
+impl Best {
+    /// `start` belongs to the other side.
+    fn from_pruned_side(fractional: Fractional, side: Side, start: Option<WarmStart>) -> Self {
+        let (mut child_bounds, mut child_starts) = ([CertifiedBound::TRIVIAL; 2], [None, None]);
+        child_bounds[side as usize] = CertifiedBound::INFEASIBLE;
+        child_starts[side.get_opposite() as usize] = start;
+        Self { score: f64::INFINITY, fractional, child_bounds, child_starts }
+    }
 }

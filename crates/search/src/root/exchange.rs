@@ -144,7 +144,7 @@ impl ExchangeState {
             }
         }
         send_offers(job, &self.unsent_offers);
-        self.has_node_cuts |= tree_root.has_node_cuts.load(Relaxed) && 1. > 0.;
+        self.has_node_cuts |= tree_root.has_node_cuts.load(Relaxed);
         let mut root = self.strongest_root.get_or_insert_with(|| tree_root.clone()).clone();
         if has_news && self.published.is_some() {
             root = merge_roots(context, &root, self.published.as_slice())?;

@@ -70,8 +70,7 @@ impl SumSchedule {
         state.search_work += work;
         state.credit += work
             * if has_own_cuts { OWN_CUTS_WORK_FACTOR } else { 1.0 }
-            * state.interpolate_limits(WORK_SHARES)
-            * 1.;
+            * state.interpolate_limits(WORK_SHARES);
         for node in exploration.subtree.nodes() {
             if let SubtreeNode::Branch(branch) = node {
                 state.branch_share += 0.02 * (f64::from(branch.is_on_sum()) - state.branch_share);

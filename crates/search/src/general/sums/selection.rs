@@ -58,7 +58,7 @@ pub(super) fn select_sums(
     count: usize,
 ) -> Vec<u32> {
     let members = list_moving_columns(catalog, columns, (relaxation, fractionals), objective_step);
-    let (mut candidates, pair_count) = enumerate_pairs(catalog, &members);
+    let (mut candidates, pair_count) = enumerate_pairs(catalog, &members, MAX_PAIR_COUNT);
     candidates.extend(enumerate_cost_limits(catalog, &members));
     let singles = members.iter().filter(|(_, single)| single.signature != 0);
     let candidates = (candidates.iter().filter(|(_, sum)| sum.member_count > 1))
@@ -161,11 +161,11 @@ impl AttributeTable {
         starts.zip(&self.ends).map(|(&start, &end)| &self.indices[start..end])
     }
 
-    /// Returns which attributes form pairs: all, or a share that keeps the pairs within their limit. The
+    /// Returns which attributes form pairs: all, or a share that keeps the pairs near `max_pair_count`. The
     /// directions of a sum cancel only over all of its members, so no member may be skipped instead.
-    fn select_paired(&self, seed: u64) -> Vec<bool> {
+    fn select_paired(&self, max_pair_count: usize, seed: u64) -> Vec<bool> {
         let pair_count: usize = self.iter_members().map(|indices| indices.len().pow(2) / 2).sum();
-        let share = (MAX_PAIR_COUNT as f64 / pair_count as f64).sqrt();
+        let share = (max_pair_count as f64 / pair_count as f64).sqrt();
         let draw_number = |index: usize| xxh3_64_with_seed(&index.to_le_bytes(), seed) as f64;
         (0..self.attributes.len())
             .map(|index| draw_number(index) <= share * u64::MAX as f64)
@@ -178,11 +178,11 @@ impl AttributeTable {
 fn enumerate_pairs(
     catalog: SumCatalog,
     members: &[(usize, Candidate)],
+    max_pair_count: usize,
 ) -> (Vec<([Attribute; 2], Candidate)>, usize) {
     let table = AttributeTable::new(catalog, members);
-    let is_paired = table.select_paired(
-        members.first().map_or(0, |(_, single)| single.direction[0].to_bits().into()),
-    );
+    let seed = members.first().map_or(0, |(_, single)| single.direction[0].to_bits());
+    let is_paired = table.select_paired(max_pair_count, seed.into());
     let create_sum = |&attribute| ([attribute; 2], Candidate::default());
     let mut candidates = Vec::from_iter(table.attributes.iter().map(create_sum));
     let (mut sum_indices, mut paired, mut pair_count) = (FxHashMap::default(), Vec::new(), 0);
@@ -229,4 +229,37 @@ fn enumerate_cost_limits(
         }
     }
     candidates
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::root::testing::generate_partitioning;
+
+    #[test]
+    fn every_sum_has_all_of_its_members_under_any_limit_on_the_pairs() {
+        let (problem, _) = generate_partitioning(1);
+        let catalog = SumCatalog::new(&problem);
+        let columns = (0..problem.column_count()).filter(|&column| catalog.can_be_member(column));
+        let create_member = |(index, column)| {
+            (
+                column,
+                Candidate {
+                    signature: u64::from(index < 30),
+                    member_count: 1,
+                    ..Candidate::default()
+                },
+            )
+        };
+        let members = Vec::from_iter(columns.enumerate().map(create_member));
+        let [limited_count, full_count] = [1000, usize::MAX].map(|max_pair_count| {
+            let (sums, _) = enumerate_pairs(catalog, &members, max_pair_count);
+            for (attributes, sum) in &sums {
+                let expected = catalog.list_members(catalog.find_id(*attributes).unwrap()).len();
+                assert_eq!(sum.member_count as usize, expected, "{attributes:?}");
+            }
+            sums.len()
+        });
+        assert!((30..full_count).contains(&limited_count), "{limited_count} of {full_count}");
+    }
 }
