@@ -25,11 +25,16 @@ Six recorded rounds of `consist` with three divisions, 800 iterations each. With
 | - - and a quarter of that | 749,875 | 754,595 | 0.00% |
 | Half instead of a quarter, slower forgetting, 500 iterations (chosen) | 750,669 | 754,718 | -0.06% |
 
-The geometric mean had favoured long cuts, whose few large coefficients then were far above 1. `rail`, `refueling`, `outsourcing` and `hiring` were already within 0.005% of their LP value
-after 400 iterations, and still are. A quarter costs them up to 0.004%, hence the half. A region had derived its magnitudes from its rows and cuts together, so the adaptations
+The geometric mean had favoured long cuts, whose few large coefficients then were far above 1. `rail`, `refueling`, `outsourcing` and `hiring` were already within 0.007% of their LP value
+after 400 iterations, and gain nothing. A quarter costs them up to 0.008%, hence the half. A region had derived its magnitudes from its rows and cuts together, so the adaptations
 that it received did not fit. It now builds its LP as the combiner does.
 
 With new separation, six rounds and about 80 core-seconds reach 754,568 and 754,573 in two seeds, against 753,060 and 753,073. The old final bound comes after about 40.
+Those runs have the short LP of a cluster. The new ones also had a limit of 48 entries on the cuts, which was later found to cost a little.
+
+**The gain is far smaller on few threads**, where the old rounds ran up to 2,500 iterations and the LP has fewer cuts. With all changes of this entry, an untuned `consist` with 50,000 variables ends 0.03% higher on one thread and 0.10% on eight,
+and is up to 0.7% behind in its first seconds; the cause of that was not found. [The benchmarks](../docs/benchmarks/first-order.md#rounds-of-cuts) have those runs. At full size on 4 threads and with commit `0942e1cb`, `consist` is unchanged after 60 s,
+and rail03 reaches -886 after 58 instead of 75 s, of which 3 s are the presolve.
 
 ## A preconditioner for the equations: a large gain that no cheap form keeps
 
@@ -37,18 +42,19 @@ A prototype replaced the diagonal dual step of the equations by a solve with `A 
 
 | Dual step of the equations | `rail` | `consist` |
 |---|---:|---:|
-| Diagonal | Over 2,000 | About 2,000 |
-| Sparse LU | 400 | 600 |
+| Diagonal | Over 2,000 | 2,000 or more |
+| Sparse LU | 400 | About 600 |
 | Diagonal plus the 16 lowest eigenvectors of each connected component | 800 | Over 1,000, and no better than the diagonal |
 | Diagonal plus the last dual movements | | The same |
 | Additive aggregation with five levels | Over 1,000 | The same |
 
 The exact solve also keeps the primal weight near 500, where the diagonal one runs to 40,000 and overshoots. But the gain comes from hundreds of modes, with eigenvalues from 0.002 to 0.1,
-and the factorization took 47 s on rail01, where the diagonal solve needs 6 s. A Chebyshev polynomial of degree 6 gave as much on the LP with cuts as 16 times larger magnitudes of the equations, which
+and 1,000 iterations with the factorization took 47 s on rail01, where 2,000 diagonal ones took 6 s. A Chebyshev polynomial of degree 6 gave as much on the LP with cuts as 16 times larger magnitudes of the equations, which
 cost nothing. That observation led to the decision above.
 
 On rail03, an exact solve on a spanning forest of the flow arcs left the Lagrangian at -1,220 to -1,430 after 1,800 iterations, for an LP value of -921. So the long chains alone are not its
-slow mode. Its first LP still needs 11,000 iterations.
+slow mode, and neither eigenvectors nor aggregation moved it further. Its duals have to grow from a mean of 0.2 to 180, for costs below 10, against a leak of 0.0002 a row.
+Its first LP still needs 9,000 to 11,000 iterations.
 
 ## What failed
 
