@@ -56,7 +56,8 @@ Chains now start beside the sub-MIPs, and a run that stalls keeps its independen
 | `refueling`, 20 rows with 10 imbalances, which three single runs had failed on | 10.6 s | 0.85% | 0.05% at 35 s |
 
 Both losses are against the objective of the infeasible plan. The `refueling` plan needed the chains that mind the costs less. Those succeeded in one of three single runs, and lost 1.8%.
-With soft budgets they exceeded 332 small ones, so a run now gets one of the two freedoms.
+Keeping the parts of a failed run gained nothing there: in 9 such runs, no repaired row was independent of the others.
+With soft budgets the quick chains exceeded 332 small ones, so a run now gets one of the two freedoms.
 
 The first version deadlocked: it polled its context under a lock that the pool takes for the demand.
 
@@ -64,7 +65,7 @@ The first version deadlocked: it polled its context under a lock that the pool t
 
 On 1,000 cores, the dives of `refueling` after 400 sweeps scored 39.8 to 40.2 million, and most of those after 600 or more 40.2 to 41.8 million. The price of a row that is no fleet rose without end,
 and the cost of a conflict rose with it from 167 to 352 bits. Now only fleets count there. At a constant 150 bits, 800 sweeps gave 40.35 million with 7 violated rows, so **a second cause remains**.
-Less extrapolation gave 40.30 million, and prices that stay near their duals 40.17.
+Less extrapolation gave 40.30 million, and prices that stay near their duals 40.17. In a job with the present code, the first dive scored 40.06 million, and the second 41.21.
 
 ## The first dive
 
