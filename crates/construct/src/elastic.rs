@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use rand::Rng;
 use shunter_clock::Instant;
-use shunter_cover::{ElasticProblem, ElasticRoot, ElasticSearch};
+use shunter_cover::{ElasticProblem, ElasticRoot, ElasticSearch, PartitionSearch};
 use shunter_model::Problem;
 use shunter_task::{Job, Solution, Submission, TaskContext};
 
@@ -27,6 +27,16 @@ const LEADING_SHARE: f32 = 0.2;
 /// A success closes this share of the gap.
 const MIN_GAP_SHARE: f64 = 0.02;
 
+/// Above this relative gap, the relaxation is a poor guide, and this share of the tasks runs local searches
+/// if the problem is a partitioning. They start after the first thread-second.
+const WEAK_GAP: f64 = 0.25;
+const PARTITION_SHARE: f64 = 0.85;
+
+enum Search {
+    Dives(ElasticSearch),
+    Partition(PartitionSearch),
+}
+
 /// The thread-seconds of the searches: in all, and up to the latest success.
 #[derive(Clone, Copy, Default)]
 struct Usage {
@@ -42,7 +52,7 @@ enum Stage {
     Unsuitable,
     Searching {
         root: Arc<ElasticRoot>,
-        idle_searches: Vec<ElasticSearch>,
+        idle_searches: Vec<Search>,
     },
 }
 
@@ -96,17 +106,33 @@ impl ElasticTasks {
                 let next = self.prepare_search(previous, context);
                 *self.stage.lock() = next;
             }
-            Stage::Searching { root, idle_searches } => {
-                let mut search = idle_searches.pop().unwrap_or_else(|| {
-                    ElasticSearch::new(root.clone(), context.get_random().random())
-                });
+            Stage::Searching { root, .. } => {
+                let root = root.clone();
                 drop(stage);
+                let mut search = self.select_search(root, context);
                 self.continue_search(&mut search, context);
                 if let Stage::Searching { idle_searches, .. } = &mut *self.stage.lock() {
                     idle_searches.push(search);
                 }
             }
         }
+    }
+
+    fn select_search(&self, root: Arc<ElasticRoot>, context: &mut dyn TaskContext) -> Search {
+        let (seconds, seed) = (self.usage.lock().seconds, context.get_random().random());
+        let is_weak = compute_gap(&self.job) > WEAK_GAP
+            && seconds > TRIAL_SECONDS.0
+            && context.get_random().random_bool(PARTITION_SHARE);
+        let create_partition = || PartitionSearch::new(root.clone(), seed).map(Search::Partition);
+        (is_weak.then(|| self.take_idle_search(true).or_else(create_partition)).flatten())
+            .or_else(|| self.take_idle_search(false))
+            .unwrap_or_else(|| Search::Dives(ElasticSearch::new(root, seed)))
+    }
+
+    fn take_idle_search(&self, is_partition: bool) -> Option<Search> {
+        let Stage::Searching { idle_searches, .. } = &mut *self.stage.lock() else { return None };
+        let is_match = |search: &Search| matches!(search, Search::Partition(_)) == is_partition;
+        Some(idle_searches.remove(idle_searches.iter().rposition(is_match)?))
     }
 
     fn prepare_search(&self, stage: Stage, context: &dyn TaskContext) -> Stage {
@@ -124,18 +150,20 @@ impl ElasticTasks {
         Stage::Searching { root: root.into(), idle_searches: Vec::new() }
     }
 
-    fn continue_search(&self, search: &mut ElasticSearch, context: &mut dyn TaskContext) {
+    fn continue_search(&self, search: &mut Search, context: &mut dyn TaskContext) {
         let (started_at, mut best, mut is_success) = (Instant::now(), None, false);
         while started_at.elapsed() < TASK_DURATION && !context.should_stop() {
             let incumbent = self.job.get_incumbent();
-            if let Some(incumbent) = &incumbent {
+            if let (Search::Dives(search), Some(incumbent)) = (&mut *search, &incumbent) {
                 search.set_incumbent(incumbent.objective, &incumbent.values);
             }
             let previous = incumbent.map_or(f64::MAX, |incumbent| incumbent.objective);
             let threshold = context.get_improvement_threshold().min(previous);
-            let Some(values) = search.run_step(threshold, &|| context.should_stop()) else {
-                continue;
+            let values = match search {
+                Search::Dives(search) => search.run_step(threshold, &|| context.should_stop()),
+                Search::Partition(search) => search.run_steps(threshold),
             };
+            let Some(values) = values else { continue };
             let objective = self.problem.compute_objective(&values);
             if objective < previous && context.submit_solution(&values) != Submission::Rejected {
                 tracing::debug!(objective, "elastic dive");

@@ -15,7 +15,7 @@ mod relaxation;
 mod structure;
 mod subproblem;
 
-pub use elastic::{ElasticProblem, ElasticRoot, ElasticSearch};
+pub use elastic::{ElasticProblem, ElasticRoot, ElasticSearch, PartitionSearch};
 pub use engine::CoverEngine;
 pub use heuristic::CoverHeuristic;
 pub use pricing::compute_bounds;

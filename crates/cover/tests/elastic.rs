@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use rand::{Rng, SeedableRng, seq::index::sample};
+use rand::{
+    Rng, SeedableRng,
+    seq::{SliceRandom, index::sample},
+};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_acceptance::accept_solution;
-use shunter_cover::{ElasticProblem, ElasticRoot, ElasticSearch};
+use shunter_cover::{ElasticProblem, ElasticRoot, ElasticSearch, PartitionSearch};
 use shunter_model::{Problem, ProblemBuilder};
 
 const TRIP_COUNT: usize = 6;
@@ -67,6 +70,34 @@ fn every_point_is_feasible_and_most_searches_reach_the_optimum() {
         optimum_count += usize::from((best - optimum.unwrap()).abs() < 1e-6);
     }
     assert!(optimum_count >= 15, "only {optimum_count} searches reached the optimum");
+}
+
+#[test]
+fn the_partition_search_finds_a_planted_partition() {
+    for seed in 0..5 {
+        let (mut builder, random) =
+            (ProblemBuilder::default(), &mut Xoshiro256PlusPlus::seed_from_u64(seed));
+        let mut duties = Vec::from_iter((0..8).map(|duty| Vec::from_iter(5 * duty..5 * duty + 5)));
+        duties.extend((0..100).map(|_| sample(random, 40, 6).into_vec()));
+        duties.shuffle(random);
+        duties.iter().for_each(|_| _ = builder.add_column(1.0, 0.0, 1.0, true));
+        for trip in 0..40 {
+            let columns = (0..duties.len()).filter(|&duty| duties[duty].contains(&trip));
+            builder.add_row(1.0, 1.0, columns.map(|duty| (duty, 1.0)));
+        }
+        let problem = builder.build();
+        let mut root = ElasticRoot::new(ElasticProblem::detect_structure(&problem).unwrap());
+        assert!(root.solve_relaxation(&|| false));
+        let mut search = PartitionSearch::new(Arc::new(root), seed).unwrap();
+        let mut values = (0..500).find_map(|_| search.run_steps(f64::MAX)).unwrap();
+        assert!(accept_solution(&problem, &mut values).unwrap() <= 8.0, "seed {seed}");
+    }
+}
+
+#[test]
+fn the_partition_search_refuses_side_constraints() {
+    let problem = ElasticProblem::detect_structure(&build_crew_problem(0).0).unwrap();
+    assert!(PartitionSearch::new(Arc::new(ElasticRoot::new(problem)), 0).is_none());
 }
 
 #[test]

@@ -6,6 +6,7 @@
 
 mod dive;
 mod node;
+mod partition;
 mod problem;
 mod projection;
 mod root;
@@ -16,7 +17,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 use self::problem::Row;
-pub use self::{projection::ElasticProblem, root::ElasticRoot};
+pub use self::{partition::PartitionSearch, projection::ElasticProblem, root::ElasticRoot};
 
 /// The lowest weight of a side is this multiple of its dual, plus typical costs for each side.
 const DUAL_FACTOR: f32 = 1.5;

@@ -1,8 +1,10 @@
 //! The relaxation of the whole problem, which all searches of a process share.
 
+use std::sync::{Arc, OnceLock};
+
 use rand::{Rng, distr::weighted::WeightedIndex, seq::IndexedRandom};
 
-use super::{ElasticProblem, node::Node, problem::Row};
+use super::{ElasticProblem, node::Node, partition::PartitionIndex, problem::Row};
 
 const EPOCH_COUNT: usize = 50;
 const PRIMAL_WEIGHT: f32 = 0.3;
@@ -27,12 +29,19 @@ pub struct ElasticRoot {
     /// By row, some columns of `problem` with a low reduced cost.
     links: Vec<Vec<u32>>,
     epoch: usize,
+    pub(super) partition_index: OnceLock<Option<Arc<PartitionIndex>>>,
 }
 
 impl ElasticRoot {
     pub fn new(problem: ElasticProblem) -> Self {
         let node = Node::new(problem.columns.clone(), problem.rows.clone());
-        Self { links: vec![Vec::new(); node.rows.len()], problem, node, epoch: 0 }
+        Self {
+            links: vec![Vec::new(); node.rows.len()],
+            problem,
+            node,
+            epoch: 0,
+            partition_index: OnceLock::new(),
+        }
     }
 
     /// Continues the solve. Returns true at its end, after which it must not be called again.
