@@ -36,6 +36,13 @@ Those runs have the short LP of a cluster. The new ones also had a limit of 48 e
 and is up to 0.7% behind in its first seconds; the cause of that was not found. [The benchmarks](../docs/benchmarks/first-order.md#rounds-of-cuts) have those runs. At full size on 4 threads and with commit `0942e1cb`, `consist` is unchanged after 60 s,
 and rail03 reaches -886 after 58 instead of 75 s, of which 3 s are the presolve.
 
+Whole jobs with 50,000 variables and seed 23, on 4 threads for 45 s, one run each. Commit `6a12b1e6` also has other heuristics and another division of the threads than `a679cd47`.
+
+| | `consist` | `rail` | `refueling` | `outsourcing` |
+|---|---:|---:|---:|---:|
+| Change of the bound | +0.08% | -0.03% | -0.03% | -0.01% |
+| Gap before; after | 2.40%; 2.29% | 3.04%; 3.06% | 5.97%; 5.89% | 1.49%; 1.14% |
+
 ## A preconditioner for the equations: a large gain that no cheap form keeps
 
 A prototype replaced the diagonal dual step of the equations by a solve with `A T A^T + 0.0001 D`. Iterations until the Lagrangian is within 0.05% at 50,000 variables:
