@@ -137,4 +137,8 @@ It could affect any model with only integer columns on 4 or more threads. **Wron
 ## What was not the cause
 
 supportcase26 is solved by `d1d5aa71` in 12 to 22 s with seed 1. Its bound after 7 s is 1705, 1565, 1520 and 1640 with seeds 1 to 4, against 1489 to 1570 for three seeds of `a679cd47`. Switching off sums, cuts at nodes or mobilities,
-propagating the implications between orders, and giving local roots the propagated bounds of continuous columns each left it at 1516 to 1598 after 12 s. The time depends on the top of the tree, and the cause of the difference is open.
+propagating the implications between orders, and giving local roots the propagated bounds of continuous columns each left it at 1516 to 1598 after 12 s. The time seems to depend on the top of the tree: `a07b89ef` took 7 s with seed 2.
+neos-1171737 varies as much, between 5 and 38 s.
+
+wachplan is still open after 60 s (two seeds). One descent refutes it in 38 to 49 s, and CP-SAT needs 18 s on 8 threads. The source gets 5 to 9% of the threads, probably for its high mean literal block distance.
+A fixed share of 25% while only one objective value is left did not lift that limit, and was dropped.

@@ -13,7 +13,9 @@ a factor of 1.4. Their presolved rows showed three forms that hide structure fro
 | | 2,360 rows become 1,494 | supportcase33, 8 threads | 14 s, and 2.9% at 60 s | 26, 30 and 32 s |
 | Orders of two jobs on successive machines | Equal binaries are substituted: 2,976 become about 1,400 | neos-5107597-kakapo, bound on 4 threads at 24 s | 1026, 1026, 1026 | 2547, 1305, 2556 |
 
-Only the eliminated resource levels leave the LP bound as it is. They are restricted to chains whose sums are all knapsacks and in which most
+With the later changes up to `a07b89ef`, seed 2 on 8 loaded cores solved all five: csched007 in 24 s, csched008 in 17 s, doon in 45 s, supportcase33 in 19 s and kakapo in 19 s.
+
+The eliminated resource levels leave the LP bound as it is. They are restricted to chains whose sums are all knapsacks and in which most
 terms cancel, so vehicle stocks keep the balance rows that the constructions look for.
 
 ## What failed
@@ -44,6 +46,6 @@ Taking the most frequent pair of columns first, with all terms that its rows sha
 | Whole job, 8 threads, loaded: before | 6375/6371 at 60 s |
 | With the sums | 6375/6371 at 60 s |
 | Also with the durations declared integer, two seeds | 6371 and 6369 at 50 s. A first run on a rewritten file had ended in 32 s |
-| With the sums, and [cores that ignore the incumbent](conflict-driven-search.md#cores-beside-a-good-incumbent) | Optimal in 52 s |
+| With the sums, and [cores that ignore the incumbent](conflict-driven-search.md#cores-beside-a-good-incumbent) | Optimal in 52 and 33 s |
 
 The sums are appended after presolve, which would substitute them again. They apply only if they save a third of the nonzeros, so that other models keep the rows in which their structure is detected.
