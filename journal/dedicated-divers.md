@@ -46,3 +46,22 @@ Before the first schedule, the construction had 19 of 32 threads and message pas
 
 The dive ends 9 to 29 s sooner, and the first schedule is 18% later in the geometric mean. The gaps decide nothing: the repair of that commit often failed, and had 1 to 3 threads without an incumbent.
 The shared rank was kept, with the repair in it, from 16 threads on.
+
+## On 1,000 cores
+
+Commit `0942e1cb`, one run of about 63 s each, seed 11 (`consist`: 41). The algorithms of the dives and of the root also changed, so no gain belongs to the roles alone.
+
+| | `refueling` | `held_out_c` | `consist` | `districts` |
+|---|---:|---:|---:|---:|
+| Gap at 30, 40 and 60 s | 11.1, 7.7, 6.21% | 9.3, 3.2, 2.38% | 3.09, 2.75, 2.38% | 5.2, 1.23, 0.86% |
+| Threads of message passing; of the careful dives, from 20 to 50 s | 127 to 151; 73 to 79 | None; 36 to 78 | 133 to 153; 16 to 47 | 31 to 62; 44 to 76 |
+| Threads of the regions then | 56 to 61 | 60 to 73 | 257 to 409 | 45 to 100 |
+
+No message was dropped. `refueling` reached in 60 s what commit `05fb7e2` had on 32 cores after 600 s. Its **first schedule was later**, at 17 s against 12 s. The cause was not looked for.
+
+The share of `racing` fell from 6 to 8% of the thread time to under 0.1% in these four jobs. That was an error of accounting: a worker that held the raced root counted its regions as racing.
+
+**A second bug:** `consist` ended at 10,271,000, although a plan of 10,234,000 with 10 violated rows had waited for 20 s. The claim of a repair was renewed only by its next task, which a
+diver never ran. It is now renewed after each task, and a diver keeps one thread for plans that lead by too little to claim any. That fix is not measured on a cluster.
+
+The longest stages are now the first careful dive, which ends after 30 to 40 s, and the repair of a plan on one worker: 15 s or more on `refueling`.

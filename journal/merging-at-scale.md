@@ -113,3 +113,15 @@ One process of 80 threads, without any latency, still loses 70% on `held_out_c`,
 
 Disjoint regions for large moves were not built. Regions of message passing found 4 to 13 times what was merged on 1,000 cores, but mostly on a schedule that a whole dive then replaced.
 After that dive, `consist` lost 30 to 50% of its gain in most periods of 10 s. What would shorten the descent is a region dive on all threads of a worker.
+
+## The combiner collapsed under its window
+
+Commit `0942e1cb` on 1,000 cores had the exact copies, and no process requested a whole point. In whole jobs it still lost 93% (`refueling`), 99% (`held_out_c`, `districts`) and 85% (`consist`).
+From 10 s after the last jump of the objective on, it lost 2 to 72%.
+
+During the descent of `held_out_c`, the combiner was busy all the time, one exchange took 0.4 s, and 730 threads gained 50,000 a second. A challenger with a fraction of those threads was ahead again and again for 25 s.
+48 emulated threads gain 400,000 a second from a similar point of another seed. The processes could have a million entries in transit, but an exchange merges 100,000. The sender of a skipped move waits 1.5 s, and so does each move that depends on it.
+
+The window is now 49,152 entries. With 90 x 4 emulated threads at full size, 1.3 s gained 730,000 instead of 528,000, in one run each. That is still little more than 48 threads gain, and it is **not measured on a cluster**.
+
+**Wrong guess** in the design above: that the combiner is saturated only in the first seconds. It is saturated during every descent of a model with continuous times. Untried: merging in the heads, and fewer processes on the incumbent meanwhile.

@@ -40,6 +40,7 @@ claim, and a challenger that stayed ahead without being adopted; both were then 
 | `refueling` | The schedule. On 32 cores it falls by 8% in one step at 55 s, probably from a dive. On 1,000 no such step came in 65 s |
 
 **Wrong guess:** that fewer diving workers lose nothing, because equal dives saturate. `refueling` had 6.46% at 60 s when all workers dived, and 7.92% with 18. Other changes lie between those runs, and each is a single run.
+The logs later showed that only two workers had threads for their dives ([dedicated-divers.md](dedicated-divers.md)).
 
 ## Fourth run
 
