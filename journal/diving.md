@@ -52,6 +52,8 @@ The same settings ended feasible at 1.3% on `partition` and 1.2% on `connection`
 
 ## The tail
 
+`dive-working-set.md` replaces the regions of this section.
+
 Nine tenths of the columns settle in the first 65 epochs, and the rest took 400 more. Later phases
 therefore iterate only on a region around what is unsettled. That introduced three failures.
 

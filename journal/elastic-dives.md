@@ -43,7 +43,9 @@ proportional to the gap.
 
 On line planning (blp-ar98, nsrand-ipx) the search ends 16 to 38% above the optimum, so it needs 60% of the rows to have a demand.
 
-## ds is open
+## ds
+
+`partition-search.md` continues this section.
 
 ds partitions 656 rows by 67,000 columns. Its relaxation has 57 and its optimum 93.5; an uncovered row costs 8.26, and the whole solver reaches 250 to 300.
 
