@@ -13,6 +13,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [One canonical model](canonical-model.md)
 - [Certifying LP bounds](certification.md)
 - [Refinements against other checkpoints](checkpoint-schemes.md)
+- [Rounding the classes of a quota row](class-cuts.md)
 - [How clients find the leader, and what `no_quorum` may claim](client-failover.md)
 - [Collecting: what moves between workers, and from whom](collecting.md)
 - [Improvement on many threads: ownership and latency](column-ownership.md)
@@ -27,10 +28,12 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Improving the covering part of a large schedule](covering-search.md)
 - [Credentials rotate in three stages of files](credential-rotation.md)
 - [A basis from the first-order method](crossover.md)
+- [Step sizes for cuts, and what else limits the bound](cut-step-sizes.md)
 - [Cuts](cuts.md)
 - [The dashboard under failures and interaction](dashboard.md)
 - [The objective and its limit as decimal numbers](decimal-objective.md)
 - [Decomposition](decomposition.md)
+- [Dedicated divers, and the threads of dives on one machine](dedicated-divers.md)
 - [Branching in the dense engine](dense-branching.md)
 - [Early incumbents for the dense engine](dense-core-search.md)
 - [Enumerating the bottom of the tree](dense-enumeration.md)
@@ -38,8 +41,10 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [When the dense engine is used](dense-selection.md)
 - [The systemd units gave up, and the Slurm script left its cache](deployment-files.md)
 - [Differential testing](differential-testing.md)
+- [The end of a dive, and its way into the job](dive-endings.md)
 - [Dives start from an equilibrium](dive-equilibrium.md)
 - [The threads of a dive](dive-threads.md)
+- [A working set for the dive, and what the careful dive waits for](dive-working-set.md)
 - [From a first-order solution to a schedule](diving.md)
 - [The lag of the first-order bound](dual-polishing.md)
 - [Two live processes with one replica id](duplicate-replicas.md)
@@ -84,6 +89,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Rows that exclude two binaries](pair-rows.md)
 - [Presolve on several threads](parallel-presolve.md)
 - [Parallel test stages](parallel-test-stages.md)
+- [A local search for partitionings with a weak relaxation](partition-search.md)
 - [Task data from worker to worker](peer-links.md)
 - [A repair that keeps a plan's quality](plan-repair.md)
 - [Models and starts that the Python package changed or misreported](plugin-conversions.md)
@@ -115,6 +121,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Root strength on public models](root-strength.md)
 - [The rounding of a solution put its objective on the wrong side of the bound](rounding-crosses-bound.md)
 - [Scenarios, the log and explanations](scenarios-and-explanations.md)
+- [Presolve for schedules](scheduling-presolve.md)
 - [The thread pool, the root and the frontier](search-pool.md)
 - [Seeded defects](seeded-defects.md)
 - [From a model file to the first task](serial-path.md)
@@ -146,6 +153,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Tolerances in presolve, propagation and cuts](tolerances.md)
 - [The tree of a large model waits for its memory](tree-memory.md)
 - [The tree-size estimate, restarts, and probing on many machines](tree-size.md)
+- [Where the time of a tree goes](tree-time.md)
 - [Workers that live for 30 to 60 s](worker-churn.md)
 - [Failures count against the worker first](worker-failures.md)
 - [The memory of a worker](worker-memory.md)
@@ -156,6 +164,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Three disks that fill together](all_disks_full_prevent_delete.md)
 - [`solve` refused rounded capacities, and `check` accepted what `solve` refused](amplification_rule_disagrees_with_check.md)
 - [The audit checker accepted `optimal` without a proof](audit_accepts_unproven_optimum.md)
+- [The audit archives of an earlier level were deleted](audit_archives_of_earlier_levels.md)
 - [The audit checker excused a false proof as a rounding error](audit_excuses_false_proof_as_rounding.md)
 - [The audit export panicked on a row with crossed sides](audit_export_panics_on_crossed_sides.md)
 - [`--audit` grew the coordinator's memory with the running time](audit_grows_coordinator_memory.md)
@@ -421,6 +430,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A repeated request fails after the deletion of its job](retry_after_delete_changes_outcome.md)
 - [A reused space check let a model stop both followers](reused_space_check_stops_followers.md)
 - [Root cuts froze the bound of a small timetable](root_cuts_freeze_bound_of_timetable.md)
+- [The write rate of a long job doubled within an hour](root_states_fill_the_disks.md)
 - [A credential rotation stopped workers for good under systemd](rotation_stops_worker_for_good.md)
 - [A rounded blend took minutes, and its optimum varied](rounded_blend_takes_minutes.md)
 - [The bound passed an optimum whose values cancel](rounded_exact_optimum_closes_leaf.md)

@@ -61,3 +61,16 @@ Commit `0942e1cb`, 62 s each. Gaps in percent:
 
 **Questions.** On the final code, how much sooner do 1,000 cores reach the 10-minute gap of 32, also on the two formulations that are still held out? Does the tree prove bab6? Do a count and a
 full-size job with a known optimum stay right when a tenth of 125 machines lose power, another tenth is cut off, and the leader dies?
+
+Commit `85bda4a8`; [the benchmarks](../docs/benchmarks/full-size.md#32-and-1000-cores) have the figures, and [the fault checks](../docs/benchmarks/fault-checks.md) the two runs with faults, which had no violation.
+bab6 was not tried again, because its curve on 8 threads predicted no proof (`class-cuts.md`). The speedups rose from 0.8 to 6.5 to between 1.6 and 10.9. **Part of that is a loss on 32 cores**, against the third run:
+
+| Gap at 600 s, 32 cores | `consist` | rail03 | `held_out_e` | `held_out_f` | `refueling` |
+|---|---:|---:|---:|---:|---:|
+| `05fb7e21` | 1.77 | 0.80 | 10.5 | 4.04 | 6.21 |
+| `85bda4a8` | 1.84 | 0.79 | 11.2 | 6.18 | 6.30 |
+
+These are single runs on other machines, so only the change of `held_out_f` is clearly more than noise. Its jump now comes at 160 s and ends at 6.9%, and on 1,000 cores none came in 100 s.
+
+**Wrong guess:** that `held_out_c` could stand in for `held_out_f`, because both curves had a late jump. An earlier and cheaper careful dive took `held_out_c` to 2.4% in 60 s on 1,000 cores, and did not help `held_out_f`.
+The cause is not diagnosed. The first suspect is the quality of that dive, which now starts from fewer cuts and holds settled columns fixed.
