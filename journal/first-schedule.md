@@ -58,3 +58,23 @@ The target of 5 s is missed. Single runs of `solve` on 8 threads at a load avera
 | `roster`, `refueling`, `districts` | 3.2 to 3.9 | None in 22 | None in 22 |
 
 The gains include the [order of claims](thread-placement.md). Untried: a min-cost flow for the excess of a fleet, and dives on the original model during presolve.
+
+## The thread budget of a wide process
+
+On 32 threads `districts` had its first schedule after 45 to 51 s, where `d1d5aa71` needed 20 to 26 s. A log on 26 threads confirmed the cause. The relaxation, message passing and the
+repair of plans [share the rank](dedicated-divers.md) of the construction, which got 8 threads but started three dives and a repair of the origin. The careful dive came last, and got what they left.
+
+The attempts now divide the threads that the claims give to the construction. A careful dive claims 90%, and the other attempts keep two threads each.
+
+`solve --threads 26` at a load average of 25 to 60 on 32 cores, 400,000 variables, seed 11 (`consist`: 1). Each entry is one run: the first schedule, then the gap.
+
+| Variant | `districts` | `integrated` | `roster` | `consist` |
+|---|---|---|---|---|
+| Before (`85bda4a8`) | None in 30 s | 9.0 s; 1.6% at 23 s | 16 s and 15 s; 2.8% at 22 s | 9.2 s; 7.5% at 21 s |
+| One lane, careful dive first, claim of 60% | None in 30 s | 12 s; 7.0% at 22 s | | |
+| Budget; message passing ranks lower until a solution exists | 29 s; 6.4% at 40 s | 17 s; 0.25% at 25 s | 8.3 s, but 38% at 18 s; **none in 22 s** | 5.9 s; 7.4% at 25 s |
+| Budget, claim of 90%; message passing ranks lower during the repair of a plan | 22 s; 7.8% at 36 s | 6.6 s; 0.82% at 24 s | **None in 20 s**; 8.8 s, 3.0% at 19 s | 6.6 s; 7.5% at 20 s |
+| **Budget, claim of 90%** (kept) | 13 s; 9.1% at 36 s | 5.2 s; 2.2% at 22 s | 16 s; 2.95% at 20 s | |
+
+Both changes of the ranks were dropped, because `roster` gets its first good schedule from message passing. The spread between runs is as large as most differences here, and on `integrated` the
+old code also had a fast run. After its first schedule, `districts` stays at 6 to 9%: the next careful dive has 4 to 8 threads. Restarting a dive from a later relaxation is untried.

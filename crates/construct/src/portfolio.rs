@@ -158,6 +158,10 @@ impl<State> Portfolio<State> {
         [origin + propagation, total - origin - propagation]
     }
 
+    pub fn is_careful_dive_running(&self) -> bool {
+        self.records[Method::CarefulDive as usize].running_count > 0
+    }
+
     /// Returns how many attempts can usefully run, the running ones included.
     pub fn get_demand(&self, status: JobStatus) -> usize {
         let running_count: usize = self.count_running_attempts().iter().sum();

@@ -44,6 +44,10 @@ const STALL_TIMEOUT_PER_NONZERO: Duration = Duration::from_nanos(300);
 const DIVER_COUNT: usize = 4;
 /// Polishing does not let a dive pass an incumbent whose gap is smaller by more than this factor.
 const MAX_DIVE_GAP_RATIO: f64 = 2.0;
+/// The threads of each other attempt while the careful dive runs within a thread budget.
+const SECONDARY_THREAD_COUNT: usize = 2;
+/// The claim of that careful dive. The other kinds of its rank leave it about half of this share.
+const BUDGETED_CAREFUL_DIVE_SHARE: f32 = 0.9;
 
 /// The source of [`TaskKind::Construct`].
 pub struct ConstructionSource {
@@ -99,23 +103,55 @@ impl ConstructionSource {
         count_rounding_threads(&self.problem)
     }
 
-    /// The multithreaded attempts divide the threads of the process evenly.
+    /// Returns the threads that the search for a first solution gets, if other kinds claim threads in its rank.
+    fn estimate_thread_budget(&self) -> Option<usize> {
+        let (shares, claims) = (self.job.get_assignment().shares, self.job.get_claims());
+        let shares = shares.map(|kind, share| share.apply_claim(claims[kind]));
+        let own_share = shares[TaskKind::Construct];
+        let peers = shares.values().filter(|share| share.claim_rank == own_share.claim_rank);
+        let claim_sum: f32 = peers.map(|share| share.claim).sum();
+        let is_shared = own_share.claim > 0.0 && claim_sum > own_share.claim;
+        let fraction = own_share.claim / claim_sum.max(1.0);
+        (is_shared && self.job.get_incumbent().is_none())
+            .then(|| (fraction * self.job.thread_count as f32).ceil() as usize)
+    }
+
+    /// Within a thread budget, each lane needs all its useful threads.
+    fn count_lanes(&self) -> usize {
+        let useful_count = self.get_useful_thread_count();
+        match self.estimate_thread_budget() {
+            Some(budget) => (budget / useful_count).max(1),
+            None => self.job.thread_count.div_ceil(useful_count),
+        }
+    }
+
+    /// The multithreaded attempts divide the threads of the process evenly. Within a thread budget, the careful
+    /// dive gets most of them, because its point is the easiest to repair.
     fn get_thread_limit(&self, method: Method) -> usize {
         if method.is_single_threaded() {
             return 1;
         }
+        let budget = self.estimate_thread_budget();
         let (status, portfolio) = (self.get_status(), self.portfolio.lock());
         let [single_count, count] = portfolio.count_running_attempts();
         // An attempt that is due needs a free thread to start on.
         let due_count = usize::from(portfolio.get_demand(status) > single_count + count);
-        let available_count =
-            self.job.thread_count.saturating_sub(single_count + due_count + count - 1);
+        let thread_count = budget.unwrap_or(self.job.thread_count);
+        let available_count = thread_count.saturating_sub(single_count + due_count + count - 1);
         let limit = if status.has_incumbent || method == Method::CarefulDive {
             self.count_usable_threads()
         } else {
             self.get_useful_thread_count()
         };
-        available_count.div_ceil(count).min(limit)
+        let even_count = available_count.div_ceil(count).min(limit);
+        if budget.is_none() || !portfolio.is_careful_dive_running() {
+            even_count
+        } else if method == Method::CarefulDive {
+            let secondary_count = (SECONDARY_THREAD_COUNT - 1) * (count - 1);
+            available_count.saturating_sub(secondary_count).clamp(even_count, limit)
+        } else {
+            even_count.min(SECONDARY_THREAD_COUNT)
+        }
     }
 
     fn is_dive_promising(&self) -> bool {
@@ -144,7 +180,7 @@ impl ConstructionSource {
             gap: compute_gap(&self.job),
             are_cuts_expected: age < CUT_TIMEOUT_FACTOR * timeout,
             round_count,
-            lane_count: self.job.thread_count.div_ceil(self.get_useful_thread_count()),
+            lane_count: self.count_lanes(),
             is_second_dive_due: age
                 > timeout * SECOND_DIVE_FACTORS[usize::from(assignment.process_count > 1)],
             is_early: is_unassigned,
@@ -169,10 +205,14 @@ impl ConstructionSource {
 
 impl TaskSource for ConstructionSource {
     fn get_demand(&self) -> usize {
-        let status = self.get_status();
+        let (status, budget) = (self.get_status(), self.estimate_thread_budget());
         let portfolio = self.portfolio.lock();
         let useful_share = self.count_usable_threads() as f32 / self.job.thread_count as f32;
-        let share = portfolio.get_dive_share(status).min(useful_share);
+        let mut share = portfolio.get_dive_share(status);
+        if share > 0.0 && budget.is_some() && portfolio.is_careful_dive_running() {
+            share = BUDGETED_CAREFUL_DIVE_SHARE;
+        }
+        let share = share.min(useful_share);
         let (elastic_demand, elastic_share) = self.elastic_tasks.get_request();
         self.job.set_minimum_share(
             TaskKind::Construct,
@@ -342,6 +382,22 @@ mod tests {
         let objective = job.get_incumbent().unwrap().objective;
         assert!(objective < 1.25 * bound, "{objective} against a bound of {bound}");
         assert!(!job.take_candidates().is_empty());
+    }
+
+    #[test]
+    fn the_lane_count_follows_the_claims_in_the_rank_of_the_construction() {
+        let (problem, job) = (build_circulation_problem(2), Arc::new(Job::new(32, true, |_| {})));
+        let source = ConstructionSource::new(&problem, job.clone());
+        job.set_minimum_share(TaskKind::Construct, TaskKind::Construct, 0.75);
+        for (relax_rank, expected) in [(1, 16), (2, 32)] {
+            let mut assignment = job.get_assignment();
+            assignment.shares.values_mut().for_each(|share| share.claim = 0.0);
+            assignment.shares[TaskKind::Construct].claim_rank = 1;
+            assignment.shares[TaskKind::Relax].claim_rank = relax_rank;
+            assignment.shares[TaskKind::Relax].claim = 0.75;
+            job.set_assignment(assignment);
+            assert_eq!(source.count_lanes(), expected);
+        }
     }
 
     #[test]
