@@ -8,7 +8,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use shunter_parallel::{ThreadPool, map_items};
 
 use crate::{
-    Array, LiteralSides, Model, Problem, RowBlocks, Sense, SparseMatrix,
+    Array, LiteralSides, Model, Problem, RowBlocks, Sense, SparseMatrix, StatedConstraint,
     compressed_blob::{expand_blob, update_hash},
 };
 
@@ -268,17 +268,19 @@ impl Problem {
 /// `(column, key)` for each column that has a key. Equal keys identify a variable across models.
 pub type VariableKeys = Vec<(usize, u64)>;
 
-/// Appends `literal_sides` and `keys` to a `model_blob` that was encoded with `row_blocks`. Empty lists at
-/// the end are omitted.
+/// Appends `literal_sides`, `keys` and `constraints` to a `model_blob` that was encoded with `row_blocks`.
+/// Empty lists at the end are omitted, and an earlier version ignores those that it does not know.
 pub fn add_optional_lists(
     model_blob: Vec<u8>,
     row_blocks: &[Option<u32>],
     literal_sides: &LiteralSides,
     keys: &VariableKeys,
+    constraints: &[StatedConstraint],
 ) -> Vec<u8> {
     let mut writer = BlobWriter { prefix: model_blob, sections: Vec::new(), nonzero_count: 0 };
     let LiteralSides { rows, columns } = literal_sides;
-    let needs_keys = !keys.is_empty() || !rows.is_empty();
+    let needs_rows = !rows.is_empty() || !constraints.is_empty();
+    let needs_keys = needs_rows || !keys.is_empty();
     if needs_keys || !columns.is_empty() {
         if row_blocks.is_empty() {
             writer.write_value(row_blocks);
@@ -288,7 +290,10 @@ pub fn add_optional_lists(
     if needs_keys {
         writer.write_value(keys);
     }
-    writer.write_optional_list(rows);
+    if needs_rows {
+        writer.write_value(rows);
+    }
+    writer.write_optional_list(constraints);
     writer.into_bytes()
 }
 
@@ -307,6 +312,13 @@ pub fn decode_variable_keys(bytes: Array<u8>) -> Result<VariableKeys, DecodeErro
     Ok(decode_optional_lists(bytes)?.2)
 }
 
+/// Returns the constraints of [`add_optional_lists`] for a model blob, or an empty list.
+pub fn decode_stated_constraints(bytes: Array<u8>) -> Result<Vec<StatedConstraint>, DecodeError> {
+    let mut reader = open_optional_lists(bytes)?;
+    read_optional_lists(&mut reader)?;
+    reader.read_optional_list()
+}
+
 fn decode_optional_lists(
     bytes: Array<u8>,
 ) -> Result<(RowBlocks, LiteralSides, VariableKeys), DecodeError> {
@@ -314,11 +326,21 @@ fn decode_optional_lists(
     if bytes.starts_with(&PROBLEM_TAG) {
         return Ok(Default::default());
     }
+    read_optional_lists(&mut open_optional_lists(bytes)?)
+}
+
+fn open_optional_lists(bytes: Array<u8>) -> Result<BlobReader, DecodeError> {
     let mut reader = open_model(bytes)?;
     // Skips the problem and the names.
     for _ in 0..=PROBLEM_SECTION_COUNT {
         reader.read_array::<u8>()?;
     }
+    Ok(reader)
+}
+
+fn read_optional_lists(
+    reader: &mut BlobReader,
+) -> Result<(RowBlocks, LiteralSides, VariableKeys), DecodeError> {
     let (row_blocks, columns) = (reader.read_optional_list()?, reader.read_optional_list()?);
     let (keys, rows) = (reader.read_optional_list()?, reader.read_optional_list()?);
     Ok((row_blocks, LiteralSides { rows, columns }, keys))

@@ -20,6 +20,7 @@ mod objective_level;
 mod problem;
 mod read;
 mod solution_encoding;
+mod stated_constraint;
 mod subsystem;
 mod summary;
 mod validate;
@@ -32,7 +33,8 @@ pub use allowances::{
 pub use array::Array;
 pub use blob::{
     BlobReader, BlobWriter, DecodeError, VariableKeys, add_attachment, add_optional_lists,
-    decode_attachment, decode_literal_sides, decode_row_blocks, decode_variable_keys,
+    decode_attachment, decode_literal_sides, decode_row_blocks, decode_stated_constraints,
+    decode_variable_keys,
 };
 pub use compressed_blob::{compress_blob, expand_blob, read_compression_header};
 pub use conflict::describe_conflict;
@@ -56,6 +58,7 @@ pub use read::{
 pub use solution_encoding::{
     decode_solution, decode_solution_difference, encode_solution, encode_solution_difference,
 };
+pub use stated_constraint::StatedConstraint;
 pub use summary::{MagnitudeRange, ModelSummary};
 pub use violation::{Violation, ViolationKind};
 pub use write::{

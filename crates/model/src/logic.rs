@@ -28,7 +28,7 @@ impl Condition {
 }
 
 /// Under `condition`, the activity of `row` is in `lower..=upper`.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Indicator {
     pub condition: Condition,
     pub row: usize,
@@ -47,7 +47,7 @@ pub struct OrderedSet {
 }
 
 /// `column` is 0 or in `lower..=upper`.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Semicontinuous {
     pub column: usize,
     pub lower: f64,

@@ -132,12 +132,37 @@ impl JobModel {
         }
     }
 
+    /// Returns the constraint of `row`, if that is a recorded row of a logical constraint.
+    pub(crate) fn find_logical_constraint(&self, row: usize) -> Option<usize> {
+        Some(self.get_derivations()?.logical_rows.get(&row)?.constraint)
+    }
+
+    /// Removes the auxiliary rows of penalties from `rows`. Their own columns can always meet them.
+    pub fn remove_penalty_rows(&self, rows: &mut Vec<usize>) {
+        let Some(mapping) = &self.mapping else { return };
+        let names = &self.linear.row_names;
+        let distance_names = (self.linear.column_names[mapping.objective.len()..].iter())
+            .filter(|name| name.ends_with(" (increase)") || name.ends_with(" (decrease)"));
+        let side_names = mapping.relaxed_sides.iter().map(|side| &names[side.row]);
+        let (distance_names, side_names) = (
+            HashSet::<_>::from_iter(distance_names),
+            HashSet::<_>::from_iter(side_names.map(String::as_str)),
+        );
+        rows.retain(|&row| {
+            let user_name = names[row].strip_suffix(" (upper side)");
+            !distance_names.contains(&names[row])
+                && !user_name.is_some_and(|name| side_names.contains(name))
+        });
+    }
+
     /// Returns one linear row for each constraint.
     pub fn list_constraints(&self) -> Vec<usize> {
-        let derivations = self.get_derivations();
-        let is_constraint =
-            |&row: &usize| derivations.is_none_or(|known| known.get_constraint(row) == row);
-        (0..self.linear.problem.row_count()).filter(is_constraint).collect()
+        let is_constraint = |&row: &usize| {
+            self.find_logical_constraint(row).is_none_or(|constraint| constraint == row)
+        };
+        let mut rows = (0..self.linear.problem.row_count()).filter(is_constraint).collect();
+        self.remove_penalty_rows(&mut rows);
+        rows
     }
 
     /// Turns `rows`, which have no solution within the column bounds of the linear model, into
@@ -151,14 +176,17 @@ impl JobModel {
         is_infeasible: impl Fn(&Problem) -> bool,
         should_stop: impl Fn() -> bool,
     ) -> Vec<usize> {
-        let Some(derivations) = self.get_derivations() else { return rows.to_vec() };
+        let mut rows = rows.to_vec();
+        self.remove_penalty_rows(&mut rows);
+        let Some(derivations) = self.get_derivations() else { return rows };
         let problem = &self.linear.problem;
         let is_empty =
             |&column: &usize| problem.column_lower[column] > problem.column_upper[column];
         let columns = rows.iter().flat_map(|&row| problem.get_row(row).iter().map(|entry| entry.0));
         let columns = columns.chain((0..problem.column_count()).find(is_empty));
         let bounds = columns.flat_map(|column| [(column, false), (column, true)]).collect();
-        let mut constraints = derivations.collect_sources(problem, rows, bounds);
+        let mut constraints = derivations.collect_sources(problem, &rows, bounds);
+        self.remove_penalty_rows(&mut constraints);
         if constraints == rows || constraints.len() > FILTER_ROW_LIMIT {
             return constraints;
         }

@@ -86,7 +86,7 @@ pub struct RowViolation {
 }
 
 /// Returns the first run of `set.order` members with the largest total magnitude, unless all are 0.
-fn select_segment(set: &OrderedSet, values: &[f64]) -> Option<usize> {
+pub(crate) fn select_segment(set: &OrderedSet, values: &[f64]) -> Option<usize> {
     let sum_magnitudes =
         |columns: &[usize]| columns.iter().map(|&column| values[column].abs()).sum::<f64>();
     (set.columns.windows(set.order).map(sum_magnitudes).enumerate())

@@ -15,17 +15,21 @@ mod canonical;
 mod changes;
 mod derivations;
 mod draft;
+mod dual_program;
 mod job_model;
 mod levels;
 mod logic;
 mod penalties;
 mod relaxation;
+mod stated_model;
 
 pub use canonical::canonicalize_model;
+pub use dual_program::{DualOptions, DualProgram};
 pub use job_model::{Evaluation, JobModel, RowViolation};
 pub use penalties::Penalties;
 pub use relaxation::RowPattern;
 use shunter_model::{Logic, Model, ObjectiveLevel};
+pub use stated_model::restore_fractional_bounds;
 
 /// With a larger penalty, a sum of penalties would round the costs away.
 pub const MAX_PENALTY: f64 = 1e15;

@@ -54,7 +54,8 @@ impl Draft {
         patterns: &[RowPattern],
         logic: &Logic,
     ) -> Result<Vec<usize>, String> {
-        let matches = self.match_rows(patterns)?;
+        let matches =
+            match_rows(&self.model.row_names[..self.model.problem.row_count()], patterns)?;
         let indicators: HashMap<_, _> =
             logic.indicators.iter().map(|indicator| (indicator.row, indicator)).collect();
         let bounds = ColumnBounds::copy_bounds(&self.model.problem);
@@ -110,33 +111,33 @@ impl Draft {
         }
         Ok(slack_columns)
     }
+}
 
-    /// Returns the user's rows that match, each with its stated penalty.
-    fn match_rows(&self, patterns: &[RowPattern]) -> Result<Vec<(usize, Option<f64>)>, String> {
-        if patterns.len() > MAX_PATTERN_COUNT {
-            let count = patterns.len();
+/// Returns the rows whose `names` match, each with its stated penalty.
+pub(crate) fn match_rows(
+    names: &[String],
+    patterns: &[RowPattern],
+) -> Result<Vec<(usize, Option<f64>)>, String> {
+    if patterns.len() > MAX_PATTERN_COUNT {
+        let count = patterns.len();
+        return Err(format!("relax_rows has {count} patterns; the limit is {MAX_PATTERN_COUNT}"));
+    }
+    let mut matches = vec![None; names.len()];
+    for RowPattern { pattern, penalty } in patterns {
+        let is_match = |name: &str| {
+            pattern.matches(name)
+                || get_repeated_label(name).is_some_and(|label| pattern.matches(label))
+        };
+        let mut rows = (0..names.len()).filter(|&row| is_match(&names[row])).peekable();
+        if rows.peek().is_none() {
+            let example = names.first().map(|name| format!(", such as {name:?}"));
             return Err(format!(
-                "relax_rows has {count} patterns; the limit is {MAX_PATTERN_COUNT}"
+                "relax_rows: no row matches \"{pattern}\"; expected PATTERN or PATTERN=NUMBER, \
+                     where the pattern, with the wildcards * and ?, covers a whole row name{}",
+                example.unwrap_or_default()
             ));
         }
-        let names = &self.model.row_names[..self.model.problem.row_count()];
-        let mut matches = vec![None; names.len()];
-        for RowPattern { pattern, penalty } in patterns {
-            let is_match = |name: &str| {
-                pattern.matches(name)
-                    || get_repeated_label(name).is_some_and(|label| pattern.matches(label))
-            };
-            let mut rows = (0..names.len()).filter(|&row| is_match(&names[row])).peekable();
-            if rows.peek().is_none() {
-                let example = names.first().map(|name| format!(", such as {name:?}"));
-                return Err(format!(
-                    "relax_rows: no row matches \"{pattern}\"; expected PATTERN or PATTERN=NUMBER, \
-                     where the pattern, with the wildcards * and ?, covers a whole row name{}",
-                    example.unwrap_or_default()
-                ));
-            }
-            rows.for_each(|row| matches[row] = Some((row, *penalty)));
-        }
-        Ok(matches.into_iter().flatten().collect())
+        rows.for_each(|row| matches[row] = Some((row, *penalty)));
     }
+    Ok(matches.into_iter().flatten().collect())
 }

@@ -16,21 +16,6 @@ pub struct DualSolution {
     pub reduced_costs: Vec<f64>,
 }
 
-/// Returns `problem` with its integer columns fixed at `values`.
-pub fn fix_integer_columns(problem: &Problem, values: &[f64]) -> Problem {
-    let fix_bounds = |bounds: &[f64]| {
-        let select_bound = |column: usize| {
-            if problem.is_integer[column] { values[column] } else { bounds[column] }
-        };
-        Vec::from_iter((0..bounds.len()).map(select_bound)).into()
-    };
-    Problem {
-        column_lower: fix_bounds(&problem.column_lower),
-        column_upper: fix_bounds(&problem.column_upper),
-        ..problem.clone()
-    }
-}
-
 /// Solves the relaxation of `problem`. The simplex method gets half of `time_limit`, and the first-order
 /// method the rest. The error says why there is no optimum.
 pub fn compute_duals(

@@ -42,7 +42,7 @@ mod witness;
 
 pub use completion::{CompletedStart, complete_start};
 pub use conflict_message::explain_conflict;
-pub use duals::{DualSolution, compute_duals, fix_integer_columns};
+pub use duals::{DualSolution, compute_duals};
 pub use pool::{PoolConfig, SearchEvent, StartOutcome};
 pub use prepare::{PrepareOptions, Prepared, prepare, prepare_with_blocks};
 pub use repetition::RegionResult;

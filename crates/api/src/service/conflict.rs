@@ -62,8 +62,10 @@ fn list_bounds(model: &JobModel, rows: &[usize]) -> Vec<VariableBounds> {
 fn describe_conflict(model: &JobModel, mut rows: Vec<usize>) -> JobConflict {
     let names = &model.linear.row_names;
     rows.retain(|&row| row < names.len());
-    let (is_reduced, bounds) = (!rows.is_empty(), list_bounds(model, &rows));
+    model.remove_penalty_rows(&mut rows);
+    let is_reduced = !rows.is_empty();
     let rows = if is_reduced { rows } else { model.list_constraints() };
+    let bounds = list_bounds(model, &rows);
     let rows = Vec::from_iter(rows.into_iter().map(|row| names[row].clone()));
     JobConflict { groups: group_rows(&rows), rows, is_reduced, bounds }
 }

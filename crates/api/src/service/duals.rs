@@ -2,35 +2,46 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use shunter_client::{ApiError, ErrorCode, JobDuals, MAX_DUALS_SECONDS, NamedValue};
-use shunter_reformulate::JobModel;
-use shunter_search::{DualSolution, compute_duals, fix_integer_columns};
+use shunter_model::{Array, Model, decode_stated_constraints};
+use shunter_reformulate::{DualOptions, DualProgram};
+use shunter_search::{DualSolution, compute_duals};
 use tokio::sync::Semaphore;
 
-use super::{Service, parse_job_id, start::run_preparation};
+use super::{Service, parse_job_id, start::run_preparation, status::JobMetadata};
 
 /// The leader solves one linear program at a time, on one thread.
 static SOLVER_PERMITS: Semaphore = Semaphore::const_new(1);
 
-fn name_duals(model: &JobModel, solution: &DualSolution) -> JobDuals {
-    let linear = &model.linear;
-    let name_values = |indices: Vec<usize>, names: &[String], values: &[f64]| {
-        let name_value = |index: usize| NamedValue {
-            name: names[index].clone(),
-            value: linear.sense.convert_objective(values[index]),
+fn name_duals(model: &Model, program: &DualProgram, solution: &DualSolution) -> JobDuals {
+    let name_values = |names: &[String], values: Vec<f64>| {
+        let name_value = |(name, value): (&String, f64)| NamedValue {
+            name: name.clone(),
+            value: model.sense.convert_objective(value),
         };
-        indices.into_iter().filter(|&index| values[index] != 0.0).map(name_value).collect()
+        names.iter().zip(values).filter(|entry| entry.1 != 0.0).map(name_value).collect()
     };
     JobDuals {
         is_optimal: solution.is_optimal,
-        objective: linear.sense.convert_objective(solution.objective),
-        duals: name_values(model.list_constraints(), &linear.row_names, &solution.row_duals),
+        objective: model.sense.convert_objective(solution.objective),
+        duals: name_values(&model.row_names, program.convert_row_duals(&solution.row_duals)),
         reduced_costs: name_values(
-            (0..model.get_user_column_count()).collect(),
-            &linear.column_names,
-            &solution.reduced_costs,
+            &model.column_names,
+            program.convert_reduced_costs(&solution.reduced_costs),
         ),
     }
+}
+
+fn decode_dual_options(metadata: &JobMetadata, model_blob: Bytes) -> Result<DualOptions, ApiError> {
+    let patterns = metadata.options.relax_rows.iter().map(|text| text.parse());
+    Ok(DualOptions {
+        row_count: metadata.model.row_count,
+        stated_constraints: decode_stated_constraints(Array::from_owner(model_blob))
+            .map_err(ApiError::failed)?,
+        relaxed_rows: patterns.collect::<Result<_, _>>().map_err(ApiError::failed)?,
+        change_penalty: metadata.options.change_penalty.unwrap_or(0.0),
+    })
 }
 
 impl Service {
@@ -57,21 +68,22 @@ impl Service {
             true => ("relaxation", None),
             false => ("fixed model", Some(self.load_solution(record.id).await?.2)),
         };
-        let model = self.load_model(&record).await?;
-        let result = run_preparation(move |cancellation| {
-            let (_permit, problem) = (permit, &model.linear.problem);
-            let fixed = values.map(|values| fix_integer_columns(problem, &values));
+        let (model, metadata) = (self.load_model(&record).await?, JobMetadata::decode(&record)?);
+        let (model_blob, id) = (self.get_blob(record.spec.model).await?, record.id);
+        run_preparation(move |cancellation| {
+            let _permit = permit;
+            let options = decode_dual_options(&metadata, model_blob)?;
+            let program =
+                model.build_dual_program(&options, values.as_deref()).map_err(ApiError::failed)?;
             let time_limit = Duration::from_secs_f64(time_limit_seconds);
-            compute_duals(fixed.as_ref().unwrap_or(problem), time_limit, &|| {
-                cancellation.is_cancelled()
-            })
-            .map(|solution| name_duals(&model, &solution))
-        });
-        result.await.map_err(|cause| {
-            ApiError::new(
-                ErrorCode::Conflict,
-                format!("the {name} of job {job_id} is {cause}, so it has no duals"),
-            )
+            let result =
+                compute_duals(&program.problem, time_limit, &|| cancellation.is_cancelled());
+            let solution = result.map_err(|cause| {
+                let message = format!("the {name} of job {id} is {cause}, so it has no duals");
+                ApiError::new(ErrorCode::Conflict, message)
+            })?;
+            Ok(name_duals(&model.linear, &program, &solution))
         })
+        .await
     }
 }

@@ -6,7 +6,9 @@ use shunter_model::{
     AllowanceOptions, EXACT_INTEGER_LIMIT, Model, NamedSolution, ObjectiveLevel, ParsedModel,
     add_optional_lists, compress_blob,
 };
-use shunter_reformulate::{ChangePenalty, Options, canonicalize_model, reformulate_model};
+use shunter_reformulate::{
+    ChangePenalty, Options, canonicalize_model, reformulate_model, restore_fractional_bounds,
+};
 
 use super::{
     detail::list_allowance_names,
@@ -39,7 +41,10 @@ pub fn build_job(
     let (fixed_count, feasibility_tolerance) =
         (fixings.len(), submission.options.feasibility_tolerance);
     let allowance_options = AllowanceOptions { feasibility_tolerance, fixings };
+    let literal = model.problem.clone();
     let literal_sides = canonicalize_model(&mut model, &mut logic, &allowance_options);
+    let stated = restore_fractional_bounds(&model.problem, &literal, &allowance_options.fixings);
+    drop(literal);
     if submission.options.count {
         check_countable(&model)?;
     }
@@ -73,6 +78,8 @@ pub fn build_job(
     let mut model = reformulate_model(model, &logic, &options).map_err(ApiError::bad_input)?;
     model.linear.problem = model.linear.problem.round_integer_rows();
     model.literal_sides = literal_sides;
+    let constraints = model.list_stated_constraints(&stated, &logic);
+    drop(stated);
     (summary.allowance_count, summary.allowance_names) = list_allowance_names(&model);
     check_integer_magnitudes(&model.linear)?;
     row_blocks.iter_mut().for_each(|blocks| blocks.resize(model.linear.problem.row_count(), None));
@@ -81,7 +88,8 @@ pub fn build_job(
     starts.dedup_by(|later, earlier| later.blob == earlier.blob);
     let row_blocks = row_blocks.unwrap_or_default();
     let model_blob = model.encode_blob_with_blocks(&row_blocks);
-    let model_blob = add_optional_lists(model_blob, &row_blocks, &model.literal_sides, &keys);
+    let model_blob =
+        add_optional_lists(model_blob, &row_blocks, &model.literal_sides, &keys, &constraints);
     Ok(BuiltJob {
         model_blob: Bytes::from_owner(compress_blob(model_blob)),
         summary,

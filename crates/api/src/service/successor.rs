@@ -5,7 +5,7 @@ use shunter_ledger::{BlobHash, JobRecord, Ledger, LedgerError, NewJob, Operation
 use shunter_model::{
     Array, DecodeError, add_optional_lists, decode_row_blocks, decode_variable_keys,
 };
-use shunter_reformulate::{JobModel, canonicalize_model};
+use shunter_reformulate::{JobModel, canonicalize_model, restore_fractional_bounds};
 
 use super::{
     Service,
@@ -31,12 +31,18 @@ fn get_identity(metadata: &JobMetadata) -> impl PartialEq + use<> {
 fn canonicalize_blob(blob: Array<u8>) -> Result<Vec<u8>, DecodeError> {
     let mut model = JobModel::decode_blob(blob.clone())?;
     let (row_blocks, keys) = (decode_row_blocks(blob.clone())?, decode_variable_keys(blob)?);
-    let literal_sides =
-        canonicalize_model(&mut model.linear, &mut Default::default(), &Default::default());
+    let (literal, mut logic) = (model.linear.problem.clone(), Default::default());
+    let literal_sides = canonicalize_model(&mut model.linear, &mut logic, &Default::default());
+    let stated = restore_fractional_bounds(&model.linear.problem, &literal, &[]);
     model.linear.problem = model.linear.problem.round_integer_rows();
+    // The rows and columns of a reformulated model are not the user's.
+    let constraints = match model.is_reformulated() {
+        true => Vec::new(),
+        false => model.list_stated_constraints(&stated, &logic),
+    };
     let blob = model.encode_blob_with_blocks(&row_blocks);
-    Ok(shunter_model::compress_blob(add_optional_lists(blob, &row_blocks, &literal_sides, &keys))
-        .to_vec())
+    let blob = add_optional_lists(blob, &row_blocks, &literal_sides, &keys, &constraints);
+    Ok(shunter_model::compress_blob(blob).to_vec())
 }
 
 impl Service {
