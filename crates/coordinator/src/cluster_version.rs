@@ -4,33 +4,73 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use shunter_ledger::{Action, Ledger};
-use shunter_transport::{Endpoint, Role};
-use tokio::time::sleep;
+use shunter_transport::Role;
+use tokio::time::{sleep, timeout};
 
 use crate::Coordinator;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a read waits for the members' versions.
+const READ_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Returns once the cluster has the highest version of `endpoint`.
-pub(crate) async fn raise_cluster_version(coordinator: Coordinator, endpoint: Endpoint) {
-    loop {
-        let version = coordinator.read_local(Ledger::get_cluster_version);
-        endpoint.raise_min_version(version);
-        if version >= *endpoint.get_protocol_versions().end() {
-            return;
-        }
-        let supports_next_version = async |address: String| {
-            let connection = endpoint.connect(&address, Role::Coordinator).await;
-            connection.is_ok_and(|connection| connection.protocol_version > version)
-        };
-        let is_leader = coordinator.get_replica().watch_leadership().borrow().is_leader;
-        let checks = coordinator.list_member_addresses().into_iter().map(supports_next_version);
-        if is_leader
-            && !join_all(checks).await.contains(&false)
-            && coordinator.propose(Action::RaiseClusterVersion(version + 1)).await.is_ok()
-        {
-            tracing::info!(version = version + 1, "raised the cluster version");
+/// Returns once the cluster has the highest version of this coordinator.
+pub(crate) async fn raise_cluster_version(coordinator: Coordinator) {
+    while let Some(version) = coordinator.find_next_version() {
+        if coordinator.is_version_supported(version).await {
+            coordinator.propose_version(version).await;
         }
         sleep(CHECK_INTERVAL).await;
+    }
+}
+
+impl Coordinator {
+    /// Raises the version of a cluster without jobs, or of a single replica, so that its first
+    /// request already gets the latest rules.
+    pub(crate) async fn raise_version_before_read(&self) {
+        let Some(version) = self.find_next_version() else { return };
+        let is_empty = self.read_local(|ledger| ledger.iter_jobs().next().is_none());
+        if (is_empty || self.list_member_addresses().len() == 1)
+            && timeout(READ_CHECK_TIMEOUT, self.is_version_supported(version)).await == Ok(true)
+        {
+            self.propose_version(version).await;
+        }
+    }
+
+    /// Returns once this coordinator refuses new connections of `protocol_version`.
+    pub(crate) async fn wait_until_outdated(&self, protocol_version: u32) {
+        let get_versions = || self.shared.endpoint.get_protocol_versions();
+        if protocol_version >= *get_versions().end() {
+            return std::future::pending().await;
+        }
+        while get_versions().contains(&protocol_version) {
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Also makes the endpoint refuse the nodes that lack the present version.
+    fn find_next_version(&self) -> Option<u32> {
+        let version = self.read_local(Ledger::get_cluster_version);
+        self.shared.endpoint.raise_min_version(version);
+        (version < *self.shared.endpoint.get_protocol_versions().end()).then_some(version + 1)
+    }
+
+    /// Returns whether this replica leads, and every other member offers `version`.
+    async fn is_version_supported(&self, version: u32) -> bool {
+        let view = self.get_replica().watch_leadership().borrow().clone();
+        let peers = view.members.iter().filter(|member| member.id != self.get_replica().get_id());
+        let checks = peers.map(async |member| {
+            let connection = self.shared.endpoint.connect(&member.address, Role::Coordinator).await;
+            connection.is_ok_and(|connection| connection.protocol_version >= version)
+        });
+        view.is_leader && !join_all(checks).await.contains(&false)
+    }
+
+    /// A proposal that fails is repeated by the next check.
+    async fn propose_version(&self, version: u32) {
+        if self.read_local(Ledger::get_cluster_version) < version
+            && self.propose(Action::create_version_raise(version)).await.is_ok()
+        {
+            tracing::info!(version, "raised the cluster version");
+        }
     }
 }

@@ -226,6 +226,7 @@ async fn serve_worker(
     let id = term.allocate_connection_id();
     let (sender, mut outgoing) = mpsc::channel(MAX_QUEUED_MESSAGES);
     term.send_event(id, WorkerEvent::Registration(Box::new(registration), sender)).await?;
+    let outdated = coordinator.wait_until_outdated(connection.protocol_version);
     let Connection { reader, writer, .. } = &mut connection;
     let mut leadership = coordinator.get_replica().watch_leadership();
     // The membership may have changed since the admission.
@@ -283,7 +284,12 @@ async fn serve_worker(
             flush_deadline.get_or_insert_with(|| Instant::now() + WRITE_TIMEOUT);
         }
     };
-    let result: io::Result<()> = relay.await;
+    let result: io::Result<()> = tokio::select! {
+        biased;
+        // Such a worker searches by earlier rules. Its next connection is refused.
+        () = outdated => Ok(()),
+        result = relay => result,
+    };
     let departure = match &result {
         Err(error) if error.kind() != io::ErrorKind::TimedOut => Departure::Crash,
         _ => Departure::Other,

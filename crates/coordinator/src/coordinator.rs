@@ -16,6 +16,7 @@ use shunter_ledger::{
 use shunter_model::DecodeError;
 use shunter_replication::{Replica, ReplicaError, ReplicaOptions};
 use shunter_scheduler::{ClusterSummary, SchedulerConfig};
+use shunter_transport::Endpoint;
 use tokio::{
     sync::{RwLock, watch},
     time::Instant,
@@ -83,6 +84,7 @@ impl From<DecodeError> for CoordinatorError {
 
 pub(crate) struct Shared {
     pub boot_id: u64,
+    pub endpoint: Endpoint,
     pub mark_key: Option<MarkKey>,
     pub scheduler_config: SchedulerConfig,
     pub wall_clock: WallClock,
@@ -125,6 +127,7 @@ impl Coordinator {
         let replica = Replica::start(config.replica, LedgerMachine::default()).await?;
         let shared = Shared {
             boot_id,
+            endpoint,
             mark_key: config.mark_key,
             scheduler_config: config.scheduler,
             wall_clock: config.wall_clock,
@@ -142,8 +145,7 @@ impl Coordinator {
         coordinator.spawn_task(connections::accept_workers(coordinator.clone()));
         coordinator.spawn_task(audit_archives::archive_audit_logs(coordinator.clone()));
         coordinator.spawn_task(lost_blobs::fail_jobs_with_lost_blobs(coordinator.clone()));
-        coordinator
-            .spawn_task(cluster_version::raise_cluster_version(coordinator.clone(), endpoint));
+        coordinator.spawn_task(cluster_version::raise_cluster_version(coordinator.clone()));
         coordinator.spawn_task(term::run_terms(coordinator.clone()));
         coordinator.spawn_task(coordinator.clone().publish_changes());
         Ok(coordinator)
@@ -206,6 +208,7 @@ impl Coordinator {
             self.propose(Action::Tick).await.map_err(|_| ReplicaError::NoQuorum)?;
         }
         self.check_rollback()?;
+        Box::pin(self.raise_version_before_read()).await;
         Ok(self.read_local(read))
     }
 

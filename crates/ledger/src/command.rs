@@ -72,7 +72,11 @@ pub enum Action {
         archive: AuditArchive,
     },
     JudgeConvertedJob(JobId, ConversionVerdict),
+    /// To a version that changes no rule.
     RaiseClusterVersion(u32),
+    /// Raises the cluster version to that of the rules. A binary without them cannot decode this
+    /// command, so it stops instead of applying the later ones differently.
+    AdoptRules(crate::Rules),
     /// Changes no job. It copies a blob that an override had found on no replica to all of them.
     ReplicateBlob(BlobHash),
     /// Precedes the other commands of a leader's term, with the random id of that term.

@@ -121,9 +121,8 @@ impl Ledger {
                     }
                 }
             }
-            Action::RaiseClusterVersion(version) => {
-                self.cluster_version = self.cluster_version.max(version);
-            }
+            Action::RaiseClusterVersion(version) => self.raise_cluster_version(version),
+            Action::AdoptRules(rules) => self.raise_cluster_version(rules.get_cluster_version()),
             Action::ReplicateBlob(_) => {}
             Action::CommitGuidedSolution(id, solution) => {
                 return Ok(self.get_running_job_mut(id)?.commit_guided_solution(solution, unix_ms));
@@ -277,6 +276,7 @@ impl Ledger {
         let id = JobId(self.submitted_count);
         self.jobs_by_request_id.insert(spec.request_id.clone(), id);
         let mut job = Job::new(JobRecord::new(id, spec, tolerances, unix_ms));
+        job.record.rules = self.get_rules();
         job.submission_hash = submission_hash;
         job.record.relations = JobRelations { owner, replaced_by: None, predecessor, start_source };
         job.record.levels = Levels::new(job.record.spec.model, level_bounds);

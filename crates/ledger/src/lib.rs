@@ -37,6 +37,7 @@ mod starts;
 
 pub use access::{Author, CLUSTER_USER, Role, Token, Tokens};
 pub use audit_log::{AuditArchive, AuditLog};
+pub use cluster_version::Rules;
 pub use command::{
     Action, Command, Conflict, JobChange, JobClock, LedgerError, LimitChange, Preparation,
     RefinementBatch, RefinementOutcome, Reply,

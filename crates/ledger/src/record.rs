@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shunter_tree::{CutoffRule, ObjectiveLattice, Statistics, Tolerances};
 
-use crate::{BlobHash, Conversion, JobId, Levels, RunId};
+use crate::{BlobHash, Conversion, JobId, Levels, Rules, RunId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -149,6 +149,8 @@ pub struct JobRecord {
     pub relations: JobRelations,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_gain: Option<crate::stall::Gain>,
+    #[serde(default, skip_serializing_if = "Rules::is_default")]
+    pub rules: Rules,
 }
 
 impl JobRecord {
@@ -179,6 +181,7 @@ impl JobRecord {
             conversion: None,
             relations: JobRelations::default(),
             last_gain: None,
+            rules: Rules::default(),
         }
     }
 

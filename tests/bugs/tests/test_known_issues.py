@@ -1,4 +1,4 @@
-"""docs/known-issues.md names exactly the tests that are expected to fail."""
+"""The known issues of README.md name exactly the tests that are expected to fail."""
 
 import re
 import tomllib
@@ -23,6 +23,7 @@ def list_expected_failures():
 
 
 def test_known_issues_name_each_expected_failure():
-    text = (SOURCE_DIRECTORY / "docs/known-issues.md").read_text()
+    readme = (SOURCE_DIRECTORY / "README.md").read_text()
+    text = readme.split("## Known issues")[1].split("\n## ")[0]
     cells = re.findall(r"\| (`[\w`, ]+`) \|$", text, re.MULTILINE)
     assert set(re.findall(r"\w+", " ".join(cells))) == set(list_expected_failures())
