@@ -35,9 +35,10 @@ pub struct ChangedVariable {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ComparedJob {
     pub job: JobStatus,
-    /// Its objective minus that of the base.
+    /// Its objective minus that of the base. `null` if either job is unbounded.
     pub difference: Option<f64>,
-    /// The range of the difference between the two optima.
+    /// The range of the difference between the two optima. With objective levels, it describes the last one, and
+    /// is `null` unless all others are proven.
     pub min_difference: Option<f64>,
     pub max_difference: Option<f64>,
     pub verdict: Verdict,

@@ -1,6 +1,8 @@
 //! Restores the user's canonical model from the linear model of a job, which has rounded sides, derived
 //! bounds, big-M coefficients and penalties.
 
+use std::collections::{BTreeMap, HashSet};
+
 use shunter_model::{Logic, Model, Problem, StatedConstraint};
 
 use crate::{
@@ -70,6 +72,39 @@ impl JobModel {
             .chain(logic.semicontinuous.iter().copied().map(StatedConstraint::Semicontinuous))
             .chain(logic.sets.iter().cloned().map(StatedConstraint::Set))
             .collect()
+    }
+
+    /// Returns the stated bounds of the user's columns in `rows`, each of which stands for a constraint.
+    pub fn collect_column_bounds(
+        &self,
+        rows: &[usize],
+        constraints: &[StatedConstraint],
+    ) -> BTreeMap<usize, [f64; 2]> {
+        let (linear, rows) = (&self.linear.problem, HashSet::<_>::from_iter(rows.iter().copied()));
+        let linear_rows = (0..linear.row_count())
+            .filter(|&row| rows.contains(&self.find_logical_constraint(row).unwrap_or(row)));
+        // The linear row of a fixed condition lacks its column.
+        let conditions = constraints.iter().filter_map(|constraint| match constraint {
+            StatedConstraint::Indicator { indicator, .. } if rows.contains(&indicator.row) => {
+                Some(indicator.condition.column)
+            }
+            _ => None,
+        });
+        let mut is_listed = vec![false; linear.column_count()];
+        (linear_rows.flat_map(|row| linear.get_row(row).iter().map(|entry| entry.0)))
+            .chain(conditions)
+            .for_each(|column| is_listed[column] = true);
+        let columns = (0..self.get_user_column_count()).filter(|&column| is_listed[column]);
+        let mut bounds =
+            BTreeMap::from_iter(columns.map(|column| {
+                (column, [linear.column_lower[column], linear.column_upper[column]])
+            }));
+        for constraint in constraints {
+            if let &StatedConstraint::Bounds { column, lower, upper } = constraint {
+                bounds.entry(column).and_modify(|range| *range = [lower, upper]);
+            }
+        }
+        bounds
     }
 
     /// `row_count` counts the user's rows. A job of version 0.3.0 or earlier has no `constraints`, and so

@@ -1,11 +1,9 @@
 //! The conflict of an infeasible job: its rows, their groups, and the bounds of their variables.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use shunter_client::{ApiError, ErrorCode, JobConflict, JobState, RowGroup, VariableBounds};
+use shunter_model::StatedConstraint;
 use shunter_reformulate::JobModel;
 use shunter_transport::run_blocking;
 
@@ -37,13 +35,13 @@ fn group_rows(names: &[String]) -> Vec<RowGroup> {
     groups
 }
 
-fn list_bounds(model: &JobModel, rows: &[usize]) -> Vec<VariableBounds> {
+fn list_bounds(
+    model: &JobModel,
+    rows: &[usize],
+    constraints: &[StatedConstraint],
+) -> Vec<VariableBounds> {
     let problem = &model.linear.problem;
-    let columns = BTreeSet::from_iter(
-        rows.iter().flat_map(|&row| problem.get_row(row).indices).map(|&column| column as usize),
-    );
-    let describe_column = |&column: &usize| {
-        let bounds = [problem.column_lower[column], problem.column_upper[column]];
+    let describe_column = |(column, bounds): (usize, [f64; 2])| {
         let is_default =
             bounds == [0.0, f64::INFINITY] || (bounds == [0.0, 1.0] && problem.is_integer[column]);
         let [lower, upper] = bounds.map(|bound| bound.is_finite().then_some(bound));
@@ -53,19 +51,24 @@ fn list_bounds(model: &JobModel, rows: &[usize]) -> Vec<VariableBounds> {
             upper,
         })
     };
-    let mut bounds =
-        Vec::from_iter(columns.range(..model.get_user_column_count()).filter_map(describe_column));
+    let mut bounds = Vec::from_iter(
+        model.collect_column_bounds(rows, constraints).into_iter().filter_map(describe_column),
+    );
     bounds.sort_by_key(|variable| variable.lower != variable.upper);
     bounds
 }
 
-fn describe_conflict(model: &JobModel, mut rows: Vec<usize>) -> JobConflict {
+fn describe_conflict(
+    model: &JobModel,
+    mut rows: Vec<usize>,
+    constraints: &[StatedConstraint],
+) -> JobConflict {
     let names = &model.linear.row_names;
     rows.retain(|&row| row < names.len());
     model.remove_penalty_rows(&mut rows);
     let is_reduced = !rows.is_empty();
     let rows = if is_reduced { rows } else { model.list_constraints() };
-    let bounds = list_bounds(model, &rows);
+    let bounds = list_bounds(model, &rows, constraints);
     let rows = Vec::from_iter(rows.into_iter().map(|row| names[row].clone()));
     JobConflict { groups: group_rows(&rows), rows, is_reduced, bounds }
 }
@@ -80,7 +83,9 @@ impl Service {
             return Err(ApiError::new(ErrorCode::Conflict, message));
         }
         let model = self.load_model(&record).await?;
-        Ok(run_blocking(move || describe_conflict(&model, record.conflict_rows)).await)
+        let constraints = self.load_stated_constraints(&record).await?;
+        Ok(run_blocking(move || describe_conflict(&model, record.conflict_rows, &constraints))
+            .await)
     }
 }
 

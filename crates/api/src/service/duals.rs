@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use shunter_client::{ApiError, ErrorCode, JobDuals, MAX_DUALS_SECONDS, NamedValue};
-use shunter_model::{Array, Model, decode_stated_constraints};
+use shunter_model::{Model, StatedConstraint};
 use shunter_reformulate::{DualOptions, DualProgram};
 use shunter_search::{DualSolution, compute_duals};
 use tokio::sync::Semaphore;
@@ -33,12 +32,14 @@ fn name_duals(model: &Model, program: &DualProgram, solution: &DualSolution) -> 
     }
 }
 
-fn decode_dual_options(metadata: &JobMetadata, model_blob: Bytes) -> Result<DualOptions, ApiError> {
+fn decode_dual_options(
+    metadata: &JobMetadata,
+    stated_constraints: Vec<StatedConstraint>,
+) -> Result<DualOptions, ApiError> {
     let patterns = metadata.options.relax_rows.iter().map(|text| text.parse());
     Ok(DualOptions {
         row_count: metadata.model.row_count,
-        stated_constraints: decode_stated_constraints(Array::from_owner(model_blob))
-            .map_err(ApiError::failed)?,
+        stated_constraints,
         relaxed_rows: patterns.collect::<Result<_, _>>().map_err(ApiError::failed)?,
         change_penalty: metadata.options.change_penalty.unwrap_or(0.0),
     })
@@ -69,10 +70,10 @@ impl Service {
             false => ("fixed model", Some(self.load_solution(record.id).await?.2)),
         };
         let (model, metadata) = (self.load_model(&record).await?, JobMetadata::decode(&record)?);
-        let (model_blob, id) = (self.get_blob(record.spec.model).await?, record.id);
+        let (constraints, id) = (self.load_stated_constraints(&record).await?, record.id);
         run_preparation(move |cancellation| {
             let _permit = permit;
-            let options = decode_dual_options(&metadata, model_blob)?;
+            let options = decode_dual_options(&metadata, constraints)?;
             let program =
                 model.build_dual_program(&options, values.as_deref()).map_err(ApiError::failed)?;
             let time_limit = Duration::from_secs_f64(time_limit_seconds);

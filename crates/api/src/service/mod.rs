@@ -35,6 +35,7 @@ mod successor;
 mod tests;
 mod tokens;
 mod variable_keys;
+mod verdict;
 
 use std::{
     collections::BTreeMap,
@@ -43,7 +44,6 @@ use std::{
 };
 
 use bytes::Bytes;
-pub use comparison::compare_results;
 pub use converted_jobs::judge_converted_job;
 use parking_lot::Mutex;
 use shunter_client::{ApiError, JobHistory, JobList, JobState, JobStatus, PagePosition};
@@ -53,6 +53,7 @@ use shunter_transport::Member;
 pub use solution::{PlanChanges, format_solution};
 pub use status::{compute_gap, describe_job};
 pub use submission::Submission;
+pub use verdict::compare_results;
 
 use self::error::convert_error;
 

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 
 use shunter_client::ApiError;
 use shunter_ledger::{BlobHash, JobRecord};
-use shunter_model::Array;
+use shunter_model::{Array, StatedConstraint, decode_stated_constraints};
 use shunter_reformulate::JobModel;
 use shunter_transport::run_blocking;
 
@@ -25,6 +25,14 @@ impl Service {
 
     pub(super) async fn load_model(&self, record: &JobRecord) -> Result<Arc<JobModel>, ApiError> {
         self.load_model_blob(record.spec.model).await
+    }
+
+    pub(super) async fn load_stated_constraints(
+        &self,
+        record: &JobRecord,
+    ) -> Result<Vec<StatedConstraint>, ApiError> {
+        let blob = Array::from_owner(self.get_blob(record.spec.model).await?);
+        run_blocking(move || decode_stated_constraints(blob)).await.map_err(ApiError::failed)
     }
 
     /// Decodes one model at a time, and none that a request still holds.

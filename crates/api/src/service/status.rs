@@ -62,7 +62,7 @@ fn convert_finite(sense: Sense, value: f64) -> Option<f64> {
     value.is_finite().then(|| sense.convert_objective(value))
 }
 
-/// A reported bound never passes the objective.
+/// A reported bound never passes the objective. The caller omits a refuted one.
 pub fn cap_bound(bound: f64, objective: Option<f64>) -> f64 {
     bound.min(objective.unwrap_or(f64::INFINITY))
 }
@@ -97,9 +97,13 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
     let metadata = JobMetadata::decode(record)?;
     let sense = get_sense(&metadata.model);
     let (objective, bound) = record.get_last_level_result();
-    let bound = convert_finite(sense, cap_bound(bound, objective));
+    let is_refuted = record.is_bound_refuted();
+    let bound = convert_finite(sense, cap_bound(bound, objective)).filter(|_| !is_refuted);
     let objective = objective.and_then(|value| convert_finite(sense, value));
-    let levels = describe_levels(record, &metadata.levels);
+    let mut levels = describe_levels(record, &metadata.levels);
+    for level in levels.iter_mut().filter(|level| is_refuted && level.is_current) {
+        (level.bound, level.is_proven) = (None, false);
+    }
     let thread_seconds = record.statistics.thread_seconds;
     let total_seconds = thread_seconds.get_total();
     let status = convert_state(record.status);
@@ -120,7 +124,12 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
     };
     let earlier_result = record.get_retirement().map(|earlier| EarlierResult {
         status: convert_state(earlier.status),
-        bound: convert_finite(sense, cap_bound(earlier.bound, record.get_objective())),
+        bound: convert_finite(sense, cap_bound(earlier.bound, record.get_objective())).filter(
+            |_| {
+                let rule = record.get_cutoff_rule();
+                record.get_objective().is_none_or(|value| !rule.refutes_bound(value, earlier.bound))
+            },
+        ),
         solution_count: options.count.then_some(earlier.solution_count),
         detail: earlier.message.clone(),
     });
@@ -291,12 +300,15 @@ pub fn convert_state(status: ledger::JobStatus) -> JobState {
 
 pub fn describe_history(job: &JobStatus, history: &History) -> JobHistory {
     let sense = get_sense(&job.model);
+    // A retired job, and one whose bound is refuted, withdraw their earlier bounds too.
+    let is_withdrawn =
+        job.earlier_result.is_some() || (job.status == JobState::Failed && job.bound.is_none());
     let progress: Vec<_> = (history.points.iter())
         .map(|point| ProgressPoint {
             elapsed_seconds: point.running_seconds,
             objective: point.objective.and_then(|value| convert_finite(sense, value)),
             bound: convert_finite(sense, cap_bound(point.bound, point.objective))
-                .filter(|_| job.earlier_result.is_none()),
+                .filter(|_| !is_withdrawn),
             node_count: point.node_count,
         })
         .collect();
