@@ -21,10 +21,8 @@ use crate::admission::Admissions;
 use crate::disk_monitor::SyncTimes;
 use crate::history::{History, HistoryId};
 use crate::history_selection::select_newest_log;
+use crate::terms::FORCED_TERM_INCREMENT;
 use crate::types::{LogId, Vote};
-
-/// An override raises the term this far. Formats 2 and 3 have no other record of an override.
-pub(crate) const FORCED_TERM_INCREMENT: u64 = 1 << 20;
 
 /// What a replica, recovering or not, knows at the moment of a poll.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Read, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -83,7 +84,9 @@ pub struct FileDisk {
 }
 
 struct LockedDirectory {
+    /// Leads through `handle`, so it never names a later directory at `displayed_path`.
     path: PathBuf,
+    displayed_path: PathBuf,
     handle: File,
     deferred_until: Mutex<Option<Instant>>,
     reserve: Reserve,
@@ -123,10 +126,13 @@ impl Drop for LockedDirectory {
 impl FileDisk {
     /// Creates `path` if necessary and locks it. Fails if another process uses it.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
-        let path = std::path::absolute(path)?;
-        let handle = lock_directory(&path).map_err(|error| name_path(&path, error))?;
+        let displayed_path = std::path::absolute(path)?;
+        let handle =
+            lock_directory(&displayed_path).map_err(|error| name_path(&displayed_path, error))?;
+        let path = PathBuf::from(format!("/proc/self/fd/{}", handle.as_raw_fd()));
         let (deferred_until, reserve) = Default::default();
-        Ok(Self { directory: Arc::new(LockedDirectory { path, handle, deferred_until, reserve }) })
+        let directory = LockedDirectory { path, displayed_path, handle, deferred_until, reserve };
+        Ok(Self { directory: Arc::new(directory) })
     }
 
     /// Postpones every sync for `duration`. A killed process still loses nothing, but a power loss
@@ -143,11 +149,12 @@ impl FileDisk {
         name: &str,
         operation: impl FnOnce(&Path, Option<&File>) -> io::Result<T> + Send + 'static,
     ) -> BoxFuture<'_, io::Result<T>> {
-        let (path, directory) = (self.directory.path.join(name), self.directory.clone());
+        let (name, directory) = (name.to_owned(), self.directory.clone());
         Box::pin(run_blocking(move || {
+            let path = directory.path.join(&name);
             directory
                 .run_operation(|may_sync| operation(&path, may_sync.then_some(&directory.handle)))
-                .map_err(|error| name_path(&path, error))
+                .map_err(|error| name_path(&directory.displayed_path.join(name), error))
         }))
     }
 }
@@ -300,6 +307,23 @@ mod tests {
         assert!(copy == large);
         assert_eq!(disk.read_file("small").await.unwrap(), large.slice(..9));
         assert_eq!(disk.list_files().await.unwrap(), ["small"]);
+    }
+
+    #[tokio::test]
+    async fn no_operation_reaches_a_later_directory_at_the_same_path() {
+        let parent = tempfile::tempdir().unwrap();
+        let [path, moved_path] = ["state", "moved"].map(|name| parent.path().join(name));
+        let disk = FileDisk::open(&path).unwrap();
+        fs::rename(&path, &moved_path).unwrap();
+        let later_disk = FileDisk::open(&path).unwrap();
+        replace_file(&disk, "log", Bytes::new()).await.unwrap();
+        disk.update_reserve(false).await;
+        assert!(moved_path.join("log").exists());
+
+        fs::remove_dir_all(&moved_path).unwrap();
+        let error = replace_file(&disk, "log", Bytes::new()).await.unwrap_err();
+        assert!(error.to_string().starts_with(path.to_str().unwrap()), "{error}");
+        assert!(later_disk.list_files().await.unwrap().is_empty());
     }
 
     #[test]

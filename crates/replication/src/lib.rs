@@ -54,6 +54,7 @@ mod space_check;
 mod state_machine;
 #[cfg(test)]
 mod storage_suite;
+mod terms;
 mod transfer_failures;
 mod types;
 

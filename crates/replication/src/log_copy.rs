@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use shunter_transport::{ReplicaId, run_blocking};
 
-use crate::barrier::{FORCED_TERM_INCREMENT, Obstacle, Plan, select_higher_vote};
+use crate::barrier::{Obstacle, Plan, select_higher_vote};
 use crate::blob_store::{BlobId, format_blob_id};
 use crate::blob_transfer::receive_blob;
 use crate::log_image::{LogImage, Record};
@@ -17,6 +17,7 @@ use crate::peer_client::{CONTROL_TIMEOUT, PeerClient, create_unexpected_reply_er
 use crate::peer_link::{PeerLink, TRANSFER_STEP_TIMEOUT};
 use crate::released_blobs::write_tombstones;
 use crate::state_machine::read_snapshot;
+use crate::terms::count_overrides;
 use crate::types::{LogId, Snapshot};
 
 #[derive(Debug, thiserror::Error)]
@@ -133,7 +134,6 @@ async fn fetch_surviving_blobs(
 /// Returns the last committed entry of `own` if `copy`, a log of the same history, lacks it.
 fn find_missing_commit(own: &LogImage, copy: &LogImage) -> Option<LogId> {
     // An override under format 2 or 3 shows only in the terms.
-    let count_overrides = |log_id: LogId| log_id.leader_id.term / FORCED_TERM_INCREMENT;
     let committed = own.get_committed_log_id()?;
     let is_overridden =
         copy.get_last_log_id().map(count_overrides) > Some(count_overrides(committed));

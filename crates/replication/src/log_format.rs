@@ -158,13 +158,20 @@ pub(crate) fn decode_log(file: &[u8]) -> io::Result<DecodedLog> {
     };
     let mut image: LogImage =
         decode_payload(payload, |payload| convert_log_image(version, payload))?;
-    while let Some((payload, next)) = split_frame(rest) {
+    let mut is_consecutive = true;
+    while is_consecutive && let Some((payload, next)) = split_frame(rest) {
         let records: Vec<Record> = decode_payload(payload, convert_records)?;
-        records.into_iter().for_each(|record| image.apply_record(record));
+        is_consecutive = records.into_iter().all(|record| {
+            // Otherwise two processes have written to the file.
+            let is_next = !matches!((&record, image.entries.back()), (Record::Append(entry), Some(last))
+                if entry.log_id.index != last.log_id.index + 1);
+            is_next.then(|| image.apply_record(record)).is_some()
+        });
         rest = next;
     }
     // A frame is written only after the previous one is synced, so a crash tears only the last.
-    let is_damaged = (1..rest.len()).any(|offset| split_frame(&rest[offset..]).is_some());
+    let is_damaged =
+        !is_consecutive || (1..rest.len()).any(|offset| split_frame(&rest[offset..]).is_some());
     Ok(DecodedLog {
         identity,
         image,
@@ -198,6 +205,14 @@ mod tests {
             frame_ends.push(file.len());
         }
         (file, frame_ends)
+    }
+
+    #[test]
+    fn log_ends_as_damaged_before_an_entry_that_is_not_the_next_one() {
+        let (mut file, frame_ends) = create_log(3);
+        file.extend_from_within(frame_ends[1]..frame_ends[2]);
+        let decoded = decode_log(&file).unwrap();
+        assert_eq!((decoded.is_damaged, decoded.image.entries.len()), (true, 3));
     }
 
     proptest! {

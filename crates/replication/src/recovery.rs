@@ -23,6 +23,7 @@ use crate::messages::{Claim, Reply, Request};
 use crate::node::Node;
 use crate::peer_client::{CONTROL_TIMEOUT, MAX_DATA_TIMEOUT, PeerClient};
 use crate::released_blobs::remove_tombstones;
+use crate::terms::skip_terms_after_full_stop;
 use crate::types::Vote;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -44,10 +45,11 @@ pub(crate) async fn pass_barrier(node: &Arc<Node>) -> io::Result<()> {
         };
         let is_passed = node.barrier.send_if_modified(|state| {
             state.is_passed = state.fence_count == fence_count;
-            state.is_passed
+            // A report that has passed the barrier must have the vote of the plan.
+            state.is_passed.then(|| replace_image(node, &plan, image)).is_some()
         });
         if is_passed {
-            return install_image(node, plan, image).await;
+            return store_image(node, plan).await;
         }
     }
 }
@@ -179,7 +181,10 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted: &mut PollRound) -> 
                 if !round.values().any(|report| report.is_leader) {
                     node.open_reserve_if_full().await;
                 }
-                return plan;
+                return match node.is_standalone {
+                    true => plan,
+                    false => skip_terms_after_full_stop(plan, &round),
+                };
             }
             Err(obstacle @ Obstacle::Unreachable(_)) => conflict.unwrap_or(obstacle),
             Err(obstacle) => obstacle,
@@ -280,9 +285,7 @@ async fn request_barrier(node: &Arc<Node>, source: ReplicaId, address: String) -
     }
 }
 
-/// Rewrites the log file even if nothing was copied. That removes a torn tail, and makes durable
-/// what an earlier process left only in the page cache.
-async fn install_image(node: &Node, plan: Plan, mut image: LogImage) -> io::Result<()> {
+fn replace_image(node: &Node, plan: &Plan, mut image: LogImage) {
     if plan.fenced_boot_ids.is_some() {
         tracing::warn!("the operator overrode the recovery barrier; acknowledged data may be lost");
         image.history = image.history.create_child(HistoryId(node.seed), image.get_last_log_id());
@@ -291,6 +294,11 @@ async fn install_image(node: &Node, plan: Plan, mut image: LogImage) -> io::Resu
     tracing::info!(source = plan.source, %history, "passed the recovery barrier");
     *node.replayable_image.lock() = None;
     node.storage.log.replace_image(image);
+}
+
+/// Rewrites the log file even if nothing was copied. That removes a torn tail, and makes durable
+/// what an earlier process left only in the page cache.
+async fn store_image(node: &Node, plan: Plan) -> io::Result<()> {
     node.storage.log.flush_log().await?;
     remove_tombstones(&*node.disk).await?;
     *node.fenced_boot_ids.lock() = plan.fenced_boot_ids.unwrap_or_default();

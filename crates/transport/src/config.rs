@@ -165,9 +165,20 @@ pub fn split_address(address: &str) -> Option<(&str, u16)> {
 pub(crate) const PUBLIC_MODE: u32 = 0o644;
 pub(crate) const PRIVATE_MODE: u32 = 0o600;
 
-/// Replaces `path` atomically and durably. An existing file keeps its mode and, if this user may
-/// set it, its owner. A new one never has wider permissions than `mode`.
+/// Replaces `path` atomically and durably. An existing file keeps its mode and owner. A new one
+/// never has wider permissions than `mode`, and belongs to the owner of its directory.
 pub(crate) fn write_file(path: &Path, text: &str, mode: u32) -> Result<(), ConfigError> {
+    write_file_with_template(path, text, mode, path)
+}
+
+/// As [`write_file`], but a new file gets the mode and the owner of `template_path`, if that exists.
+/// Only root can set another owner. Any other user fails if the owner would lose the access.
+pub(crate) fn write_file_with_template(
+    path: &Path,
+    text: &str,
+    mode: u32,
+    template_path: &Path,
+) -> Result<(), ConfigError> {
     use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
     let write = || -> std::io::Result<()> {
         let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
@@ -175,10 +186,16 @@ pub(crate) fn write_file(path: &Path, text: &str, mode: u32) -> Result<(), Confi
         std::fs::create_dir_all(directory)?;
         let permissions = std::fs::Permissions::from_mode(mode);
         let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
-        if let Ok(metadata) = path.metadata() {
-            fchown(&file, None, Some(metadata.gid())).ok();
-            fchown(&file, Some(metadata.uid()), None).ok();
-            file.as_file().set_permissions(metadata.permissions())?;
+        if let Ok(template) = path.metadata().or_else(|_| template_path.metadata()) {
+            let is_readable_by_group =
+                fchown(&file, None, Some(template.gid())).is_ok() && template.mode() & 0o040 != 0;
+            let owner_change = fchown(&file, Some(template.uid()), None);
+            if !is_readable_by_group && template.mode() & 0o004 == 0 {
+                owner_change?;
+            }
+            file.as_file().set_permissions(template.permissions())?;
+        } else {
+            fchown(&file, Some(directory.metadata()?.uid()), None).ok();
         }
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;

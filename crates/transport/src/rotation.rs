@@ -3,6 +3,7 @@
 
 use std::io::ErrorKind;
 
+use crate::config::{PRIVATE_MODE, write_file_with_template};
 use crate::credentials::{
     AUTHORITY_CERTIFICATE_FILE, AUTHORITY_KEY_FILE, MARK_KEY_FILE, OTHER_TOKEN_FILE, TOKEN_FILE,
     get_identity_file_name,
@@ -51,7 +52,7 @@ impl Credentials {
     }
 
     fn accept_credentials(&self, next: &Self) -> Result<(), ConfigError> {
-        self.write_file(MARK_KEY_FILE, &self.read_mark_key()?)?;
+        self.write_secret(MARK_KEY_FILE, AUTHORITY_KEY_FILE, &self.read_mark_key()?)?;
         if next.read_optional_file("stage")?.is_none() {
             next.remove_directory()?;
             next.generate_files()?;
@@ -63,7 +64,13 @@ impl Credentials {
             self.write_file(AUTHORITY_CERTIFICATE_FILE, &text)?;
         }
         let tokens = format!("{}\n{}\n", self.read_api_token()?, next.read_api_token()?);
-        self.write_file(OTHER_TOKEN_FILE, &tokens)
+        self.write_secret(OTHER_TOKEN_FILE, TOKEN_FILE, &tokens)
+    }
+
+    /// Whoever reads the file `template_name` can read the file `name`, also after `sudo`.
+    fn write_secret(&self, name: &str, template_name: &str, text: &str) -> Result<(), ConfigError> {
+        let [path, template_path] = [name, template_name].map(|name| self.directory.join(name));
+        write_file_with_template(&path, text, PRIVATE_MODE, &template_path)
     }
 
     fn remove_directory(&self) -> Result<(), ConfigError> {

@@ -93,6 +93,7 @@ async fn start_coordinators(
                 config.replicas.len()
             )));
         }
+        check_free_addresses(&config)?;
         return spawn_coordinators(&config, nodes).await.map(|()| config);
     }
     let replica_count = replica_count.unwrap_or(DEFAULT_REPLICA_COUNT).into();
@@ -113,6 +114,19 @@ async fn start_coordinators(
         config.save()?;
     }
     spawn_coordinators(&config, nodes).await.map(|()| config)
+}
+
+/// A copy of the directory has the same addresses and credentials, so its cluster would answer for this one.
+fn check_free_addresses(config: &ClusterConfig) -> Result<(), ApiError> {
+    config.replicas.iter().try_for_each(|member| {
+        TcpListener::bind(&member.address).map(drop).map_err(|error| {
+            ApiError::failed(format!(
+                "replica {} cannot listen on {}: {error}; stop the process that has this address, \
+                 such as the cluster of a copy of this directory",
+                member.id, member.address
+            ))
+        })
+    })
 }
 
 async fn spawn_coordinators(config: &ClusterConfig, nodes: &mut Vec<Node>) -> Result<(), ApiError> {

@@ -1,0 +1,52 @@
+//! Logs that release 0.3.0 wrote must replay to the states that it had. Never regenerate the fixture.
+//!
+//! They have jobs in a guide, in a later level and after a return to an earlier one, starts, pools,
+//! predecessors, tokens, request ids, audits and refuted leaves. Most show a bug of that release, so a
+//! changed rule that ignores `Rules` fails here, as it would split a cluster during a rolling upgrade.
+
+use bytes::Bytes;
+use serde::Deserialize;
+use shunter_encoding::{decode_message, decode_stored, encode_stored};
+use shunter_ledger::{BlobHash, Command, Ledger};
+
+#[derive(Deserialize)]
+struct ReleasedLog {
+    /// Each stored command, with the hash of its reply and of the snapshot after it.
+    entries: Vec<(Bytes, BlobHash)>,
+    /// The snapshot before the second half of `entries`.
+    snapshot: Bytes,
+}
+
+fn read_logs() -> Vec<ReleasedLog> {
+    let archive = include_bytes!("data/logs-0.3.0.msgpack.zst");
+    let logs: Vec<_> = decode_message(&zstd::decode_all(&archive[..]).unwrap()).unwrap();
+    assert!(logs.len() > 50);
+    logs
+}
+
+fn assert_replay_matches(mut ledger: Ledger, entries: &[(Bytes, BlobHash)]) {
+    for (stored_command, expected_hash) in entries {
+        let command: Command = decode_stored(stored_command).unwrap();
+        // A replica of that release can read what a later leader writes at cluster version 4.
+        assert!(encode_stored(&command).unwrap() == *stored_command, "{command:?}");
+        ledger.check_cluster_version(&command.action).unwrap();
+        let reply = encode_stored(&ledger.apply(command.clone())).unwrap();
+        let hash = BlobHash::hash_bytes(&[reply, ledger.encode_snapshot()].concat());
+        assert!(hash == *expected_hash, "another reply or state follows {command:?}");
+    }
+}
+
+#[test]
+fn released_logs_replay_to_the_released_states() {
+    for log in read_logs() {
+        assert_replay_matches(Ledger::default(), &log.entries);
+    }
+}
+
+#[test]
+fn released_snapshots_continue_to_the_released_states() {
+    for ReleasedLog { entries, snapshot } in read_logs() {
+        let ledger = Ledger::decode_snapshot(&snapshot).unwrap();
+        assert_replay_matches(ledger, &entries[entries.len() / 2..]);
+    }
+}

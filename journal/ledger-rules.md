@@ -1,0 +1,17 @@
+# One command selects the ledger's rules
+
+The fixes after 0.3.0 change how many commands apply. New code replays old logs, and old and new replicas run together during an upgrade.
+
+| Option | Result |
+|---|---|
+| A new field for each changed command | Each fix needs its own gate, and a job can get a mixture of rules |
+| The rules follow `RaiseClusterVersion` | 0.3.0 decodes that command. Started again on an upgraded directory, it would replay the later entries by its own rules, without an error |
+| **The rules follow the new command `AdoptRules`** | One log index for all rules, and 0.3.0 stops there |
+
+A new cluster begins at version 4, and a periodic check raised it within 0.5 s. A local solve submits sooner. So a read first raises the
+version of a single replica, or of a cluster without jobs. Larger clusters with jobs keep the periodic check, because a member that is cut off would delay each read.
+
+Workers of 0.3.0 kept their connections after the rise, and would have searched new jobs with the old presolve. The leader now closes those.
+
+**Test.** `crates/ledger/tests/released_logs.rs` has 55 logs with 2,320 commands, which 0.3.0 wrote while it ran the scripts of the bugs
+of levels and jobs. With each command it has the hash of that release's reply and snapshot. A comparison of final states alone would miss a difference that a later command overwrites.
