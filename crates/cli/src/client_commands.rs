@@ -1,13 +1,14 @@
 //! The commands that call the HTTP API of a cluster.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use clap::ValueEnum;
 use serde_json::json;
 use shunter_client::{
-    ApiError, Client, JobOptions, JobStatus, JobUpdate, Upload, generate_request_id,
+    ApiError, Client, ErrorCode, JobOptions, JobStatus, JobUpdate, Upload, generate_request_id,
 };
 use shunter_transport::ClusterConfig;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     CommandResult,
@@ -18,6 +19,9 @@ use crate::{
     watch::JobWatcher,
 };
 
+/// After a stop signal, a write has this long to return its result.
+pub const WRITE_STOP_TIMEOUT: Duration = Duration::from_secs(2);
+
 pub fn create_client(cluster_file: &Path) -> Result<Client, ApiError> {
     Client::new(&ClusterConfig::load(cluster_file)?)
 }
@@ -25,7 +29,7 @@ pub fn create_client(cluster_file: &Path) -> Result<Client, ApiError> {
 pub async fn run_command(command: ClusterCommand, output: Output) -> CommandResult {
     match command {
         ClusterCommand::Submit { job, cluster } => {
-            let job = submit_job(&create_client(&cluster.path)?, &job).await?;
+            let (job, _) = submit_job(&create_client(&cluster.path)?, &job).await?;
             output.print_result(&job, &job.job_id)
         }
         ClusterCommand::Status { job: Some(job_id), cluster } => {
@@ -38,11 +42,13 @@ pub async fn run_command(command: ClusterCommand, output: Output) -> CommandResu
         ClusterCommand::Wait { target, result } => {
             check_result_paths(&result, &[])?;
             let client = create_client(&target.cluster.path)?;
-            wait_for_job(&client, &target.cluster.path, &target.job, &result, output).await
+            let (job, stop) = ((&*target.job, None), crate::watch_stop_signals()?);
+            wait_for_job(&client, &target.cluster.path, job, &result, stop, output).await
         }
         ClusterCommand::Cancel(target) => {
             let client = create_client(&target.cluster.path)?;
-            output.print_job(&client.cancel_job(&target.job, target.request_id.as_deref()).await?)
+            let cancel = async |id: &str| client.cancel_job(&target.job, Some(id)).await;
+            output.print_job(&send_write(&target.request_id, cancel).await?.0)
         }
         ClusterCommand::Jobs { page, page_size, cluster } => {
             let client = create_client(&cluster.path)?;
@@ -70,20 +76,23 @@ pub async fn run_command(command: ClusterCommand, output: Output) -> CommandResu
         ClusterCommand::Update(arguments) => {
             let (target, update) = (&arguments.target, build_update(&arguments)?);
             let client = create_client(&target.cluster.path)?;
-            let job = client.update_job(&target.job, &update, target.request_id.as_deref()).await?;
+            let write = async |id: &str| client.update_job(&target.job, &update, Some(id)).await;
+            let (job, _) = send_write(&target.request_id, write).await?;
             print_warnings(&job.warnings);
             output.print_job(&job)
         }
         ClusterCommand::Resume(arguments) => {
             let (target, update) = (&arguments.target, build_update(&arguments)?);
             let client = create_client(&target.cluster.path)?;
-            let job = client.resume_job(&target.job, &update, target.request_id.as_deref()).await?;
+            let write = async |id: &str| client.resume_job(&target.job, &update, Some(id)).await;
+            let (job, _) = send_write(&target.request_id, write).await?;
             print_warnings(&job.warnings);
             output.print_job(&job)
         }
         ClusterCommand::Delete(target) => {
             let client = create_client(&target.cluster.path)?;
-            client.delete_job(&target.job, target.request_id.as_deref()).await?;
+            let delete = async |id: &str| client.delete_job(&target.job, Some(id)).await;
+            send_write(&target.request_id, delete).await?;
             let result = json!({ "job_id": target.job, "deleted": true });
             output.print_result(&result, &format!("Deleted job {}.", target.job))
         }
@@ -96,46 +105,81 @@ pub async fn solve_on_cluster(
     output: Output,
 ) -> CommandResult {
     let client = create_client(cluster_file)?;
-    let job = submit_job(&client, &solve.job).await?;
+    let (job, stop) = submit_job(&client, &solve.job).await?;
     output.print_progress(&format!("Submitted job {} to {}", job.job_id, cluster_file.display()));
-    wait_for_job(&client, cluster_file, &job.job_id, &solve.result, output).await
+    wait_for_job(&client, cluster_file, (&job.job_id, Some(&job)), &solve.result, stop, output)
+        .await
 }
 
-async fn submit_job(client: &Client, arguments: &JobArguments) -> Result<JobStatus, ApiError> {
+/// Calls `write` with `request_id`, or with a random one. A stop signal makes its outcome unknown, unless the
+/// reply follows soon. Also returns the token that the signals cancel.
+async fn send_write<T>(
+    request_id: &Option<String>,
+    write: impl AsyncFnOnce(&str) -> Result<T, ApiError>,
+) -> Result<(T, CancellationToken), ApiError> {
+    let request_id = request_id.clone().unwrap_or_else(generate_request_id);
+    let message = "interrupted before the reply, so the request may still commit";
+    let error = ApiError::new(ErrorCode::OutcomeUnknown, message).with_request_id(&request_id);
+    let stop = crate::watch_stop_signals()?;
+    let stop_timeout = async {
+        stop.cancelled().await;
+        // A second signal ends the process at once.
+        print_notice(&format!("Waiting for the reply to the request with the id {request_id}"));
+        tokio::time::sleep(WRITE_STOP_TIMEOUT).await;
+    };
+    tokio::select! {
+        result = write(&request_id) => Ok((result?, stop.clone())),
+        () = stop_timeout => Err(error),
+    }
+}
+
+async fn submit_job(
+    client: &Client,
+    arguments: &JobArguments,
+) -> Result<(JobStatus, CancellationToken), ApiError> {
     let model = read_upload(&arguments.model.model)?;
     let [start, fix, decomposition] = read_optional_files(arguments)?;
-    let job = client
-        .submit_job(
-            &model,
-            &build_options(arguments),
-            start.as_ref(),
-            fix.as_ref(),
-            decomposition.as_ref(),
-        )
-        .await?;
+    let options = build_options(arguments);
+    let submit = async |_: &str| {
+        client
+            .submit_job(&model, &options, start.as_ref(), fix.as_ref(), decomposition.as_ref())
+            .await
+    };
+    let (job, stop) = send_write(&options.request_id, submit).await?;
     print_warnings(&job.warnings);
-    Ok(job)
+    Ok((job, stop))
 }
 
+/// `submitted_job` is the reply to the submit, which can have warnings that no later status has.
 async fn wait_for_job(
     client: &Client,
     cluster_file: &Path,
-    job_id: &str,
+    (job_id, submitted_job): (&str, Option<&JobStatus>),
     result: &ResultArguments,
+    stop: CancellationToken,
     output: Output,
 ) -> CommandResult {
-    let stop = crate::watch_stop_signals()?;
     let mut watcher = JobWatcher::new(job_id, result, output);
-    if let Some(job) = stop.run_until_cancelled(watcher.wait_for_end(client)).await {
-        return output.print_outcome(&job?, result.require_solution);
-    }
+    let final_status = stop.run_until_cancelled(watcher.wait_for_end(client)).await.transpose()?;
     let last_status = watcher.last_status.take();
     drop(watcher);
-    let cluster_file = quote_path(cluster_file);
-    print_notice(&format!(
-        "Detached. The job continues; follow it with: shunter wait {job_id} --cluster {cluster_file}"
-    ));
-    let job = last_status.ok_or_else(|| ApiError::failed("interrupted before the first status"))?;
+    if final_status.is_none() {
+        let cluster_file = quote_path(cluster_file);
+        print_notice(&format!(
+            "Detached. The job continues; follow it with: shunter wait {job_id} --cluster {cluster_file}"
+        ));
+    }
+    // The status of a job that has ended would claim result files that are not written.
+    let mut job = (final_status.or(last_status))
+        .or_else(|| submitted_job.filter(|job| !job.status.is_finished()).cloned())
+        .ok_or_else(|| {
+            ApiError::failed(format!("interrupted before the first status of job {job_id}"))
+        })?;
+    for warning in submitted_job.iter().flat_map(|job| &job.warnings) {
+        if !job.warnings.contains(warning) {
+            job.warnings.push(warning.clone());
+        }
+    }
     output.print_outcome(&job, result.require_solution)
 }
 

@@ -19,7 +19,7 @@ use crate::{
     TokenList, TokenStatus,
     failover::{LeaderRouter, build_base_url, send_request},
     generate_request_id, generate_token,
-    identity::{KnownJobs, attach_identity},
+    identity::{KnownJobs, attach_identity, attach_other_identities},
 };
 
 /// Covers the options, the file names and the part headers of a submit.
@@ -83,6 +83,10 @@ impl Client {
         {
             return Err(ApiError::too_large(MAX_UPLOAD_BYTES));
         }
+        let mut identities = Vec::new();
+        if let Some(job_id) = &options.after {
+            identities.push(self.fetch_identity(job_id).await?);
+        }
         let attach_form = |request: RequestBuilder| {
             let mut form = Form::new().text("options", options_json.clone());
             for (field, upload) in [
@@ -95,7 +99,7 @@ impl Client {
                     form = form.part(field, upload.build_part());
                 }
             }
-            request.multipart(form)
+            attach_other_identities(request, &identities).multipart(form)
         };
         // The attempts have an id of their own, so that `request_id` stays usable after a refusal.
         let start_job = options.start_job.as_deref();
@@ -158,8 +162,11 @@ impl Client {
         job_ids: &[String],
         limit: usize,
     ) -> Result<JobComparison, ApiError> {
+        let identities =
+            Vec::from_iter(job_ids.iter().filter_map(|id| self.known_jobs.get_identity(id)));
         let attach_query = |request: RequestBuilder| {
-            request.query(&[("jobs", job_ids.join(",")), ("limit", limit.to_string())])
+            attach_other_identities(request, &identities)
+                .query(&[("jobs", job_ids.join(",")), ("limit", limit.to_string())])
         };
         decode_reply(&self.read_job(base_id, "/comparison", attach_query).await?, "/comparison")
     }
@@ -259,7 +266,10 @@ impl Client {
         update: &JobUpdate,
         request_id: Option<&str>,
     ) -> Result<JobStatus, ApiError> {
-        self.change_job(Method::POST, job_id, "/resume", update, request_id).await
+        let job = self.change_job(Method::POST, job_id, "/resume", update, request_id).await?;
+        // The successor of a retired job has another id.
+        self.known_jobs.record_job(&job.job_id, &job);
+        Ok(job)
     }
 
     pub async fn delete_job(&self, job_id: &str, request_id: Option<&str>) -> Result<(), ApiError> {

@@ -96,9 +96,9 @@ impl ApiError {
     /// Names the write whose outcome is unknown. Other errors are returned unchanged.
     pub fn with_request_id(mut self, request_id: &str) -> Self {
         if self.code == ErrorCode::OutcomeUnknown {
+            let cause = self.message.split("; repeat ").next().unwrap_or_default();
             self.message = format!(
-                "quorum was lost after the request was proposed, so it may still commit; \
-                 repeat it with the request id {request_id}, and it takes effect exactly once"
+                "{cause}; repeat it with the request id {request_id}, and it takes effect exactly once"
             );
             self.request_id = Some(request_id.to_owned());
         }

@@ -4,7 +4,16 @@
 //! is in flight.
 
 use std::{
-    collections::BTreeMap, error::Error, io, path::PathBuf, pin::pin, sync::Arc, time::Duration,
+    collections::BTreeMap,
+    error::Error,
+    io,
+    path::PathBuf,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -235,11 +244,17 @@ impl LeaderRouter {
             let request = self.transport.build_request(method.clone(), &leader_url, path);
             let may_extend = attempt_count <= MAX_EXTENDING_ATTEMPT_COUNT;
             let attempt = complete_request(request);
-            match self.send_while_leader(attempt, &leader_url, &mut deadline, may_extend).await {
+            let has_reply = AtomicBool::new(false);
+            let exchange = (attempt, &has_reply);
+            match self.send_while_leader(exchange, &leader_url, &mut deadline, may_extend).await {
                 Err(error) if error.is_out_of_space => break error,
                 Err(error) if error.is_transient() => {
                     has_unknown_attempt |= is_write && error.code == ErrorCode::OutcomeUnknown;
                     sleep(PROBE_RETRY_INTERVAL).await;
+                }
+                // Neither is the result that the cluster stores for all attempts.
+                Err(error) if error.code == ErrorCode::Unauthorized || !has_reply.load(Relaxed) => {
+                    break error;
                 }
                 result => {
                     *self.last_leader_url.lock() = Some(leader_url);
@@ -248,17 +263,24 @@ impl LeaderRouter {
             }
         };
         if has_unknown_attempt {
-            let message = "quorum was lost after the change was proposed, so it may still commit; \
-                           repeat the command when the cluster is available";
+            let message = match error.is_transient() {
+                true => "quorum was lost after the change was proposed, so it may still commit; \
+                         repeat the command when the cluster is available"
+                    .to_owned(),
+                false => {
+                    format!("the change may have committed, and its retry was refused ({error})")
+                }
+            };
             return Err(ApiError::new(ErrorCode::OutcomeUnknown, message));
         }
         Err(error)
     }
 
     /// Sends `request`, and abandons it if its server stops being the leader or `deadline` passes.
+    /// Sets `has_reply` if the result comes from that server.
     async fn send_while_leader(
         &self,
-        request: RequestBuilder,
+        (request, has_reply): (RequestBuilder, &AtomicBool),
         leader_url: &str,
         deadline: &mut Instant,
         may_extend_deadline: bool,
@@ -288,7 +310,7 @@ impl LeaderRouter {
         };
         let abandoned = || Err(ApiError::new(ErrorCode::OutcomeUnknown, "the leader was lost"));
         let result = tokio::select! {
-            result = self.exchange_headers(request) => result,
+            result = self.exchange_headers(request, has_reply) => result,
             () = leader_loss => abandoned(),
             () = expiry => abandoned(),
         };
@@ -297,11 +319,16 @@ impl LeaderRouter {
     }
 
     /// Sends `request` with the commit marks, and keeps the members and the mark of its response.
-    async fn exchange_headers(&self, request: RequestBuilder) -> Result<Bytes, ApiError> {
+    async fn exchange_headers(
+        &self,
+        request: RequestBuilder,
+        has_reply: &AtomicBool,
+    ) -> Result<Bytes, ApiError> {
         let (marks, mut new_mark) = (self.marks.clone(), None);
         let sent_marks = run_blocking(move || marks.load_marks()).await;
         let request = request.header(COMMIT_MARK_HEADER, sent_marks.join(","));
         let result = send_and_report_headers(request, |headers| {
+            has_reply.store(true, Relaxed);
             let get_header =
                 |name| headers.get(name)?.to_str().ok().filter(|text| !text.is_empty());
             if let Some(members) = get_header(MEMBERS_HEADER) {

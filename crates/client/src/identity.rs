@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use reqwest::RequestBuilder;
 
-use crate::{JOB_IDENTITY_HEADER, JobStatus};
+use crate::{JOB_IDENTITY_HEADER, JobStatus, OTHER_JOB_IDENTITIES_HEADER};
 
 /// Returns the value of [`JOB_IDENTITY_HEADER`] that matches `job`.
 pub fn format_job_identity(job: &JobStatus) -> String {
@@ -28,4 +28,14 @@ impl KnownJobs {
 
 pub(crate) fn attach_identity(request: RequestBuilder, identity: Option<&str>) -> RequestBuilder {
     identity.into_iter().fold(request, |request, value| request.header(JOB_IDENTITY_HEADER, value))
+}
+
+pub(crate) fn attach_other_identities(
+    request: RequestBuilder,
+    identities: &[String],
+) -> RequestBuilder {
+    match identities.is_empty() {
+        true => request,
+        false => request.header(OTHER_JOB_IDENTITIES_HEADER, identities.join(",")),
+    }
 }

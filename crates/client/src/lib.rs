@@ -61,6 +61,9 @@ pub const REQUEST_ID_HEADER: &str = "shunter-request-id";
 /// another [`format_job_identity`].
 pub const JOB_IDENTITY_HEADER: &str = "shunter-job-identity";
 
+/// As [`JOB_IDENTITY_HEADER`], for the further jobs of a request, separated by commas.
+pub const OTHER_JOB_IDENTITIES_HEADER: &str = "shunter-other-job-identities";
+
 /// A reply has the mark of the latest commit. A request returns earlier ones, separated by commas.
 pub const COMMIT_MARK_HEADER: &str = "shunter-commit-mark";
 

@@ -42,6 +42,8 @@ pub struct Attempt<'a> {
     pub is_urgent: bool,
     /// Whether the relaxation needs a slack that `problem` lacks, or has become a better start than the dive had.
     pub is_start_outdated: &'a dyn Fn() -> bool,
+    /// Whether a start needs the thread of this attempt.
+    pub is_displaced: &'a dyn Fn() -> bool,
     /// Whether a better kind of dive is due.
     pub is_superseded: &'a dyn Fn() -> bool,
     /// Whether another dive waits for the threads of this one.
@@ -81,6 +83,7 @@ impl<'a> Attempt<'a> {
             ends_at_incumbent: false,
             is_urgent: false,
             is_start_outdated: &|| false,
+            is_displaced: &|| false,
             is_superseded: &|| false,
             is_dive_waiting: &|| false,
             has_yielded: false,
@@ -107,7 +110,9 @@ impl<'a> Attempt<'a> {
     }
 
     pub fn should_stop(&self) -> bool {
-        self.context.should_stop() || (self.ends_at_incumbent && self.job.get_incumbent().is_some())
+        self.context.should_stop()
+            || (self.is_displaced)()
+            || (self.ends_at_incumbent && self.job.get_incumbent().is_some())
     }
 
     /// Returns how many threads the attempt may run now, or `None` if it has to stop.

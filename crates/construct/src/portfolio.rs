@@ -204,6 +204,9 @@ impl<State> Portfolio<State> {
     }
 
     fn find_next_method(&self, status: JobStatus) -> Option<Method> {
+        if self.is_start_due(status) {
+            return Some(Method::Start);
+        }
         let mut methods = self.interrupted.iter().map(|entry| entry.0);
         methods
             .find(|&method| self.is_resumable(method, status))
@@ -222,7 +225,12 @@ impl<State> Portfolio<State> {
         interrupted.retain(|entry| self.is_resumable(entry.0, status));
         self.interrupted = interrupted;
         let untried = self.find_untried_dive(status).filter(|_| !self.interrupted.is_empty());
-        let (method, state) = self.interrupted.pop_front_if(|_| untried.is_none()).unzip();
+        // A start precedes the interrupted dives.
+        let index = match self.is_start_due(status) {
+            true => self.interrupted.iter().position(|entry| entry.0 == Method::Start),
+            false => untried.is_none().then_some(0),
+        };
+        let (method, state) = index.and_then(|index| self.interrupted.remove(index)).unzip();
         let method = method.or(untried).or_else(|| self.choose_method(status))?;
         if method == Method::CarefulDive && state.is_none() {
             self.last_careful_dive = Some(status.age);
@@ -312,9 +320,13 @@ impl<State> Portfolio<State> {
         }
     }
 
+    fn is_start_due(&self, status: JobStatus) -> bool {
+        status.has_start && self.records[Method::Start as usize].running_count == 0
+    }
+
     fn choose_method(&self, status: JobStatus) -> Option<Method> {
         let is_start_running = self.records[Method::Start as usize].running_count > 0;
-        if status.has_start && !is_start_running {
+        if self.is_start_due(status) {
             return Some(Method::Start);
         } else if is_start_running
             && !status.is_second_dive_due

@@ -1,6 +1,7 @@
 //! The tasks that construct solutions: one attempt of one method each.
 
 use std::{
+    cell::Cell,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -12,7 +13,7 @@ use parking_lot::Mutex;
 use shunter_clock::Instant;
 use shunter_first_order::count_rounding_threads;
 use shunter_model::Problem;
-use shunter_task::{Job, TaskContext, TaskKind, TaskSource};
+use shunter_task::{Job, StartPlan, TaskContext, TaskKind, TaskSource};
 
 use crate::{
     attempt::{Attempt, MAX_THREAD_COUNT, NONZEROS_PER_THREAD, TRIVIAL_GAP, compute_gap},
@@ -25,6 +26,8 @@ use crate::{
     soft_rows::SoftRows,
 };
 
+/// Once a start has waited this long for a thread, the running attempts stop. A dive continues later.
+const START_TIMEOUT: Duration = Duration::from_millis(500);
 /// For the second dive after [`RepairedDive::has_infeasible_start`].
 const LONG_WARM_UP_FACTOR: usize = 4;
 /// The expected time of the first round of the relaxation.
@@ -105,8 +108,7 @@ impl ConstructionSource {
 
     /// Returns the threads that the search for a first solution gets, if other kinds claim threads in its rank.
     fn estimate_thread_budget(&self) -> Option<usize> {
-        let (shares, claims) = (self.job.get_assignment().shares, self.job.get_claims());
-        let shares = shares.map(|kind, share| share.apply_claim(claims[kind]));
+        let shares = self.job.get_shares();
         let own_share = shares[TaskKind::Construct];
         let peers = shares.values().filter(|share| share.claim_rank == own_share.claim_rank);
         let claim_sum: f32 = peers.map(|share| share.claim).sum();
@@ -239,6 +241,8 @@ impl TaskSource for ConstructionSource {
             return self.elastic_tasks.run_task(context);
         };
         let Plan { method, effort, index: attempt_index, .. } = plan;
+        // The structure can take seconds, in which the start must not count as overdue.
+        let start = (method == Method::Start).then(|| job.take_start()).flatten();
         let _span = tracing::debug_span!("construction", ?method).entered();
         // The second careful dive changes only its margin.
         let is_strict_retry = method == Method::CarefulDive && attempt_index == 1;
@@ -254,7 +258,12 @@ impl TaskSource for ConstructionSource {
             && self.soft_rows.is_none()
             && plan.state.as_ref().map_or(!has_round(), RepairedDive::is_cold);
         let turn_end = Instant::now() + TURN_FACTOR * self.estimate_relaxation_time();
+        let is_displaced = Cell::new(false);
         let mut attempt = Attempt {
+            is_displaced: &|| {
+                is_displaced.set(is_displaced.get() || job.is_start_overdue(START_TIMEOUT));
+                is_displaced.get()
+            },
             effort,
             ends_at_incumbent,
             is_urgent: !matches!(method, Method::CarefulDive | Method::Start)
@@ -288,7 +297,10 @@ impl TaskSource for ConstructionSource {
                 .map(|soft| &soft.capped_problem),
             ..Attempt::new(context, job, problem, structure)
         };
-        let objective = run_method(&mut attempt, &mut plan);
+        let objective = match start {
+            Some(start) => run_start_repair(&mut attempt, start, &mut plan.state),
+            None => run_method(&mut attempt, &mut plan),
+        };
         tracing::debug!(effort, objective, time = ?attempt.started_at.elapsed(), "end");
         if method == Method::CarefulDive && objective.is_some() {
             *self.dive_objective.lock() = objective;
@@ -303,6 +315,23 @@ impl TaskSource for ConstructionSource {
         };
         self.portfolio.lock().finish_attempt(method, attempt.started_at.elapsed(), outcome);
     }
+}
+
+/// Offers an interrupted `start` again, and leaves its state in `dive`.
+fn run_start_repair(
+    attempt: &mut Attempt,
+    mut start: StartPlan,
+    dive: &mut Option<RepairedDive>,
+) -> Option<f64> {
+    let objective = attempt.repair_start(&mut start, dive);
+    let is_interrupted = attempt.should_stop() || attempt.is_dive_obsolete();
+    if objective.is_none() && is_interrupted && !attempt.job.has_start() {
+        attempt.job.offer_start(start);
+    } else {
+        *dive = None;
+        start.report_outcome(objective.is_some());
+    }
+    objective
 }
 
 /// Returns the objective of the solution that `plan` finds. A dive leaves its state in `plan`.
@@ -339,18 +368,8 @@ fn run_method(attempt: &mut Attempt, plan: &mut Plan<RepairedDive>) -> Option<f6
             let dive = create_dive(attempt, plan, variant, LONG_WARM_UP_FACTOR);
             return plan.state.insert(dive).find_solution(attempt);
         }
-        Method::Start => {
-            let mut start = attempt.job.take_start()?;
-            let objective = attempt.repair_start(&mut start, &mut plan.state);
-            let is_interrupted = attempt.should_stop() || attempt.is_dive_obsolete();
-            if objective.is_none() && is_interrupted && !attempt.job.has_start() {
-                attempt.job.offer_start(start);
-            } else {
-                plan.state = None;
-                start.report_outcome(objective.is_some());
-            }
-            return objective;
-        }
+        // The state of an earlier start has outlasted it.
+        Method::Start => return None,
         Method::Rounding => attempt.job.get_relaxation()?.values.clone(),
         Method::Continuation => {
             attempt.ends_at_incumbent = attempt.job.get_incumbent().is_none();

@@ -1,7 +1,7 @@
 //! Turns a stale plan, such as last week's, into a solution of a large problem.
 
 use shunter_model::Problem;
-use shunter_task::{Job, StartPlan, TaskContext};
+use shunter_task::{Job, OfferedPlan, StartPlan, TaskContext};
 
 use crate::{
     attempt::Attempt,
@@ -10,6 +10,9 @@ use crate::{
     dive_variants::START_DIVE,
     nearest_point::NearestPoint,
 };
+
+/// After this many interrupted runs of the chains, only the dive repairs a start, because it can be resumed.
+const MAX_CHAIN_RUN_COUNT: usize = 4;
 
 /// Returns a feasible point that chains reach from `values`, or else the point at which they stalled.
 /// `context` has to verify points of `problem`. With `is_urgent`, the chains fail less often and lose more.
@@ -41,9 +44,14 @@ impl Attempt<'_> {
             (self.problem, &self.structure.round_point(self.problem, &plan.values));
         let relaxation = self.capped_problem.unwrap_or(problem);
         let start = DiveStart { relaxation, values, duals: &vec![0.0; problem.row_count()] };
-        if dive.is_none() {
-            self.job.offer_plan(problem.compute_objective(values), values.clone());
+        if plan.chain_run_count == 0 {
+            // An interrupted dive belongs to the start that this one has replaced.
+            *dive = None;
+            let (objective, on_end) =
+                (problem.compute_objective(values), Some(plan.on_end.clone()));
+            self.job.queue_plan(OfferedPlan { objective, values: values.clone(), on_end });
         }
+        plan.chain_run_count += usize::from(dive.is_none());
         // Chains are quick and rarely fail, but lose several percent, because they change nothing around
         // the violated rows.
         self.is_polished = false;
@@ -51,6 +59,9 @@ impl Attempt<'_> {
         // The dive can take minutes, and the job may stop with this solution meanwhile.
         if first_objective.is_some() {
             plan.report_outcome(true);
+        } else if dive.is_none() && self.should_stop() && plan.chain_run_count < MAX_CHAIN_RUN_COUNT
+        {
+            return None;
         }
         (self.is_polished, self.fewest_violations) = (true, problem.row_count());
         let dive =
@@ -71,8 +82,8 @@ mod tests {
     fn repair_values(problem: &Problem, values: &[f64]) -> Vec<f64> {
         let (job, (sender, outcomes)) =
             (std::sync::Arc::new(Job::new(1, true, |_| {})), std::sync::mpsc::channel());
-        let on_end = Box::new(move |is_repaired| sender.send(is_repaired).unwrap());
-        job.offer_start(StartPlan { values: values.to_vec(), on_end });
+        let on_end = std::sync::Arc::new(move |is_repaired| sender.send(is_repaired).unwrap());
+        job.offer_start(StartPlan::new(values.to_vec(), on_end));
         ConstructionSource::new(problem, job.clone())
             .run_task(&mut TestContext::new(problem, &job, 1));
         assert_eq!(outcomes.try_recv(), Ok(true));
@@ -84,14 +95,30 @@ mod tests {
         let problem = build_circulation_problem(4);
         let job = std::sync::Arc::new(Job::new(1, true, |_| {}));
         let (reported_job, (sender, reports)) = (job.clone(), std::sync::mpsc::channel());
-        let on_end = Box::new(move |is_repaired| {
+        let on_end = std::sync::Arc::new(move |is_repaired| {
             sender.send((is_repaired, reported_job.take_candidates().len())).unwrap()
         });
-        job.offer_start(StartPlan { values: vec![0.0; problem.column_count()], on_end });
+        job.offer_start(StartPlan::new(vec![0.0; problem.column_count()], on_end));
         ConstructionSource::new(&problem, job.clone())
             .run_task(&mut TestContext::new(&problem, &job, 1));
         assert_eq!(Vec::from_iter(reports.try_iter()), [(true, 1)]);
         assert!(job.has_candidates());
+    }
+
+    #[test]
+    fn start_precedes_an_interrupted_dive() {
+        let problem = build_circulation_problem(4);
+        let job = std::sync::Arc::new(Job::new(1, true, |_| {}));
+        job.set_relaxation(crate::testing::solve_relaxation(&problem).into());
+        let source = ConstructionSource::new(&problem, job.clone());
+        let mut context = TestContext::new(&problem, &job, 1);
+        context.poll_limit.set(3);
+        source.run_task(&mut context);
+        let (sender, outcomes) = std::sync::mpsc::channel();
+        let on_end = std::sync::Arc::new(move |is_repaired| sender.send(is_repaired).unwrap());
+        job.offer_start(StartPlan::new(vec![0.0; problem.column_count()], on_end));
+        source.run_task(&mut TestContext::new(&problem, &job, 1));
+        assert_eq!(outcomes.try_recv(), Ok(true));
     }
 
     #[test]

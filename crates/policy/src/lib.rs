@@ -25,4 +25,4 @@ pub use divers::Diver;
 pub use memory::{MemoryController, MemoryUsage};
 pub use policy::Policy;
 pub use report::{Report, Usage, get_batch_interval, get_report_interval};
-pub use shares::Share;
+pub use shares::{Share, reserve_thread};

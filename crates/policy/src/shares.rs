@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ByKind;
+use crate::{ByKind, TaskKind};
 
 /// The reservations leave the rest of this fraction to the other kinds, so that none stops.
 const MAX_RESERVED_FRACTION: f32 = 0.99;
@@ -29,6 +29,18 @@ impl Share {
     pub fn apply_claim(self, claim: f32) -> Self {
         if self.is_claim_allowed { Self { claim: claim.max(self.claim), ..self } } else { self }
     }
+}
+
+/// Reserves one of `thread_count` threads for `kind`, ahead of the reservations of the other kinds.
+pub fn reserve_thread(shares: ByKind<Share>, kind: TaskKind, thread_count: usize) -> ByKind<Share> {
+    let fraction = (1.0 / thread_count as f32).min(MAX_CLAIMED_FRACTION);
+    let reserved_sum: f32 = shares.values().map(|share| share.reserved).sum();
+    // Without a demand of `kind`, the other kinds divide its thread by their claims and weights.
+    let factor = ((MAX_RESERVED_FRACTION - fraction) / reserved_sum).min(1.0);
+    shares.map(|other, share| {
+        let min_reserved = if other == kind { fraction } else { 0.0 };
+        Share { reserved: (factor * share.reserved).max(min_reserved), ..share }
+    })
 }
 
 /// The threads of one kind. They can be fractional.

@@ -5,6 +5,9 @@
 
 use std::cmp::Reverse;
 
+/// Only this many jobs get workers, since each step of the leader and each command visits them all.
+pub(crate) const MAX_JOB_COUNT: usize = 64;
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct JobDemand {
     pub priority: i32,
@@ -63,6 +66,11 @@ pub(crate) fn allocate_workers(
     let (mut shares, mut totals) = (vec![None; workers.len()], vec![0; jobs.len()]);
     for (claim_index, claim) in claims.iter().enumerate() {
         let (job_index, job) = (claim.job_index, &jobs[claim.job_index]);
+        if totals[job_index] == 0
+            && totals.iter().filter(|&&total| total > 0).count() == MAX_JOB_COUNT
+        {
+            continue;
+        }
         let can_take = |&&index: &&usize| {
             let is_released =
                 claims.get(holders[index]).is_none_or(|holder| match (claim.kind, holder.kind) {

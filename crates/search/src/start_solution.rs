@@ -1,15 +1,15 @@
 //! Turns a partial, stale or infeasible start solution into an incumbent.
 
 use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    Arc, Weak,
+    atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
+use parking_lot::Mutex;
 use rand::Rng;
 use shunter_acceptance::accept_solution;
 use shunter_engine::Submission;
-use shunter_task::StartPlan;
-use shunter_task::SubMip;
+use shunter_task::{StartPlan, SubMip, TaskKind};
 
 use crate::{
     SearchEvent, StartOutcome,
@@ -30,24 +30,63 @@ const WORK_LIMIT_GROWTH: f64 = 3.0;
 /// A pool with fewer threads runs all attempts but the first as a heuristic beside its tree.
 const MIN_SPARING_THREAD_COUNT: usize = 3;
 
+/// Reports the outcome of one start. A thread is reserved for the start until then.
+struct StartReporter {
+    shared: Weak<Shared>,
+    start_index: usize,
+    outcome: Mutex<Option<StartOutcome>>,
+}
+
+impl StartReporter {
+    fn is_pending(&self) -> bool {
+        self.outcome.lock().is_none()
+    }
+
+    /// The first outcome counts, but a repair that ends later corrects `Ignored`.
+    fn report_outcome(&self, outcome: StartOutcome) {
+        let Some(shared) = self.shared.upgrade() else { return };
+        let reported = &mut *self.outcome.lock();
+        let event = match (*reported, outcome) {
+            (None, _) => {
+                reserve_thread(&shared, None);
+                SearchEvent::StartSolutionProcessed { outcome }
+            }
+            (Some(StartOutcome::Ignored), StartOutcome::Repaired) => {
+                SearchEvent::IgnoredStartRepaired { start_index: self.start_index }
+            }
+            (Some(_), _) => return,
+        };
+        *reported = Some(outcome);
+        shared.emit_event(event);
+    }
+}
+
+fn reserve_thread(shared: &Shared, kind: Option<TaskKind>) {
+    shared.job.iter().for_each(|job| job.set_start_kind(kind));
+}
+
 /// Computes nothing on the calling thread. [`SearchEvent::StartSolutionProcessed`] follows.
 pub(crate) fn enqueue_start_solution(shared: &Arc<Shared>, values: Vec<Option<f64>>) {
+    let reporter = Arc::new(StartReporter {
+        shared: Arc::downgrade(shared),
+        start_index: shared.start_count.fetch_add(1, Relaxed),
+        outcome: Mutex::default(),
+    });
     if sources::is_large(&shared.original) && !shared.lock_state().synchronization.awaits_start {
         // The re-solve of a complete start can take minutes, and a job could wait for the simplex root.
         return shared.spawn_background(move |shared| {
-            if !try_accept_start(shared, &values)
-                && let Some(values) = offer_to_construction(shared, values)
-            {
-                let job = move |context: &mut ThreadContext| repair_start(context, values);
+            if let Some(values) = try_accept_or_offer(shared, values, &reporter) {
+                reserve_thread(shared, Some(TaskKind::Tree));
+                let job =
+                    move |context: &mut ThreadContext| repair_start(context, values, reporter);
                 shared.update_state(|state| state.jobs.push_front(Box::new(job)));
             }
         });
     }
+    reserve_thread(shared, Some(TaskKind::Tree));
     let job = move |context: &mut ThreadContext| {
-        if !try_accept_start(context.shared, &values)
-            && let Some(values) = offer_to_construction(context.shared, values)
-        {
-            repair_start(context, values);
+        if let Some(values) = try_accept_or_offer(context.shared, values, &reporter) {
+            repair_start(context, values, reporter);
         }
     };
     shared.update_state(|state| {
@@ -56,15 +95,27 @@ pub(crate) fn enqueue_start_solution(shared: &Arc<Shared>, values: Vec<Option<f6
     });
 }
 
-/// Reports the outcome and returns true, unless the start needs a repair.
-fn try_accept_start(shared: &Arc<Shared>, values: &[Option<f64>]) -> bool {
-    let report = |outcome| shared.emit_event(SearchEvent::StartSolutionProcessed { outcome });
-    decide_outcome(shared, values).map(report).is_some()
+/// Returns `values` if they need [`repair_start`].
+fn try_accept_or_offer(
+    shared: &Arc<Shared>,
+    values: Vec<Option<f64>>,
+    reporter: &Arc<StartReporter>,
+) -> Option<Vec<Option<f64>>> {
+    let Some(outcome) = decide_outcome(shared, &values) else {
+        return offer_to_construction(shared, values, reporter.clone());
+    };
+    reporter.report_outcome(outcome);
+    None
 }
 
-fn repair_start(context: &mut ThreadContext, values: Vec<Option<f64>>) {
+fn repair_start(
+    context: &mut ThreadContext,
+    values: Vec<Option<f64>>,
+    reporter: Arc<StartReporter>,
+) {
     let shared = context.shared;
-    let repair = StartRepair { values, attempt_count: 0.into(), is_finished: Arc::default() };
+    let repair =
+        StartRepair { values, attempt_count: 0.into(), finished_count: 0.into(), reporter };
     let count = if shared.thread_count < MIN_SPARING_THREAD_COUNT { 1 } else { ATTEMPT_COUNT };
     for _ in 0..count {
         repair.run_attempt(context, 0);
@@ -92,6 +143,7 @@ fn decide_outcome(shared: &Arc<Shared>, values: &[Option<f64>]) -> Option<StartO
 fn offer_to_construction(
     shared: &Arc<Shared>,
     values: Vec<Option<f64>>,
+    reporter: Arc<StartReporter>,
 ) -> Option<Vec<Option<f64>>> {
     let problem = shared.prepared.get_problem();
     let is_large = sources::is_large(problem);
@@ -102,13 +154,14 @@ fn offer_to_construction(
     };
     let get_value = |value: &Option<f64>| value.filter(|value| value.is_finite()).unwrap_or(0.0);
     let values = shared.prepared.reduce_solution(&Vec::from_iter(values.iter().map(get_value)));
-    let weak_shared = Arc::downgrade(shared);
-    let on_end = Box::new(move |is_repaired| {
-        let outcome = if is_repaired { StartOutcome::Repaired } else { StartOutcome::Ignored };
-        let event = SearchEvent::StartSolutionProcessed { outcome };
-        weak_shared.upgrade().inspect(|shared| shared.emit_event(event));
+    let on_end = Arc::new(move |is_repaired| {
+        reporter.report_outcome(match is_repaired {
+            true => StartOutcome::Repaired,
+            false => StartOutcome::Ignored,
+        })
     });
-    job.offer_start(StartPlan { values, on_end });
+    reserve_thread(shared, Some(TaskKind::Construct));
+    job.offer_start(StartPlan::new(values, on_end));
     None
 }
 
@@ -117,7 +170,9 @@ fn offer_to_construction(
 struct StartRepair {
     values: Vec<Option<f64>>,
     attempt_count: AtomicUsize,
-    is_finished: Arc<AtomicBool>,
+    /// The attempts that no stop request has interrupted.
+    finished_count: AtomicUsize,
+    reporter: Arc<StartReporter>,
 }
 
 impl Heuristic for StartRepair {
@@ -126,7 +181,7 @@ impl Heuristic for StartRepair {
     }
 
     fn is_applicable(&self, _has_solution: bool) -> bool {
-        !self.is_finished.load(Relaxed)
+        self.reporter.is_pending()
     }
 
     fn get_weight(&self, _has_solution: bool) -> f64 {
@@ -134,14 +189,16 @@ impl Heuristic for StartRepair {
     }
 
     fn get_share_factor(&self) -> f64 {
-        if self.is_finished.load(Relaxed) { 1.0 } else { 5.0 }
+        if self.reporter.is_pending() { 5.0 } else { 1.0 }
     }
 
     fn run_attempt(&self, context: &mut ThreadContext, _call_index: u64) {
-        let (shared, index) = (context.shared, self.attempt_count.fetch_add(1, Relaxed));
-        if self.is_finished.load(Relaxed) {
+        if !self.reporter.is_pending() || context.should_stop() {
             return;
         }
+        // Further attempts replace the interrupted ones.
+        let (shared, index) =
+            (context.shared, self.attempt_count.fetch_add(1, Relaxed) % ATTEMPT_COUNT);
         let mut domain = Domain::new(&shared.original);
         if domain.propagate().is_ok() {
             let (pass, step) = (index / KEEP_PROBABILITIES.len(), index % KEEP_PROBABILITIES.len());
@@ -154,8 +211,9 @@ impl Heuristic for StartRepair {
                 first_limit * WORK_LIMIT_GROWTH.powi(pass as i32),
             );
         }
-        if index + 1 >= ATTEMPT_COUNT {
-            finish_repair(shared, &self.is_finished, StartOutcome::Ignored);
+        if !context.should_stop() && self.finished_count.fetch_add(1, Relaxed) + 1 >= ATTEMPT_COUNT
+        {
+            self.reporter.report_outcome(StartOutcome::Ignored);
         }
     }
 }
@@ -184,19 +242,13 @@ impl StartRepair {
 
     /// Any feasible point of `domain` repairs the start, better than the incumbent or not.
     fn complete_solution(&self, context: &mut ThreadContext, domain: &Domain, work_limit: f64) {
-        let (shared, is_finished) = (context.shared.clone(), self.is_finished.clone());
+        let (shared, reporter) = (context.shared.clone(), self.reporter.clone());
         let (lower, upper) = domain.get_integer_bounds();
         let sub_mip = SubMip::new(&context.shared.original, work_limit);
         let sub_mip = SubMip { lower: &lower, upper: &upper, ..sub_mip };
         SubMipSearch { is_exact: true, ..sub_mip.into() }.solve(context, move |values| {
             shared.submit_original_solution(values.to_vec());
-            finish_repair(&shared, &is_finished, StartOutcome::Repaired);
+            reporter.report_outcome(StartOutcome::Repaired);
         });
-    }
-}
-
-fn finish_repair(shared: &Shared, is_finished: &AtomicBool, outcome: StartOutcome) {
-    if !is_finished.swap(true, Relaxed) {
-        shared.emit_event(SearchEvent::StartSolutionProcessed { outcome });
     }
 }

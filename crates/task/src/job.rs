@@ -1,13 +1,14 @@
 //! What the task sources of one process share with each other and with the other processes.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shunter_clock::Instant;
 use shunter_model::Problem;
-use shunter_policy::{Assignment, ByKind, Recipient, TaskKind};
+use shunter_policy::{Assignment, ByKind, Recipient, Share, TaskKind};
 
-use crate::{BoundOffer, backpressure::UnsentBytes};
+use crate::{BoundOffer, OfferedPlan, StartPlan, backpressure::UnsentBytes};
 
 /// See [`Job::is_congested`].
 const CONGESTION_BYTES: usize = 4 << 20;
@@ -37,21 +38,6 @@ pub struct RootRelaxation {
     pub bound: f64,
     /// The cuts are exact, and hold for the points up to this objective.
     pub objective_limit: f64,
-}
-
-/// A start that is partial or infeasible, such as last week's plan.
-pub struct StartPlan {
-    /// In the presolved columns. They are finite, with 0 for an undecided column.
-    pub values: Vec<f64>,
-    /// Receives whether the repair gave a solution.
-    pub on_end: Box<dyn Fn(bool) + Send + Sync>,
-}
-
-impl StartPlan {
-    /// Calls `on_end`, unless an earlier call has done so.
-    pub fn report_outcome(&mut self, is_repaired: bool) {
-        std::mem::replace(&mut self.on_end, Box::new(|_| {}))(is_repaired);
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -96,8 +82,9 @@ struct JobState {
     relaxation: Option<Arc<RootRelaxation>>,
     gap_columns: Arc<[u32]>,
     start: Option<StartPlan>,
-    /// With its objective.
-    plan: Option<(f64, Vec<f64>)>,
+    /// See [`Job::set_start_kind`].
+    start_kind: Option<TaskKind>,
+    plan: Option<OfferedPlan>,
     candidates: VecDeque<Solution>,
     mailboxes: ByKind<Mailbox>,
     states: ByKind<Option<PublishedState>>,
@@ -188,8 +175,16 @@ impl Job {
     }
 
     pub fn offer_start(&self, start: StartPlan) {
+        let start = StartPlan { offered_at: Instant::now(), ..start };
         let replaced = self.state.lock().start.replace(start);
         replaced.inspect(|start| (start.on_end)(false));
+    }
+
+    /// Returns whether a start without an outcome has waited for a task for longer than `timeout`.
+    pub fn is_start_overdue(&self, timeout: Duration) -> bool {
+        let state = self.state.lock();
+        state.start_kind == Some(TaskKind::Construct)
+            && state.start.as_ref().is_some_and(|start| start.offered_at.elapsed() > timeout)
     }
 
     pub fn has_start(&self) -> bool {
@@ -203,10 +198,15 @@ impl Job {
     /// Offers a good point with a few violations to the repair of this process. The one with the lowest
     /// `objective` waits.
     pub fn offer_plan(&self, objective: f64, values: Vec<f64>) {
+        self.queue_plan(OfferedPlan { objective, values, on_end: None });
+    }
+
+    /// As [`Self::offer_plan`], for a plan that can stem from a start.
+    pub fn queue_plan(&self, offered: OfferedPlan) {
         self.set_minimum_share(TaskKind::Improve, TaskKind::Improve, Self::PLAN_SHARE);
         let plan = &mut self.state.lock().plan;
-        if plan.as_ref().is_none_or(|waiting| objective <= waiting.0) {
-            *plan = Some((objective, values));
+        if plan.as_ref().is_none_or(|waiting| offered.objective <= waiting.objective) {
+            *plan = Some(offered);
         }
     }
 
@@ -214,8 +214,8 @@ impl Job {
         self.state.lock().plan.is_some()
     }
 
-    pub fn take_plan(&self) -> Option<Vec<f64>> {
-        Some(self.state.lock().plan.take()?.1)
+    pub fn take_plan(&self) -> Option<OfferedPlan> {
+        self.state.lock().plan.take()
     }
 
     /// Offers a feasible point, better than the incumbent or not, to the population of this process.
@@ -314,6 +314,7 @@ impl Job {
             relaxation: None,
             gap_columns: Arc::default(),
             start: None,
+            start_kind: None,
             plan: None,
             candidates: VecDeque::new(),
             mailboxes: ByKind::default(),
@@ -338,6 +339,22 @@ impl Job {
     pub fn get_claims(&self) -> ByKind<f32> {
         let minimum_shares = self.state.lock().minimum_shares;
         minimum_shares.map(|_, claims| claims.values().fold(0.0, |max, claim| claim.max(max)))
+    }
+
+    /// Reserves a thread for the `kind` that repairs a start. `None` follows the outcome of that start.
+    pub fn set_start_kind(&self, kind: Option<TaskKind>) {
+        self.state.lock().start_kind = kind;
+    }
+
+    /// Returns the shares of the assignment, with the claims of the sources and the thread of a pending start.
+    pub fn get_shares(&self) -> ByKind<Share> {
+        let claims = self.get_claims();
+        let state = self.state.lock();
+        let shares = state.assignment.shares.map(|kind, share| share.apply_claim(claims[kind]));
+        match state.start_kind {
+            Some(kind) => shunter_policy::reserve_thread(shares, kind, self.thread_count),
+            None => shares,
+        }
     }
 
     pub fn set_assignment(&self, assignment: Assignment) {

@@ -14,6 +14,7 @@ mod context;
 mod job;
 mod log;
 mod offer;
+mod start;
 #[cfg(feature = "testing")]
 pub mod testing;
 
@@ -22,8 +23,9 @@ pub use context::{
     BackgroundLoop, CancelCondition, SubMip, SubMipEffort, SubMipResult, SubMipTree, TaskContext,
     TaskSource,
 };
-pub use job::{Job, JobEvent, Message, PublishedState, RootRelaxation, Solution, StartPlan};
+pub use job::{Job, JobEvent, Message, PublishedState, RootRelaxation, Solution};
 pub use log::{SolverLog, describe_method, run_as_method};
 pub use offer::BoundOffer;
 pub use shunter_engine::Submission;
 pub use shunter_policy::{Assignment, ByKind, Diver, Recipient, TaskKind};
+pub use start::{OfferedPlan, StartCallback, StartPlan};

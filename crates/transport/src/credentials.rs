@@ -60,6 +60,10 @@ impl Credentials {
         let text = self.read_file(TOKEN_FILE)?;
         match text.trim() {
             "" => Err(ConfigError::new(&self.directory.join(TOKEN_FILE), "the token is empty")),
+            token if !token.bytes().all(|byte| matches!(byte, b' '..=b'~')) => {
+                let message = "the token is not one line of printable ASCII characters";
+                Err(ConfigError::new(&self.directory.join(TOKEN_FILE), message))
+            }
             token => Ok(token.to_owned()),
         }
     }
@@ -164,7 +168,8 @@ impl Credentials {
 
     pub(crate) fn read_file(&self, file_name: &str) -> Result<String, ConfigError> {
         self.attribute_error(file_name, || {
-            Ok(std::fs::read_to_string(self.directory.join(file_name))?)
+            let text = std::fs::read_to_string(self.directory.join(file_name))?;
+            Ok(text.trim_start_matches('\u{feff}').to_owned())
         })
     }
 

@@ -36,6 +36,8 @@ pub enum SearchEvent {
     /// Names the rows that make the problem infeasible. It precedes the closing of the root.
     Conflict(Conflict),
     StartProcessed(StartOutcome),
+    /// Corrects the outcome of the start with this index among the calls of `repair_start`.
+    IgnoredStartRepaired(usize),
     /// The search has stopped, and its frontier is not to be trusted.
     Failed(String),
 }

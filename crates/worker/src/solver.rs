@@ -307,6 +307,9 @@ fn convert_event(event: shunter_search::SearchEvent, model: &Array<u8>) -> Searc
             Outcome::Repaired => StartOutcome::Repaired,
             Outcome::Ignored => StartOutcome::Ignored,
         }),
+        Event::IgnoredStartRepaired { start_index } => {
+            SearchEvent::IgnoredStartRepaired(start_index)
+        }
         Event::Failed { message } => SearchEvent::Failed(message),
     }
 }

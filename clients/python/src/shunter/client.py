@@ -8,8 +8,9 @@ import json
 import math
 import os
 import secrets
+import sys
 import uuid
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar, Unpack
 from urllib.parse import quote, urlencode
@@ -90,6 +91,9 @@ class Client:
         )
         if isinstance(start_job := fields.get("start_job"), str):
             request = dataclasses.replace(request, job_identity=self._fetch_identity(start_job))
+        if isinstance(after := fields.get("after"), str):
+            identities = [self._fetch_identity(after)]
+            request = dataclasses.replace(request, other_job_identities=identities)
         with name_request_id(options["request_id"]):
             job = JobStatus.parse_json(self._request_json(request))
         self._job_identities[job.job_id] = format_job_identity(job)
@@ -123,7 +127,7 @@ class Client:
     def compare_jobs(self, base_id: str, *job_ids: str, limit: int = 100) -> dict[str, Any]:
         """Return the object of `shunter compare --json`, with `limit` variables for each job."""
         query = urlencode({"jobs": ",".join(job_ids), "limit": limit})
-        return self._read_job(base_id, f"/comparison?{query}")
+        return self._read_job(base_id, f"/comparison?{query}", job_ids)
 
     def get_conflict(self, job_id: str) -> list[str]:
         """Return the names of rows of an infeasible job that have no common solution."""
@@ -155,8 +159,13 @@ class Client:
         It continues through a loss of quorum.
         """
         if conflict is not None:
-            has_conflict = job.status == "infeasible"
-            names = retry_without_quorum(self.get_conflict, job.job_id) if has_conflict else []
+            names = []
+            if job.status == "infeasible":
+                explanation = retry_without_quorum(self.explain_conflict, job.job_id)
+                names = explanation["rows"]
+                if not explanation["is_reduced"]:
+                    warning = f"the proof names no subset, so {conflict} lists all rows"
+                    print(f"warning: {warning}", file=sys.stderr)
             write_file(conflict, "".join(f"{name}\n" for name in names))
         if violations is not None:
             rows = retry_without_quorum(self.get_violations, job.job_id) if job.has_solution else []
@@ -179,7 +188,10 @@ class Client:
     ) -> JobStatus:
         """Continue a stopped job, with the changes of `update_job`."""
         request = Request("POST", build_job_path(job_id) + "/resume", [encode_update(update)])
-        return JobStatus.parse_json(json.loads(self._deliver_write(job_id, request, request_id)))
+        job = JobStatus.parse_json(json.loads(self._deliver_write(job_id, request, request_id)))
+        # The successor of a retired job has another id.
+        self._job_identities[job.job_id] = format_job_identity(job)
+        return job
 
     def delete_job(self, job_id: str, *, request_id: str | None = None) -> None:
         self._deliver_write(job_id, Request("DELETE", build_job_path(job_id)), request_id)
@@ -275,9 +287,14 @@ class Client:
                 raise
         return self._job_identities.get(job_id, quote(job_id))
 
-    def _read_job(self, job_id: str, suffix: str) -> dict[str, Any]:
-        path, identity = build_job_path(job_id) + suffix, self._job_identities.get(job_id)
-        return self._request_json(Request("GET", path, job_identity=identity))
+    def _read_job(self, job_id: str, suffix: str, other_ids: Sequence[str] = ()) -> dict[str, Any]:
+        request = Request(
+            "GET",
+            build_job_path(job_id) + suffix,
+            job_identity=self._job_identities.get(job_id),
+            other_job_identities=list(filter(None, map(self._job_identities.get, other_ids))),
+        )
+        return self._request_json(request)
 
     def _read_status(self, job_id: str, query: str) -> JobStatus:
         return self._record_job(job_id, self._read_job(job_id, query))
@@ -322,14 +339,16 @@ def compute_solution_rank(job: JobStatus) -> list[float]:
 
 @contextlib.contextmanager
 def name_request_id(request_id: str) -> Iterator[None]:
-    """Add `request_id` to an `OutcomeUnknownError`."""
+    """Add `request_id` to an `OutcomeUnknownError`, and to a `KeyboardInterrupt` as a note."""
+    remedy = f"repeat the call with request_id={request_id!r}, and it takes effect exactly once"
     try:
         yield
+    except KeyboardInterrupt as error:
+        error.add_note(f"outcome_unknown: the request may still commit; {remedy}")
+        raise
     except OutcomeUnknownError as error:
         error.request_id = request_id
-        error.message += (
-            f"; repeat the call with request_id={request_id!r}, and it takes effect exactly once"
-        )
+        error.message += f"; {remedy}"
         raise
 
 

@@ -8,6 +8,7 @@ import dataclasses
 import http.client
 import json
 import queue
+import re
 import ssl
 import threading
 import time
@@ -40,6 +41,9 @@ CONFIG_FORMAT_VERSION = 1
 MAX_UPLOAD_BYTES = 2 << 30
 MAX_JSON_BYTES = 256 << 20
 JSON_CONTENT_TYPE = "application/json"
+ADDRESS_PATTERN = re.compile(r"[^\s\x00-\x1f\x7f]+:([0-9]{1,5})")
+MAX_PORT = 65535
+TOKEN_PATTERN = re.compile(r"[ -~]+")
 
 T = TypeVar("T")
 
@@ -52,6 +56,11 @@ class Request:
     content_type: str = JSON_CONTENT_TYPE
     request_id: str | None = None
     job_identity: str | None = None
+    other_job_identities: Sequence[str] = ()
+
+
+class CertificateError(ShunterError):
+    """The certificate of a replica does not verify, so the attempt was not sent."""
 
 
 def run_in_background(function: Callable[[], T]) -> Future[T]:
@@ -75,10 +84,21 @@ def read_cluster_file(cluster_file: Path) -> tuple[int, list[str]]:
         if (version := config["format_version"]) != CONFIG_FORMAT_VERSION:
             raise ValueError(f"format_version is {version}, expected {CONFIG_FORMAT_VERSION}")
         addresses = [replica["address"] for replica in config["replicas"]]
+        for address in addresses:
+            if not (match := ADDRESS_PATTERN.fullmatch(address)) or int(match[1]) > MAX_PORT:
+                raise ValueError(f"address is {address!r}, expected HOST:PORT")
         return int(config["cluster_id"], 16), addresses
     except (KeyError, TypeError, ValueError) as error:
         message = f"{cluster_file} is not a cluster.toml of this version: {error}"
         raise ShunterError("bad_input", message) from error
+
+
+def read_credential(path: Path) -> str:
+    """Return the text of `path`. An error does not quote it, since it can be a secret."""
+    with contextlib.suppress(UnicodeDecodeError):
+        if text := read_file(path).decode("utf-8-sig").strip():
+            return text
+    raise ShunterError("bad_input", f"{path} is empty, or is not UTF-8 text")
 
 
 class LeaderRouter:
@@ -96,12 +116,19 @@ class LeaderRouter:
 
     def _load_credentials(self) -> None:
         directory = self._cluster_file.parent / "credentials"
-        token = read_file(directory / "api.token").decode().strip()
-        certificates = read_file(directory / "ca.pem").decode()
-        if not token or not certificates:
-            raise ShunterError("bad_input", f"api.token or ca.pem in {directory} is empty")
+        token = read_credential(directory / "api.token")
+        certificates = read_credential(directory / "ca.pem")
+        if not TOKEN_PATTERN.fullmatch(token):
+            message = f"{directory / 'api.token'} is not one line of printable ASCII characters"
+            raise ShunterError("bad_input", message)
         if certificates != self._certificates:
-            self._tls = ssl.create_default_context(cadata=certificates)
+            try:
+                # `cadata` must be ASCII, and the text between the certificates is a comment.
+                pem = certificates.encode("ascii", "replace").decode()
+                self._tls = ssl.create_default_context(cadata=pem)
+            except (ssl.SSLError, ValueError) as error:
+                message = f"cannot load the certificates of {directory / 'ca.pem'}: {error}"
+                raise ShunterError("bad_input", message) from error
         self._token, self._certificates = token, certificates
 
     def deliver_request(self, request: Request) -> bytes:
@@ -125,7 +152,7 @@ class LeaderRouter:
         while True:
             try:
                 leader = self._find_leader(deadline)
-            except NoQuorumError as error:
+            except ShunterError as error:
                 last_error = error
                 break
             attempt_count += 1
@@ -141,10 +168,18 @@ class LeaderRouter:
                 if error.is_out_of_space:
                     last_error = error
                     break
+            except ShunterError as error:
+                # Only these two are not the result that the cluster stores for all attempts.
+                if error.code != "unauthorized" and not isinstance(error, CertificateError):
+                    raise
+                last_error = error
+                break
             time.sleep(PROBE_RETRY_SECONDS)
         if not has_unknown_attempt:
             raise last_error
         message = "quorum was lost after the change was proposed, so it may still commit"
+        if not isinstance(last_error, NoQuorumError):
+            message = f"the change may have committed, and its retry was refused ({last_error})"
         raise OutcomeUnknownError("outcome_unknown", message) from last_error
 
     def _send_while_leader(
@@ -280,7 +315,7 @@ class LeaderRouter:
 
     def _create_connection(self, address: str) -> ReplicaConnection:
         # A rotation replaces the files. Those that do not load leave the credentials unchanged.
-        with contextlib.suppress(ShunterError, ssl.SSLError):
+        with contextlib.suppress(ShunterError):
             self._load_credentials()
         return ReplicaConnection(address, PROBE_TIMEOUT_SECONDS, self._tls)
 
@@ -303,12 +338,14 @@ class LeaderRouter:
             headers["Shunter-Request-Id"] = request.request_id.encode()
         if request.job_identity is not None:
             headers["Shunter-Job-Identity"] = request.job_identity
+        if request.other_job_identities:
+            headers["Shunter-Other-Job-Identities"] = ",".join(request.other_job_identities)
         try:
             if connection.sock is None:
                 connection.connect()
         except ssl.SSLCertVerificationError as error:
             remedy = "use the cluster.toml and credentials/ that the coordinators use"
-            raise ShunterError("bad_input", f"{error}; {remedy}") from error
+            raise CertificateError("bad_input", f"{error}; {remedy}") from error
         except OSError as error:
             raise NoQuorumError("no_quorum", str(error)) from error
         try:
@@ -324,6 +361,11 @@ class LeaderRouter:
             self._marks.save_mark(mark, sent_marks)
         if response.status < http.HTTPStatus.MULTIPLE_CHOICES:
             return body
-        error_body = json.loads(body)
+        try:
+            error_body = json.loads(body)
+        except ValueError as error:
+            # A proxy has sent this response, and may have forwarded the request.
+            message = f"HTTP status {response.status}: {body[:200].decode(errors='replace')}"
+            raise OutcomeUnknownError("outcome_unknown", message) from error
         self._add_addresses([error_body.get("leader_url", "").removeprefix("https://")])
         raise create_error(error_body)

@@ -18,6 +18,7 @@ OPTION_NAMES = {"disp": "verbose", "mip_rel_gap": "gap"}
 STATUS_CODES = {
     "optimal": 0,
     "gap_limit": 0,
+    "larger_gap_limit": 1,
     "time_limit": 1,
     "infeasible": 2,
     "cutoff": 2,
@@ -57,7 +58,7 @@ def milp(
     if result.values is not None:
         point = np.zeros(costs.size)
         point[[int(name[1:]) for name in result.values]] = list(result.values.values())
-    stop_reason = get_stop_reason(job, options.get("absolute_gap"))
+    stop_reason = get_stop_reason(job, options)
     status = STATUS_CODES.get(stop_reason, OTHER_STATUS_CODE)
     return OptimizeResult(
         status=status,

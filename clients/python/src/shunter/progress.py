@@ -18,22 +18,28 @@ class SolverLog:
         self.streams = streams
         self._has_header = False
         self._start_outcome = "pending"
+        self._printed_warnings: set[str] = set()
 
     def write_line(self, line: str) -> None:
         for stream in self.streams:
             print(line, file=stream, flush=True)
 
+    def record_warnings(self, job: JobStatus) -> None:
+        """Print each warning once. As with `--quiet`, a solve without a log still prints them."""
+        for warning in job.warnings:
+            if warning not in self._printed_warnings:
+                self._printed_warnings.add(warning)
+                for stream in self.streams or [sys.stderr]:
+                    print(f"warning: {warning}", file=stream, flush=True)
+
     def record_status(self, job: JobStatus) -> None:
+        self.record_warnings(job)
         start = job.fields["start"]
         if start and start["outcome"] != self._start_outcome:
             self._start_outcome = start["outcome"]
             self.write_line(f"Start: {start['outcome']}: {start['message']}".removesuffix(": "))
         if not self._has_header:
             self._has_header = True
-            for warning in job.warnings:
-                # As with `--quiet`, a solve without a log still prints its warnings.
-                for stream in self.streams or [sys.stderr]:
-                    print(f"warning: {warning}", file=stream, flush=True)
             self.write_line(f"Job {job.job_id}\n{ROW_FORMAT.format(*COLUMN_TITLES)}")
         objective, bound, gap, phase = job.objective, job.bound, job.gap, job.phase
         for level in job.levels[:-1]:

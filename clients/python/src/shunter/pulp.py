@@ -103,7 +103,7 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
         start_clocks = pulp.apis.core.clocks() if IS_PULP_4 else None
         result = self._solve_problem(lp)
         has_solution = result.values is not None
-        reason = get_stop_reason(result.job, self.solve_options.get("absolute_gap"))
+        reason = get_stop_reason(result.job, self.solve_options)
         if IS_PULP_4:
             status = pulp.LpSolveStatus[PULP_4_STATUSES.get(reason, "Stopped")]
             bound = result.job.bound

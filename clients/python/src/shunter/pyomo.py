@@ -30,14 +30,15 @@ from pyomo.opt import (
 from .plugins import has_explicit_start, solve_with_row_names
 from .pyomo_labels import LabelledValues
 from .pyomo_model import ModelFile
-from .solver import find_binary, get_stop_reason
-from .types import Duals, JobState, Result, StrPath
+from .solver import StopReason, find_binary, get_stop_reason
+from .types import Duals, Result, StrPath
 
 SUFFIX_NAMES = {"dual", "rc"}
 TERMINATION_BY_STATE = {
     "optimal": (SolverStatus.ok, TerminationCondition.optimal),
     # As with Pyomo's other MIP solvers, "optimal" means within the requested gap.
     "gap_limit": (SolverStatus.ok, TerminationCondition.optimal),
+    "larger_gap_limit": (SolverStatus.aborted, TerminationCondition.feasible),
     "counted": (SolverStatus.ok, TerminationCondition.other),
     "time_limit": (SolverStatus.aborted, TerminationCondition.maxTimeLimit),
     "cancelled": (SolverStatus.aborted, TerminationCondition.userInterrupt),
@@ -161,7 +162,7 @@ class Shunter:
                 label: str(variables[label].name) for label in values if label in variables
             }
             self.result = Result(self.result.job, values, self.result.duals)
-        reason = get_stop_reason(self.result.job, solve_options.get("absolute_gap"))
+        reason = get_stop_reason(self.result.job, solve_options)
         free_labels = [label for label, item in variables.items() if not item.fixed]
         results = create_results(self.result, reason, free_labels)
         if duals := self.result.duals:
@@ -242,7 +243,7 @@ def time_step(description: str, is_reported: bool) -> Iterator[None]:
         print(f"{time.perf_counter() - start_seconds:12.2f} seconds required {description}")
 
 
-def create_results(result: Result, reason: JobState, variable_names: list[str]) -> SolverResults:
+def create_results(result: Result, reason: StopReason, variable_names: list[str]) -> SolverResults:
     job = result.job
     results = SolverResults()
     results.solver.name = Shunter.name

@@ -14,7 +14,7 @@ from contextlib import suppress
 from datetime import datetime
 from importlib.metadata import distributions
 from pathlib import Path
-from typing import Any, Unpack
+from typing import Any, Literal, Unpack
 
 from .client import Client
 from .errors import NoQuorumError, OutcomeUnknownError, ShunterError, create_error
@@ -34,6 +34,8 @@ from .types import (
     parse_solution,
     validate_option_names,
 )
+
+StopReason = JobState | Literal["larger_gap_limit"]
 
 
 def solve(
@@ -75,14 +77,23 @@ def solve(
             result = solve_locally(model, executable, log, local_options, duals)
         else:
             client = Client(cluster)
-            job_id = client.submit_job(model, **options).job_id
-            result = follow_job(client, job_id, absolute_gap, log)
+            submitted_job = client.submit_job(model, **options)
+            job_id = submitted_job.job_id
+            log.record_warnings(submitted_job)
+            result = add_warnings(follow_job(client, job_id, absolute_gap, log), submitted_job)
             client.write_row_files(result.job, conflict, violations)
             result = add_duals(
                 result, duals, lambda relaxation: client.get_duals(job_id, relaxation=relaxation)
             )
         log.record_outcome(result.job)
     return result
+
+
+def add_warnings(result: Result, submitted_job: JobStatus) -> Result:
+    """Add the warnings that only the reply to a repeated submit has."""
+    merged = list(dict.fromkeys([*result.job.warnings, *submitted_job.warnings]))
+    job = JobStatus.parse_json({**result.job.fields, "warnings": merged})
+    return dataclasses.replace(result, job=job)
 
 
 def add_duals(
@@ -124,10 +135,21 @@ def is_within_gap(job: JobStatus, absolute_gap: float | None) -> bool:
     return abs(job.objective - job.bound) <= absolute_gap
 
 
-def get_stop_reason(job: JobStatus, absolute_gap: float | None) -> JobState:
-    """Return the status of `job`, or `gap_limit` if `absolute_gap` has cancelled it."""
-    is_gap_reached = job.status == "cancelled" and is_within_gap(job, absolute_gap)
-    return "gap_limit" if is_gap_reached else job.status
+def get_stop_reason(job: JobStatus, options: Mapping[str, Any]) -> StopReason:
+    """Return the status of `job`, with `gap_limit` only for the gaps of `options`.
+
+    A repeated `request_id` or an update can give the job a larger gap.
+    """
+    is_within_absolute_gap = is_within_gap(job, options.get("absolute_gap"))
+    if job.status == "cancelled" and is_within_absolute_gap:
+        return "gap_limit"
+    gap = float(options.get("gap") or 0)
+    if job.status == "gap_limit" and job.fields["options"]["gap"] > gap:
+        # `job.gap` and the absolute gap are those of the last level only.
+        is_within_relative_gap = job.gap is not None and job.gap <= gap
+        if job.levels or not (is_within_relative_gap or is_within_absolute_gap):
+            return "larger_gap_limit"
+    return job.status
 
 
 def find_binary(executable: StrPath | None = None) -> str | None:

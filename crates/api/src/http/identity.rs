@@ -1,5 +1,7 @@
 //! The headers with which a client follows its job and the replicas through restores and replacements.
 
+use std::collections::BTreeSet;
+
 use axum::{
     extract::{Request, State},
     http::HeaderValue,
@@ -8,7 +10,7 @@ use axum::{
 };
 use shunter_client::{
     ApiError, COMMIT_MARK_HEADER, ErrorCode, JOB_IDENTITY_HEADER, MEMBERS_HEADER,
-    format_job_identity,
+    OTHER_JOB_IDENTITIES_HEADER, format_job_identity,
 };
 
 use super::ErrorResponse;
@@ -21,8 +23,12 @@ pub async fn check_job_identity(
     request: Request,
     next: Next,
 ) -> Result<Response, ErrorResponse> {
-    if let Some(value) = request.headers().get(JOB_IDENTITY_HEADER) {
-        let expected = String::from_utf8_lossy(value.as_bytes()).into_owned();
+    let values = [JOB_IDENTITY_HEADER, OTHER_JOB_IDENTITIES_HEADER]
+        .map(|name| request.headers().get(name).map_or(&[][..], HeaderValue::as_bytes));
+    let text = String::from_utf8_lossy(&values.join(&b',')).into_owned();
+    for expected in
+        BTreeSet::from_iter(text.split(',').map(str::trim).filter(|item| !item.is_empty()))
+    {
         let job_id = expected.split(' ').next().unwrap_or_default();
         match service.describe_committed_job(job_id).await {
             Ok(job) if format_job_identity(&job) != expected => {

@@ -13,7 +13,7 @@ use axum::{
 use shunter_client::{
     ApiError, BODY_STALL_TIMEOUT, COMMIT_MARK_HEADER, ErrorCode, HttpTransport,
     JOB_IDENTITY_HEADER, MAX_JSON_BYTES, MAX_SHORT_BODY_BYTES, MAX_UPLOAD_BYTES, NO_FORWARD_HEADER,
-    REQUEST_ID_HEADER, build_base_url, send_with_timeout,
+    OTHER_JOB_IDENTITIES_HEADER, REQUEST_ID_HEADER, build_base_url, send_with_timeout,
 };
 use tokio::time::Instant;
 use tower_http::timeout::TimeoutBody;
@@ -98,9 +98,13 @@ pub async fn forward_to_leader(
     if !head.method.is_safe() {
         forwarded = forwarded.body(reqwest::Body::wrap_stream(body.into_data_stream()));
     }
-    for name in
-        [header::CONTENT_TYPE.as_str(), REQUEST_ID_HEADER, JOB_IDENTITY_HEADER, COMMIT_MARK_HEADER]
-    {
+    for name in [
+        header::CONTENT_TYPE.as_str(),
+        REQUEST_ID_HEADER,
+        JOB_IDENTITY_HEADER,
+        OTHER_JOB_IDENTITIES_HEADER,
+        COMMIT_MARK_HEADER,
+    ] {
         if let Some(value) = head.headers.get(name) {
             forwarded = forwarded.header(name, value);
         }

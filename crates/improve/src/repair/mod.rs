@@ -27,7 +27,7 @@ use shunter_clock::Instant;
 use shunter_first_order::find_all_budgets;
 use shunter_lns::{ElasticRows, Move, WorkingPoint};
 use shunter_model::Problem;
-use shunter_task::{Job, Solution, Submission, TaskContext, TaskKind};
+use shunter_task::{Job, OfferedPlan, Solution, StartCallback, Submission, TaskContext, TaskKind};
 
 use self::{chains::ChainRun, stage::Stage};
 
@@ -62,6 +62,8 @@ pub(crate) struct PlanRepair {
     job: Arc<Job>,
     stage: ArcSwapOption<Stage>,
     progress: Mutex<Progress>,
+    /// The [`OfferedPlan::on_end`] of the current plan.
+    start_callback: Mutex<Option<StartCallback>>,
     /// Whether one thread is building the next stage, so that the others have nothing to do.
     is_paused: AtomicBool,
     running_count: AtomicUsize,
@@ -98,6 +100,7 @@ impl PlanRepair {
             job,
             stage: ArcSwapOption::empty(),
             progress: Mutex::default(),
+            start_callback: Mutex::default(),
             is_paused: false.into(),
             running_count: 0.into(),
             microseconds: 0.into(),
@@ -179,7 +182,8 @@ impl PlanRepair {
     /// Replaces the current plan, if there is one.
     fn start_plan(&self) {
         let Some(mut progress) = self.progress.try_lock() else { return };
-        let Some(plan) = self.job.take_plan() else { return };
+        let Some(OfferedPlan { values: plan, on_end, .. }) = self.job.take_plan() else { return };
+        *self.start_callback.lock() = on_end;
         self.microseconds.store(0, Relaxed);
         self.reset_runs();
         while self.polishing_seeds.pop().is_some() {}
@@ -244,6 +248,7 @@ impl PlanRepair {
     /// With hard budgets, a feasible result goes to the job. With soft ones, any progress goes to the plan.
     fn run_chains(&self, context: &mut dyn TaskContext, stage: &Arc<Stage>, run: ChainRun) {
         let plan_index = self.progress.try_lock().map(|progress| progress.plan_index);
+        let on_end = self.start_callback.lock().clone();
         let is_obsolete = |_: &dyn TaskContext| {
             self.stage
                 .load()
@@ -254,7 +259,7 @@ impl PlanRepair {
         let point = run.repair_point(context, stage, &start, &is_obsolete);
         let values = &point.get_values()[..stage.get_column_count()];
         if point.is_feasible() && sum_excess(stage, &point) == 0.0 {
-            context.submit_solution(values);
+            submit_repair(context, values, on_end);
         }
         let mut has_progress = false;
         if run.has_soft_budgets {
@@ -322,7 +327,8 @@ impl PlanRepair {
             (progress.are_rows_repaired, progress.lowest_excess) = (true, (f64::INFINITY, time));
             // The job need not wait for the polishing.
             if excess == 0.0 {
-                context.submit_solution(values);
+                let on_end = self.start_callback.lock().clone();
+                submit_repair(context, values, on_end);
             }
             self.queue_polishing(context, &progress.plan, values);
             if stage.rows.columns.iter().any(|column| !column.is_budget) {
@@ -365,13 +371,27 @@ impl PlanRepair {
 
     fn finish_plan(&self, context: &mut dyn TaskContext, values: &[f64]) {
         self.replace_stage(|| None);
+        let on_end = self.start_callback.lock().clone();
         let (submission, objective) =
-            (context.submit_solution(values), self.problem.compute_objective(values));
+            (submit_repair(context, values, on_end), self.problem.compute_objective(values));
         tracing::debug!(?submission, "repaired plan");
         if let Submission::Feasible { .. } = submission {
             self.job.offer_candidate(Solution { objective, values: values.into() });
         }
     }
+}
+
+/// `on_end` belongs to the start that `values` repair, if there is one.
+fn submit_repair(
+    context: &mut dyn TaskContext,
+    values: &[f64],
+    on_end: Option<StartCallback>,
+) -> Submission {
+    let submission = context.submit_solution(values);
+    if let (Submission::Feasible { .. }, Some(on_end)) = (&submission, on_end) {
+        on_end(true);
+    }
+    submission
 }
 
 fn estimate_repaired_objective(stage: &Stage) -> f64 {

@@ -49,6 +49,23 @@ fn repair_of_an_infeasible_problem_ends() {
 }
 
 #[test]
+fn repair_of_a_start_calls_its_callback() {
+    let (problem, job) = (build_fleet_problem(), Arc::new(Job::new(1, true, |_| {})));
+    let (sender, outcomes) = std::sync::mpsc::channel();
+    job.queue_plan(OfferedPlan {
+        objective: 10.0 * TRAIN_COUNT as f64,
+        values: [1.0, 0.0].repeat(TRAIN_COUNT),
+        on_end: Some(Arc::new(move |is_repaired| sender.send(is_repaired).unwrap())),
+    });
+    let repair = PlanRepair::new(&problem, job.clone());
+    let context = &mut crate::testing::TestContext::new(&problem, &job, 1);
+    while job.get_incumbent().is_none() {
+        assert!(outcomes.try_recv().is_err() && repair.run_task(context));
+    }
+    assert_eq!(outcomes.try_recv(), Ok(true));
+}
+
+#[test]
 fn plan_above_its_fleet_limit_gives_a_solution_before_its_prices_rise() {
     let (problem, job) = (build_fleet_problem(), Arc::new(Job::new(1, true, |_| {})));
     job.offer_plan(10.0 * TRAIN_COUNT as f64, [1.0, 0.0].repeat(TRAIN_COUNT));

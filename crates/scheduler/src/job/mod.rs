@@ -4,15 +4,17 @@ mod demand;
 mod log;
 mod maintenance;
 pub(crate) mod repetitions;
+mod starts;
 mod worker_events;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use shunter_ledger::{Action, BlobHash, Job, JobClock};
+use shunter_policy::TaskKind;
 use shunter_protocol::{JobDescription, RunId, SharingUpdate, SingleThreadRun, ToWorker};
 
 use crate::{
-    ConnectionId, Output, SchedulerConfig, SchedulerMetrics, Time,
+    Output, SchedulerConfig, SchedulerMetrics, Time,
     blobs::BlobTracker,
     clock::RunClock,
     members::{JobWorkers, Members},
@@ -50,8 +52,7 @@ pub(crate) struct JobScheduler {
     pub solutions: SolutionIntake,
     pub outbox: Outbox,
     pub log: log::JobLog,
-    /// The worker that repairs each starting solution.
-    start_assignees: BTreeMap<BlobHash, ConnectionId>,
+    starts: starts::StartAssignments,
     /// Searches that failed without a leaf while all workers did, since the node count last rose.
     pub failure_count: u32,
     /// Since when no connected worker has enough memory.
@@ -84,7 +85,7 @@ impl JobScheduler {
             solutions: SolutionIntake::new(record.get_objective()),
             outbox,
             log: log::JobLog::default(),
-            start_assignees: BTreeMap::new(),
+            starts: Default::default(),
             failure_count: 0,
             shortage_since: None,
             sampled_node_count: record.statistics.node_count,
@@ -223,14 +224,14 @@ impl JobScheduler {
             now,
             (&mut self.outbox, context.metrics),
         );
-        for blob in job.record.iter_pending_starts() {
-            if !self.start_assignees.contains_key(&blob)
-                && let Some(connection) = run.find_searcher()
-            {
-                self.start_assignees.insert(blob, connection);
-                self.outbox.send_message(connection, ToWorker::RepairStart(blob));
-            }
-        }
+        let relax_combiner = self.sharing.get_combiner(TaskKind::Relax);
+        let find_worker = |assignees: &[_]| run.find_start_worker(assignees, relax_combiner);
+        self.starts.assign_starts(
+            job.record.iter_pending_starts(),
+            find_worker,
+            now,
+            &mut self.outbox,
+        );
     }
 }
 

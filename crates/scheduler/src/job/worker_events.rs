@@ -174,7 +174,7 @@ impl JobScheduler {
         self.presolve.handle_departure(connection, (departure, &evidence), worker, now);
         self.sharing.remove_worker(connection, now);
         self.repetitions.remove_worker(connection, now);
-        self.start_assignees.retain(|_, assignee| *assignee != connection);
+        self.starts.remove_worker(connection);
         self.update_run(context, |run, context| {
             run.remove_worker(
                 connection,

@@ -217,10 +217,20 @@ impl Run {
         timeouts.into_iter().flatten().fold(self.reconciliation.due_at, Duration::min)
     }
 
-    /// Returns a ready worker, preferably one without work.
-    pub fn find_searcher(&self) -> Option<ConnectionId> {
-        let find_any = || self.searchers.iter_searchers().next().map(|(connection, _)| connection);
-        self.searchers.find_worker_for_root().or_else(find_any)
+    /// Returns a ready worker outside `assignees`. It prefers one without the relaxation, for which all workers
+    /// wait, then one with many threads, and then one without work.
+    pub fn find_start_worker(
+        &self,
+        assignees: &[ConnectionId],
+        relax_combiner: Option<ConnectionId>,
+    ) -> Option<ConnectionId> {
+        let searchers = self.searchers.iter_searchers();
+        let best =
+            searchers.filter(|(id, _)| !assignees.contains(id)).max_by_key(|&(id, searcher)| {
+                let has_work = searcher.load.open_node_count > 0 || self.holds_leaves(id);
+                (Some(id) != relax_combiner, searcher.thread_count, !has_work, id)
+            });
+        best.map(|(id, _)| id)
     }
 
     pub fn holds_leaves(&self, connection: ConnectionId) -> bool {

@@ -8,19 +8,28 @@ use shunter_protocol::ToWorker;
 use super::Scheduler;
 use crate::{
     ConnectionId, Departure,
-    allocation::{JobDemand, Share, WorkerSupply, allocate_workers},
+    allocation::{JobDemand, MAX_JOB_COUNT, Share, WorkerSupply, allocate_workers},
     job::JobScheduler,
     workers::{Worker, WorkerState},
 };
 
-/// Only this many jobs get workers, since each step of the leader and each command visits them all.
-const MAX_JOB_COUNT: usize = 64;
 /// A move discards a loaded model and an unfinished root, so short jobs of one priority finish first.
 const MIN_ASSIGNMENT_DURATION: Duration = Duration::from_secs(5);
 /// An allocation visits all workers, so the next one waits a millisecond for each this many.
 const WORKERS_PER_MILLISECOND: usize = 64;
 /// After a failover, a job lacks its workers only because they have not registered yet.
 const FAILOVER_DELAY: Duration = Duration::from_secs(1);
+
+/// Returns the first jobs of `records`, and the first ones with a deadline. No other job can get a worker.
+fn select_candidates<'a>(records: impl Iterator<Item = &'a JobRecord>) -> Vec<&'a JobRecord> {
+    let mut deadline_count = 0;
+    let candidates = records.enumerate().filter(|(index, record)| {
+        let has_deadline = record.spec.options.deadline_unix_ms.is_some();
+        deadline_count += usize::from(has_deadline);
+        *index < MAX_JOB_COUNT || (has_deadline && deadline_count <= MAX_JOB_COUNT)
+    });
+    candidates.map(|(_, record)| record).collect()
+}
 
 impl Scheduler {
     pub(super) fn get_allocation_time(&self) -> Option<Duration> {
@@ -37,9 +46,8 @@ impl Scheduler {
         self.queue_length = ledger.iter_queue().len();
         let records =
             ledger.iter_queue().map(|job| &job.record).take_while(|record| !record.is_unchecked());
-        let records = Vec::from_iter(
-            records.filter(|record| record.is_running() || record.is_ready()).take(MAX_JOB_COUNT),
-        );
+        let records =
+            select_candidates(records.filter(|record| record.is_running() || record.is_ready()));
         let failover_delay = FAILOVER_DELAY + self.pacing.pacing.get_reconnection_spread();
         let can_preempt = self.inherited_at.is_none_or(|time| self.now >= time + failover_delay);
         let proposed_jobs = std::mem::take(&mut self.starting_jobs);

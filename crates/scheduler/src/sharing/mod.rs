@@ -155,6 +155,10 @@ impl Sharing {
         kinds.filter(|&kind| self.team.policy.get_combiner(kind) == Some(connection)).count() as u32
     }
 
+    pub fn get_combiner(&self, kind: shunter_policy::TaskKind) -> Option<ConnectionId> {
+        self.team.policy.get_combiner(kind)
+    }
+
     /// Returns the threads of a member that work without a node.
     pub fn get_busy_thread_count(&self, connection: ConnectionId) -> u32 {
         self.team.get_busy_thread_count(connection)

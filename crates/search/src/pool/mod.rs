@@ -84,6 +84,10 @@ pub enum SearchEvent {
     StartSolutionProcessed {
         outcome: StartOutcome,
     },
+    /// A later repair has given a solution for an ignored start. `start_index` counts the earlier starts of the pool.
+    IgnoredStartRepaired {
+        start_index: usize,
+    },
     /// A search thread panicked. Its task stays open, and the pool has stopped.
     Failed {
         message: String,

@@ -259,6 +259,8 @@ pub(crate) struct Shared {
     pub job: Option<Arc<shunter_task::Job>>,
     /// The result of the search without dual reductions, which runs at most once.
     pub is_model_exhausted: OnceLock<bool>,
+    /// The starts that the pool has got.
+    pub start_count: std::sync::atomic::AtomicUsize,
     pub(super) submissions: Mutex<SubmissionQueue>,
     state: Mutex<State>,
     on_event: Box<dyn Fn(SearchEvent) + Send + Sync>,
@@ -340,6 +342,7 @@ impl Shared {
             reservation_changed: Condvar::new(),
             job: config.job,
             is_model_exhausted: OnceLock::new(),
+            start_count: 0.into(),
             submissions: Mutex::default(),
             state: Mutex::new(state),
             on_event,

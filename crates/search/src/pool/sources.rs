@@ -141,8 +141,7 @@ impl State {
         let table = self.sources.as_mut()?;
         if let Some(demands) = demands {
             (table.demands, table.next_poll_at) = (demands, now + DEMAND_INTERVAL);
-            let (shares, claims) = (table.job.get_assignment().shares, table.job.get_claims());
-            table.shares = shares.map(|kind, share| share.apply_claim(claims[kind]));
+            table.shares = table.job.get_shares();
         }
         table.demands[TaskKind::Tree] = match has_tree_work {
             true => usize::MAX,

@@ -34,6 +34,8 @@ pub(super) struct Findings {
     is_ray_reported: bool,
     waiting_starts: VecDeque<(BlobHash, Bytes)>,
     repairing_start: Option<BlobHash>,
+    /// The starts that the search has got, in order.
+    given_starts: Vec<BlobHash>,
     start_outcomes: Vec<(BlobHash, StartOutcome)>,
 }
 
@@ -87,11 +89,16 @@ impl Findings {
         }
         let (hash, start) = self.waiting_starts.pop_front()?;
         self.repairing_start = Some(hash);
+        self.given_starts.push(hash);
         Some(start)
     }
 
     pub fn finish_start(&mut self, outcome: StartOutcome) {
         self.start_outcomes.extend(self.repairing_start.take().map(|hash| (hash, outcome)));
+    }
+
+    pub fn correct_start(&mut self, index: usize) {
+        self.start_outcomes.push((self.given_starts[index], StartOutcome::Repaired));
     }
 
     /// A start whose outcome was lost stays pending in the ledger, and is assigned again.

@@ -327,6 +327,7 @@ impl<S: Search> Session<S> {
                 self.messages.push_back(ToCoordinator::PresolveInfeasible { run_id, conflict });
             }
             SearchEvent::StartProcessed(outcome) => self.findings.finish_start(outcome),
+            SearchEvent::IgnoredStartRepaired(index) => self.findings.correct_start(index),
             SearchEvent::Failed(message) => return Err(message),
         }
         Ok(())

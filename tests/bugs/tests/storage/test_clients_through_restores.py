@@ -80,6 +80,23 @@ def test_python_client_refuses_the_next_owner_of_a_job_id(
     assert (job.status, job.fields["options"]["gap"]) == ("running", 0)
 
 
+def test_python_client_checks_every_job_id_of_a_call(cluster, directory):
+    client, model = shunter.Client(cluster.config_path), write_model(directory, "own")
+    base_id = client.submit_job(model, start={"own": 3}).job_id
+    back_up_replica(cluster)
+    job_id = client.submit_job(model, start={"own": 4}).job_id
+    client.compare_jobs(base_id, job_id)
+    restore_replica(cluster, has_override=True)
+    assert shunter.Client(cluster.config_path).submit_job(model, start={"own": 1}).job_id == job_id
+    for call in (
+        lambda: client.compare_jobs(base_id, base_id, job_id),
+        lambda: client.submit_job(model, after=job_id),
+        lambda: client.submit_job(model, after=job_id, start_job=base_id),
+    ):
+        with pytest.raises(shunter.ShunterError, match="restore"):
+            call()
+
+
 def test_python_watcher_keeps_its_job_when_its_client_gets_the_id_again(cluster, directory):
     back_up_replica(cluster)
     client = shunter.Client(cluster.config_path)
