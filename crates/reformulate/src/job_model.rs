@@ -95,19 +95,40 @@ pub(crate) fn select_segment(set: &OrderedSet, values: &[f64]) -> Option<usize> 
         .map(|(index, _)| index)
 }
 
+/// Decodes the attachment of `blob`, and the tolerance terms of its levels if they follow it.
+fn decode_mapping(blob: &Array<u8>) -> Result<Option<Mapping>, DecodeError> {
+    let mut mapping: Option<Mapping> = decode_attachment(blob.clone())?;
+    for definition in mapping.iter_mut().flat_map(|mapping| &mut mapping.definitions) {
+        if let Definition::Levels(levels) = definition
+            && let Ok(Some((_, terms))) = decode_attachment::<(Mapping, Vec<_>)>(blob.clone())
+        {
+            levels.iter_mut().zip(terms).for_each(|(level, terms)| level.tolerance_terms = terms);
+        }
+    }
+    Ok(mapping)
+}
+
 impl JobModel {
     pub fn encode_blob(&self) -> Vec<u8> {
         self.encode_blob_with_blocks(&[])
     }
 
     pub fn encode_blob_with_blocks(&self, row_blocks: &[Option<u32>]) -> Vec<u8> {
-        self.mapping.iter().fold(self.linear.encode_blob_with_blocks(row_blocks), add_attachment)
+        let blob = self.linear.encode_blob_with_blocks(row_blocks);
+        let terms = Vec::from_iter(self.get_levels().iter().map(|level| &level.tolerance_terms));
+        match &self.mapping {
+            None => blob,
+            Some(mapping) if terms.iter().all(|terms| terms.is_empty()) => {
+                add_attachment(blob, mapping)
+            }
+            Some(mapping) => add_attachment(blob, &(mapping, terms)),
+        }
     }
 
     pub fn decode_blob(bytes: Array<u8>) -> Result<Self, DecodeError> {
         let bytes = shunter_model::expand_blob(bytes)?;
         Ok(Self {
-            mapping: decode_attachment(bytes.clone())?,
+            mapping: decode_mapping(&bytes)?,
             literal_sides: decode_literal_sides(bytes.clone())?,
             linear: Model::decode_blob(bytes)?,
         })

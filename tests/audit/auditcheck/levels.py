@@ -68,13 +68,24 @@ def check_successor(earlier: Export, later: Export) -> None:
     require(is_limit, "the added row of a level is no limit on the previous objective")
     require(earlier.header["solution"] is not None, "a level follows one without a solution")
     objective = earlier.header["objective"] / scale
-    absolute, relative = earlier.header["level"]["tolerances"]
-    excess = limit_row.upper + first.offset / scale - objective
-    tolerance = max(absolute, relative * abs(objective)) + get_optimality_tolerance(limit_row.upper)
-    require(excess <= tolerance, f"a level may worsen by {excess}, which is beyond its tolerance")
     values = first.parse_solution(earlier.header["solution"])
+    excess = limit_row.upper + first.offset / scale - objective
+    tolerance = compute_tolerance(earlier.header["level"], objective, values)
+    tolerance += get_optimality_tolerance(limit_row.upper)
+    require(excess <= tolerance, f"a level may worsen by {excess}, which is beyond its tolerance")
     violation = second.find_violation(values, SOLUTION_TOLERANCE)
     require(violation is None, f"a level excludes the solution of the previous one: {violation}")
+
+
+def compute_tolerance(level: dict, objective: float, values: list[float]) -> float:
+    """Returns how much later levels may worsen `objective`, the value of `level` at `values`."""
+    tolerance, relative = level["tolerances"]
+    if not level.get("tolerance_terms"):
+        return max(tolerance, relative * abs(objective))
+    for term in level["tolerance_terms"]:
+        activity = math.fsum(cost * values[column] for column, cost in term["entries"])
+        tolerance += term["relative_tolerance"] * abs(activity + term["offset"])
+    return tolerance
 
 
 def has_trivial_bound(export: Export, original: Model) -> bool:

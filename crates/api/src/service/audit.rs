@@ -149,7 +149,11 @@ impl Service {
                 job: job.into(),
                 level: model.get_levels().get(snapshot.record.levels.current_index).map(|level| {
                     let tolerances = [level.absolute_tolerance, level.relative_tolerance];
-                    json!({"scale": level.scale, "tolerances": tolerances})
+                    json!({
+                        "scale": level.scale,
+                        "tolerances": tolerances,
+                        "tolerance_terms": level.tolerance_terms,
+                    })
                 }),
                 objective: snapshot.record.get_objective(),
                 bound: encode_number(cap_bound(

@@ -35,6 +35,9 @@ impl Submission {
         let levels = serde_json::to_vec(&self.model.levels).expect("plain data");
         let mut parts = vec![logic.as_bytes(), fix, decomposition];
         parts.extend((!self.model.levels.is_empty()).then_some(&levels[..]));
+        let terms = Vec::from_iter(self.model.levels.iter().map(|level| &level.tolerance_terms));
+        let encoded_terms = serde_json::to_vec(&terms).expect("plain data");
+        parts.extend(terms.iter().any(|terms| !terms.is_empty()).then_some(&encoded_terms[..]));
         combine_hashes([model_hash].into_iter().chain(parts.into_iter().map(BlobHash::hash_bytes)))
     }
 

@@ -12,6 +12,7 @@ use super::{
     objectives::Objective,
     size::ModelSize,
     text::{check_visible, quote_text},
+    writer::Writer,
 };
 use crate::{Logic, Model, ObjectiveLevel, Problem, Sense, SparseMatrix};
 
@@ -45,6 +46,7 @@ struct Warning {
 #[derive(Default)]
 pub(super) struct ModelDraft {
     pub name: String,
+    pub writer: Option<Writer>,
     pub is_maximization: bool,
     /// In the user's sense, like `objective_offset`.
     pub objective: Vec<f64>,

@@ -24,8 +24,22 @@ const UNRESTRICTED_BYTES: u64 = 32 << 20;
 const INITIAL_BUFFER_BYTES: usize = 128 << 10;
 
 const UTF8_BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
-const UNSUPPORTED_ENCODINGS: [(&[u8], &str); 3] =
-    [(b"\xff\xfe", "UTF-16"), (b"\xfe\xff", "UTF-16"), (b"PK\x03\x04", "zip")];
+/// The offset and the magic bytes of each, in the decompressed data.
+const UNSUPPORTED_ENCODINGS: [(usize, &[u8], &str); 13] = [
+    (0, b"\xff\xfe", "UTF-16"),
+    (0, b"\xfe\xff", "UTF-16"),
+    (0, b"PK\x03\x04", "zip"),
+    (0, b"7z\xbc\xaf", "7z"),
+    (0, b"\x5d\0\0", "lzma"),
+    (0, b"\x04\x22\x4d\x18", "lz4"),
+    (0, b"\x1f\x9d", "compress (.Z)"),
+    (257, b"ustar\0", "tar"),
+    (257, b"ustar  \0", "tar"),
+    (0, b"\x1f\x8b", "a twice compressed"),
+    (4, b"1AY&SY", "a twice compressed"),
+    (0, b"\xfd7zXZ", "a twice compressed"),
+    (0, b"\x28\xb5\x2f\xfd", "a twice compressed"),
+];
 
 pub(crate) fn open_file(path: &Path) -> Result<File, ReadError> {
     File::open(path)
@@ -120,9 +134,14 @@ impl<'a> LineReader<'a> {
             line_number: 0,
         };
         lines.fill_buffer()?;
-        let mut encodings = UNSUPPORTED_ENCODINGS.iter();
-        if let Some((_, name)) = encodings.find(|(magic, _)| lines.buffer.starts_with(magic)) {
-            bail!("the file is in {name} format; save it as UTF-8 text, plain or gzip");
+        let has_magic = |&(offset, magic, _): &(usize, &[u8], &str)| {
+            lines.buffer.get(offset..).is_some_and(|bytes| bytes.starts_with(magic))
+        };
+        if let Some((_, _, name)) = UNSUPPORTED_ENCODINGS.into_iter().find(has_magic) {
+            bail!(
+                "the file is in {name} format; save it as UTF-8 text, plain or compressed once with \
+                 gzip, bzip2, xz or zstd"
+            );
         }
         if lines.buffer.starts_with(UTF8_BYTE_ORDER_MARK) {
             lines.position = UTF8_BYTE_ORDER_MARK.len();

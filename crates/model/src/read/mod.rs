@@ -17,6 +17,7 @@ mod or_library;
 mod size;
 pub(crate) mod solution;
 pub(crate) mod text;
+mod writer;
 
 use std::{io::Read, path::Path};
 
@@ -106,8 +107,7 @@ impl ParsedModel {
                 }?;
                 lines.check_size(draft.get_size())?;
                 let logic = draft.extract_logic()?;
-                let sense = draft.get_sense();
-                let levels = objectives::combine_objectives(&mut draft.objectives, sense)?;
+                let levels = draft.combine_objectives()?;
                 Ok((draft, logic, levels))
             })?;
         let pool = shunter_parallel::ThreadPool::for_nonzero_count(draft.count_nonzeros());

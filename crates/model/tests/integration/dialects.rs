@@ -276,7 +276,12 @@ fn objectives_of_one_priority_form_one_level() {
         let first = ObjectiveLevel::new("b + c", vec![(1, -1.0)], 0.0, -1.0);
         let first = ObjectiveLevel { absolute_tolerance: 2.0, relative_tolerance: 0.5, ..first };
         assert_eq!(levels, [first, ObjectiveLevel::new("a", vec![(0, 0.3)], 0.4, -1.0)]);
-        assert_eq!((&model.problem.objective[..], warnings.len()), (&[0.3, 0.0][..], 0));
+        // Gurobi gives the tolerances of this continuous model another meaning.
+        let warning_count = usize::from(text.starts_with(GUROBI_HEADER));
+        assert_eq!(
+            (&model.problem.objective[..], warnings.len()),
+            (&[0.3, 0.0][..], warning_count)
+        );
     }
     let blended = parse_text("Minimize multi-objectives\n a:\n x\n b: Weight=2\n x + y\nEnd");
     assert_eq!((&blended.model.problem.objective[..], blended.levels.len()), (&[3.0, 2.0][..], 0));

@@ -23,10 +23,13 @@ def test_two_levels(directory, name):
     assert list(solve_levels(directory, name).values()) == [10, 2]
 
 
-@pytest.mark.parametrize("name", ["blended_gurobi.lp", "blended_gurobi.mps", "blended_cplex.lp"])
-def test_weights_constants_and_tolerances(directory, name):
-    """Gurobi 13 also ends with 8 freight trains, 3 passenger trains and 20.5 crews."""
-    assert solve_levels(directory, name) == {"tonnes": 20, "seats + wear": 4, "staffing": -24.5}
+@pytest.mark.parametrize(
+    ("name", "staffing"),
+    [("blended_gurobi.lp", -24.5), ("blended_gurobi.mps", -24.5), ("blended_cplex.lp", -23)],
+)
+def test_weights_constants_and_tolerances(directory, name, staffing):
+    """Gurobi 13 also ends with 20.5 crews, and CPLEX 22.2, which adds the tolerances of a level, with 19."""
+    assert solve_levels(directory, name) == {"tonnes": 20, "seats + wear": 4, "staffing": staffing}
 
 
 def test_violation_ranks_before_all_objectives(directory):

@@ -15,6 +15,8 @@ const TYPOGRAPHIC_OPERATORS: &str = "−≤≥≦≧≠×·⋅∙∗÷⁄²³½�
 const FUNCTION_NAMES: [&str; 8] = ["abs", "min", "max", "sum", "sqrt", "exp", "log", "pow"];
 /// U+0096 is the en dash of Windows-1252.
 const DASHES: &str = "‐‑‒–—\u{96}";
+const PARENTHESES_CAUSE: &str =
+    "the LP format has no parentheses in expressions, so multiply them out";
 
 pub(super) fn is_plain_name(name: &[u8]) -> bool {
     !name[0].is_ascii_digit()
@@ -52,8 +54,16 @@ fn is_number(text: &str) -> bool {
     parse_number(text.as_bytes()).is_ok()
 }
 
-/// Checks a name at its first occurrence. `is_generated` says that a solver wrote the file.
-pub(super) fn check_new_name(name: &[u8], is_generated: bool) -> ParseResult {
+fn is_balanced(text: &str) -> bool {
+    text.matches(['(', '[', '{']).count() == text.matches([')', ']', '}']).count()
+}
+
+/// Checks a name at its first occurrence. The flags are those of the lexer.
+pub(super) fn check_new_name(
+    name: &[u8],
+    is_generated: bool,
+    has_writer_comment: bool,
+) -> ParseResult {
     check_name_length(name)?;
     let text = decode_text(name);
     if let Some(character) = text.chars().find(|&character| is_invisible(character)) {
@@ -72,16 +82,16 @@ pub(super) fn check_new_name(name: &[u8], is_generated: bool) -> ParseResult {
             u32::from(character)
         );
     }
-    let is_balanced =
-        text.matches(['(', '[', '{']).count() == text.matches([')', ']', '}']).count();
     let is_division =
         || split_outside_brackets(&text, |c| c == '/')[1..].iter().any(|p| is_number(p));
     let cause = if text.starts_with([',', ';']) || text.ends_with([',', ';']) {
         "the LP format separates names by spaces, without commas or semicolons"
     } else if text.starts_with("//") || text.starts_with("/*") || text == "#" {
         "a comment starts with a backslash"
-    } else if !is_balanced || !is_generated && text.starts_with(['(', '{']) {
-        "the LP format has no parentheses in expressions, so multiply them out"
+    } else if !has_writer_comment && !is_balanced(&text)
+        || !is_generated && text.starts_with(['(', '{'])
+    {
+        PARENTHESES_CAUSE
     } else if text.starts_with('/') || text.ends_with('/') || !is_generated && is_division() {
         "the LP format has no division, so write a decimal coefficient before the column"
     } else if !is_generated && text.starts_with('|') && text.ends_with('|') {
@@ -130,6 +140,13 @@ pub(super) fn check_compound_name(
                 && is_expression(&split_outside_brackets(arguments, |c| c == ',' || is_operator(c)))
         },
     );
+    // The last term of a sum in parentheses, which somebody has typed into a solver's file.
+    let is_closing_term = !is_balanced(&text)
+        && text.ends_with(')')
+        && is_expression(&Vec::from_iter(text.trim_end_matches(')').split(is_operator)));
+    if is_closing_term {
+        bail!("{} is not a column name; {PARENTHESES_CAUSE}", quote_text(name));
+    }
     if is_product || is_call || is_expression(&split_outside_brackets(&text, is_operator)) {
         bail!(
             "{} is either a column name or an expression of other columns; write each term as \

@@ -20,7 +20,9 @@ impl LpParser<'_, '_> {
             interval.add_bound(reverse_relation(self.parse_relation()?), limit)?;
         }
         let column = self.parse_column()?;
-        self.columns[column].is_in_bounds = true;
+        if std::mem::replace(&mut self.columns[column].is_in_bounds, true) {
+            self.record_repeated_column(column);
+        }
         if !has_left_limit && is_keyword(self.lexer.get_text(), &["free"]) {
             self.lexer.advance_token()?;
             self.check_free_column(column, line_number)?;

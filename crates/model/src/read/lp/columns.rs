@@ -29,7 +29,12 @@ pub(super) struct ColumnState {
     pub term_index: usize,
     pub upper_bound_line_number: u64,
     pub has_lower_bound: bool,
+    pub has_cost: bool,
     pub is_in_bounds: bool,
+    pub is_in_integers: bool,
+    pub is_in_row: bool,
+    /// The last row with a repeated label that has the column after an earlier row, or 0.
+    pub repeated_label_line_number: u64,
     /// Whether the objective, a row or a set has the column.
     pub is_used: bool,
     is_binary: bool,
@@ -67,7 +72,7 @@ impl LpParser<'_, '_> {
     fn add_column(&mut self) -> ParseResult<usize> {
         let name = self.lexer.get_text();
         if !is_plain_name(name) {
-            check_new_name(name, self.lexer.is_generated)?;
+            check_new_name(name, self.lexer.is_generated, self.lexer.has_writer_comment)?;
         }
         let shorten_word = |word: &[u8]| word[..word.len().min(MAX_QUOTED_BYTES + 1)].into();
         let state = ColumnState {
@@ -140,6 +145,9 @@ impl LpParser<'_, '_> {
     pub(super) fn parse_integer(&mut self, section: Section) -> ParseResult {
         let column = self.parse_listed_column(section)?;
         self.draft.is_integer[column] = true;
+        if std::mem::replace(&mut self.columns[column].is_in_integers, true) {
+            self.record_repeated_column(column);
+        }
         self.columns[column].is_binary |= section == Section::Binaries;
         Ok(())
     }
@@ -149,6 +157,7 @@ impl LpParser<'_, '_> {
             return self.lexer.reject_token("nothing after End");
         }
         self.check_names()?;
+        self.check_repeated_columns()?;
         let draft = &mut self.draft;
         for (column, state) in self.columns.iter().enumerate() {
             if state.is_binary {

@@ -7,6 +7,7 @@ mod keywords;
 mod lexer;
 mod logic;
 mod objectives;
+mod repeated_columns;
 pub(super) mod row_names;
 
 use foldhash::HashMap;
@@ -42,6 +43,8 @@ struct LpParser<'a, 'b> {
     /// The first line of each text, such as `e1` in `3e1`, that was read as the exponent of a
     /// number where it may also be a column.
     exponent_names: HashMap<Box<[u8]>, u64>,
+    /// The first column that an expression or a section lists twice, and the line.
+    repeated_column: Option<(usize, u64)>,
 }
 
 /// A lower and an upper bound, where stated.
@@ -98,8 +101,9 @@ pub(super) fn parse_lp(lines: &mut LineReader) -> ParseResult<ModelDraft> {
         lookup_count: 0,
         indented_keywords: HashMap::default(),
         exponent_names: HashMap::default(),
+        repeated_column: None,
     };
-    parser.draft.layout = Layout::ByRow;
+    (parser.draft.layout, parser.draft.writer) = (Layout::ByRow, parser.lexer.writer);
     // The lookahead may already be on a later line when a statement turns out to be invalid.
     parser
         .parse_sections()
@@ -268,7 +272,10 @@ impl LpParser<'_, '_> {
     fn add_term(&mut self, column: usize, coefficient: f64) -> ParseResult {
         let state = &mut self.columns[column];
         match self.terms.get_mut(state.term_index) {
-            Some((term_column, sum)) if *term_column == column => sum.add_term(coefficient),
+            Some((term_column, sum)) if *term_column == column => {
+                sum.add_term(coefficient);
+                self.record_repeated_column(column);
+            }
             _ => {
                 (state.term_index, state.is_used) = (self.terms.len(), true);
                 try_push(&mut self.terms, (column, DecimalSum::from_term(coefficient)))?;
@@ -363,7 +370,9 @@ impl LpParser<'_, '_> {
                 return self.draft.check_density(self.lexer.get_lines());
             }
         };
+        let label_length = label.as_ref().map(Vec::len);
         let name = row_names::create_row_name(label, &self.draft.row_names);
+        self.record_row(label_length.is_some_and(|length| length < name.len()), line_number);
         let added = self.draft.add_row(&name, -INFINITY, INFINITY);
         added.map_err(|error| error.with_line_number(line_number))?;
         if !self.lexer.starts_line && self.lexer.token != Token::Label {

@@ -2,7 +2,7 @@
 
 use super::{
     LpParser,
-    keywords::{Keyword, Section, strip_comment},
+    keywords::{Keyword, Section, find_keyword, strip_comment},
 };
 use crate::read::{
     error::{ParseResult, bail, try_push},
@@ -15,7 +15,7 @@ fn find_attribute(name: &[u8]) -> Option<usize> {
 }
 
 /// Parses `NAME=VALUE NAME=VALUE ...` into `attributes`.
-fn parse_attributes(text: &[u8], attributes: &mut [f64; 4]) -> ParseResult {
+fn parse_attributes(text: &[u8], attributes: &mut [Option<f64>; 4]) -> ParseResult {
     let words = strip_comment(text).split(|&byte| byte == b'=' || byte.is_ascii_whitespace());
     let mut words = words.filter(|word| !word.is_empty());
     while let Some(name) = words.next() {
@@ -26,7 +26,9 @@ fn parse_attributes(text: &[u8], attributes: &mut [f64; 4]) -> ParseResult {
                 quote_text(name)
             );
         };
-        attributes[index] = parse_number(value)?;
+        if attributes[index].replace(parse_number(value)?).is_some() {
+            bail!("the objective has two values of {}", ATTRIBUTES[index].0);
+        }
     }
     Ok(())
 }
@@ -52,6 +54,7 @@ impl LpParser<'_, '_> {
                 check_coefficient(self.parse_expression(false)?.to_f64())?;
             for (column, cost) in &self.terms {
                 self.draft.objective[*column] = check_coefficient(cost.to_f64())?;
+                self.columns[*column].has_cost = true;
             }
             return Ok(());
         }
@@ -71,19 +74,48 @@ impl LpParser<'_, '_> {
     }
 
     fn parse_prioritized_objective(&mut self, name: &[u8]) -> ParseResult {
-        let mut attributes = ATTRIBUTES.map(|(_, default)| default);
+        let (line_number, mut attributes) = (self.lexer.previous_line_number, [None; 4]);
+        let may_be_keyword = !self.is_at_attribute();
         while self.is_at_attribute() {
             parse_attributes(self.lexer.get_text_and_rest(), &mut attributes)
                 .map_err(|error| self.lexer.locate_error(error))?;
             self.lexer.skip_line()?;
         }
-        add_objective(&mut self.draft.objectives, name, attributes)?;
         let offset = check_coefficient(self.parse_expression(false)?.to_f64())?;
+        let attributes =
+            std::array::from_fn(|index| attributes[index].unwrap_or(ATTRIBUTES[index].1));
+        (if may_be_keyword { self.check_objective_name(name) } else { Ok(()) })
+            .and_then(|()| add_objective(&mut self.draft.objectives, name, attributes, line_number))
+            .map_err(|error| error.with_line_number(line_number))?;
         let objective = self.draft.objectives.last_mut().expect("an objective was added");
         objective.offset = offset;
         for (column, cost) in &self.terms {
             try_push(&mut objective.entries, (*column, check_coefficient(cost.to_f64())?))?;
+            self.columns[*column].has_cost = true;
         }
         self.draft.check_density(self.lexer.get_lines())
+    }
+
+    /// Refuses the `name` of an objective without attributes, and with the current `terms`, if it may be an
+    /// attribute or a sense with a colon.
+    fn check_objective_name(&self, name: &[u8]) -> ParseResult {
+        let follows_label =
+            self.draft.objectives.last().is_some_and(|last| last.entries.is_empty());
+        let is_sense = find_keyword(name).is_some_and(|keyword| {
+            matches!(keyword.section, Section::Minimize | Section::Maximize)
+        });
+        let cause = if is_sense {
+            "a sense; all objectives have the sense of the section, so write Weight=-1 for the other one"
+        } else if find_attribute(name).is_some() && (follows_label || self.terms.is_empty()) {
+            "an attribute; write an attribute as in Priority=2, before the terms"
+        } else if follows_label && !self.lexer.has_writer_comment {
+            "a part of the objective before it, which has no terms"
+        } else {
+            return Ok(());
+        };
+        bail!(
+            "{} is either the name of an objective or {cause}. If it is a name, add Priority=0 after it",
+            quote_text(name)
+        )
     }
 }

@@ -3,7 +3,7 @@
 use super::{INFINITY, MpsParser, is_comment};
 use crate::read::{
     draft::UNUSED_COLUMN_WARNING,
-    error::{PARTIAL_INTEGERS, ParseError, ParseResult, bail},
+    error::{PARTIAL_INTEGERS, ParseError, ParseResult, bail, try_push},
     text::{check_bounds, normalize_bound, parse_number, quote_text},
 };
 
@@ -21,14 +21,10 @@ pub(super) fn parse_bound_kind(field: &[u8]) -> ParseResult<([u8; 2], bool)> {
 impl MpsParser {
     pub(super) fn handle_bound(&mut self, kind_field: &[u8], fields: &[&[u8]]) -> ParseResult {
         let (kind, needs_value) = parse_bound_kind(kind_field)?;
-        if let (true, [_, name, rest @ ..]) = (self.omits_unused_columns, fields)
-            && rest.len() == usize::from(needs_value)
-            && self.draft.column_names.find_index(name).is_none()
+        if let [_, name, rest @ ..] = fields
+            && rest.len() == usize::from(needs_value || matches!(&kind, b"SC" | b"SI"))
         {
-            self.draft.add_column(name)?;
-            self.draft.start_vector()?;
-            self.draft.add_warning(UNUSED_COLUMN_WARNING, self.line_number, name);
-            self.columns.push(Default::default());
+            self.add_omitted_column(name)?;
         }
         let (set_name, (column, value)) = match self.resolve_bound(&fields[1..], needs_value) {
             Ok(bound) => (Some(fields[0]), bound),
@@ -39,6 +35,20 @@ impl MpsParser {
             },
         };
         self.set_bound(kind, set_name, column, value)
+    }
+
+    /// Adds the column `name` if the writer may have omitted it from COLUMNS, as OR-Tools does for a column
+    /// without entries, and Xpress with several objectives. In other files an unknown name is a typing error.
+    pub(super) fn add_omitted_column(&mut self, name: &[u8]) -> ParseResult {
+        if (self.has_or_tools_comment || self.has_xpress_objectives())
+            && self.draft.column_names.find_index(name).is_none()
+        {
+            self.draft.add_column(name)?;
+            self.draft.start_vector()?;
+            self.draft.add_warning(UNUSED_COLUMN_WARNING, self.line_number, name);
+            try_push(&mut self.columns, Default::default())?;
+        }
+        Ok(())
     }
 
     pub(super) fn set_bound(

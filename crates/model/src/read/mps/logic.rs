@@ -100,6 +100,11 @@ impl MpsParser {
                 self.set_indentation.header = Some(self.indentation);
             }
             _ => {
+                if let [set, column, _] = *fields
+                    && self.set_indices.contains_key(set)
+                {
+                    self.add_omitted_column(column)?;
+                }
                 let (set, member) = self.resolve_member(fields)?;
                 self.draft.logic.add_member(set, member)?;
                 self.set_indentation.member = Some(self.indentation);

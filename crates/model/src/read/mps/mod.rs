@@ -22,9 +22,10 @@ use super::{
     lines::LineReader,
     objectives::add_objective,
     text::{
-        check_bounds, check_coefficient, check_visible, decode_text, is_keyword, normalize_bound,
-        parse_number, quote_text, split_words,
+        check_bounds, check_coefficient, check_name_length, check_visible, decode_text, is_keyword,
+        normalize_bound, parse_number, quote_text, split_words,
     },
+    writer::{Writer, find_writer},
 };
 
 const INFINITY: f64 = f64::INFINITY;
@@ -82,10 +83,7 @@ struct MpsParser {
     is_fixed: bool,
     is_in_integer_block: bool,
     has_objective_sense: bool,
-    /// OR-Tools lists a column without entries only in BOUNDS. In other files that is a typing error.
-    omits_unused_columns: bool,
-    /// Xpress omits the threshold of a semicontinuous column if it is 1.
-    omits_unit_threshold: bool,
+    has_or_tools_comment: bool,
     pulp_maximize_line_number: Option<u64>,
     objective_name: Option<Box<[u8]>>,
     rows: Vec<RowState>,
@@ -114,8 +112,8 @@ impl MpsParser {
             if line.trim_ascii_end().eq_ignore_ascii_case(b"*SENSE:Maximize") {
                 self.pulp_maximize_line_number = Some(self.line_number);
             }
-            self.omits_unit_threshold |= split_words(line).nth(2) == Some(b"Xpress");
-            self.omits_unused_columns |= line.trim_ascii_end().ends_with(b"MPModelProtoExporter");
+            self.draft.writer = self.draft.writer.or(find_writer(&line[1..]));
+            self.has_or_tools_comment |= line.trim_ascii_end().ends_with(b"MPModelProtoExporter");
             self.escape_byte = parse_escape_comment(&line[1..]).or(self.escape_byte);
             return Ok(());
         }
@@ -169,7 +167,9 @@ impl MpsParser {
         self.set_name = None;
         match section {
             Section::Name => {
-                self.draft.name = decode_text(line.trim_ascii()[fields[0].len()..].trim_ascii())
+                let name = line.trim_ascii()[fields[0].len()..].trim_ascii();
+                check_name_length(name)?;
+                self.draft.name = decode_text(name);
             }
             Section::ObjectiveSense | Section::ObjectiveName if fields.len() > 1 => {
                 self.handle_data(&fields[1..])?;
@@ -235,9 +235,11 @@ impl MpsParser {
             bail!("row {} is defined twice", quote_text(name));
         }
         if kind == b'N' {
-            if self.draft.free_rows.count_names() > 0
-                && attributes.is_some() == self.draft.objectives.is_empty()
-            {
+            // Xpress writes a constraint with infinite sides as an N row, after the objectives.
+            let is_constraint = attributes.is_none() && self.has_xpress_objectives();
+            let objective_count =
+                if attributes.is_some() { self.draft.free_rows.count_names() } else { 0 };
+            if self.draft.objectives.len() != objective_count && !is_constraint {
                 bail!(
                     "row {}: either all N rows have a priority, a weight and two tolerances, or none has",
                     quote_text(name)
@@ -246,8 +248,10 @@ impl MpsParser {
             self.draft.free_rows.insert_name(name)?;
             self.draft.encoding.check_text(name)?;
             if let Some(attributes) = attributes {
-                add_objective(&mut self.draft.objectives, name, attributes)?;
-            } else if **self.objective_name.get_or_insert_with(|| name.into()) != *name {
+                add_objective(&mut self.draft.objectives, name, attributes, self.line_number)?;
+            } else if is_constraint
+                || **self.objective_name.get_or_insert_with(|| name.into()) != *name
+            {
                 self.draft.add_warning(FREE_ROW_WARNING, self.line_number, name);
             }
             return Ok(());
@@ -257,6 +261,10 @@ impl MpsParser {
         self.draft.add_row(name, lower, upper)?;
         try_push(&mut self.rows, state)?;
         try_push(&mut self.last_column_counts, 0)
+    }
+
+    fn has_xpress_objectives(&self) -> bool {
+        self.draft.writer == Some(Writer::Xpress) && !self.draft.objectives.is_empty()
     }
 
     #[inline]
@@ -378,7 +386,7 @@ impl MpsParser {
             } else if !state.has_lower_bound
                 && self.draft.logic.semicontinuous_columns.contains(&column)
             {
-                if self.omits_unit_threshold {
+                if self.draft.writer == Some(Writer::Xpress) {
                     self.draft.column_lower[column] = 1.0;
                     UNIT_THRESHOLD_WARNING
                 } else {
