@@ -35,7 +35,7 @@ impl Coordinator {
         self.commit_values(job_id, None, values).await
     }
 
-    async fn commit_values(
+    pub(crate) async fn commit_values(
         &self,
         job_id: JobId,
         offered_objective: Option<f64>,

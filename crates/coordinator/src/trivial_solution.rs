@@ -1,13 +1,28 @@
 //! The first solution of a large model that a greedy pass satisfies. It does not wait for presolve.
 
+use std::time::{Duration, Instant};
+
+use shunter_acceptance::accept_solution;
 use shunter_heuristics::find_greedy_point;
 use shunter_ledger::{JobId, Ledger};
+use shunter_model::Problem;
+use shunter_search::{CompletedStart, complete_start};
 use shunter_transport::run_blocking;
 
 use crate::Coordinator;
 
 /// A smaller model has its first tasks within a second (`journal/serial-path.md`).
 pub const MIN_TRIVIAL_NONZERO_COUNT: usize = 1_000_000;
+/// The commit of the presolve waits for the completion, and the search finds a solution without it.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Returns the completion of the greedy point, whose own violations may be worth a part of its objective.
+fn find_trivial_solution(problem: &Problem) -> Option<CompletedStart> {
+    let mut values = find_greedy_point(problem)?;
+    accept_solution(problem, &mut values).ok()?;
+    let start = Instant::now();
+    complete_start(problem, values, None, &|| start.elapsed() > COMPLETION_TIMEOUT)
+}
 
 impl Coordinator {
     /// Runs after a submit, and again before a presolve commits, so that no search depends on its timing.
@@ -26,8 +41,9 @@ impl Coordinator {
         if let Some(model) = self.read_local(find_model)
             && let Ok((problem, _)) = self.load_problem(model).await
             && problem.nonzero_count() >= MIN_TRIVIAL_NONZERO_COUNT
-            && let Some(values) = run_blocking(move || find_greedy_point(&problem)).await
-            && let Err(error) = self.commit_solution(job_id, values).await
+            && let Some(CompletedStart { objective, values, .. }) =
+                run_blocking(move || find_trivial_solution(&problem)).await
+            && let Err(error) = self.commit_values(job_id, Some(objective), values).await
         {
             tracing::debug!(job = job_id.0, %error, "cannot commit the trivial solution");
         }

@@ -61,6 +61,7 @@ impl<'a> WorkingProblem<'a> {
         let row_lengths = count_row_entries(problem, &original_columns, &fixed_columns);
         let mut working_rows = vec![u32::MAX; problem.row_count()];
         let (mut rows, mut original_rows) = (Vec::new(), Vec::new());
+        let mut has_removed_inexact_row = false;
         for row in
             row_order.into_iter().map(|row| row as usize).filter(|&row| !cover.is_replaced(row))
         {
@@ -74,6 +75,8 @@ impl<'a> WorkingProblem<'a> {
                 working_rows[row] = rows.len() as u32;
                 original_rows.push(row as u32);
                 rows.push(Row { lower: lower.min(upper), length, ..state });
+            } else {
+                has_removed_inexact_row |= state.is_widened || lower.max(-upper) > -error;
             }
         }
         let first_clique_row = rows.len() as u32;
@@ -113,6 +116,7 @@ impl<'a> WorkingProblem<'a> {
             objective_offset,
             offset_representation_error,
             has_rounded_fixing: false,
+            has_removed_inexact_row,
             original_columns,
             original_rows,
             steps: Vec::new(),

@@ -6,7 +6,8 @@
 //!   problem stays unbounded, and only an infeasible one is reported as infeasible.
 //! - A row carries its rounding error through every reduction, and the reduced row is widened by it.
 //!   No reduction allows any other violation, so the first invariant holds up to rounding error only.
-//! - In [`Mode::CountPreserving`], postsolve is a bijection between the feasible points.
+//! - In [`Mode::CountPreserving`], postsolve is a bijection between the feasible points. If a rounding
+//!   error leaves that in doubt, the problem is not reduced.
 //! - Integer columns of the reduced problem have integral bounds.
 //! - Limits count work and not time, so the result is deterministic unless `stop` is set. It is the same
 //!   in a `shunter_parallel::ThreadPool` of any size.
@@ -42,6 +43,7 @@ mod probing;
 mod propagator;
 mod rays;
 mod resource_levels;
+mod row_state;
 mod rows;
 mod schedule;
 mod screening;
@@ -181,6 +183,9 @@ fn reduce_problem(
             },
         }
     })?;
+    if options.mode == Mode::CountPreserving && !working.is_exact() {
+        return Ok(Presolved::without_reductions(problem, (lower, upper), row_blocks));
+    }
     let has_cardinality_column = options.add_cardinality_column && working.is_knapsack();
     Ok(working.into_presolved(problem, implications, has_cardinality_column, row_blocks))
 }

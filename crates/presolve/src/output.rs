@@ -14,7 +14,61 @@ use crate::{
     working::{Kind, WorkingProblem},
 };
 
+/// A tenth of the absolute optimality tolerance.
+const MAX_OFFSET_ERROR: f64 = 1e-7;
+
+impl Presolved {
+    /// Returns `original` with the bounds `lower` and `upper`, which are rounded for integer columns.
+    pub(crate) fn without_reductions(
+        original: &Problem,
+        (lower, upper): (&[f64], &[f64]),
+        row_blocks: &[Option<u32>],
+    ) -> Self {
+        let column_count = original.column_count();
+        let round_bounds = |bounds: &[f64], round: fn(f64) -> f64| {
+            let entries = bounds.iter().zip(&*original.is_integer);
+            entries
+                .map(|(&bound, &is_integer)| if is_integer { round(bound) + 0.0 } else { bound })
+                .collect()
+        };
+        Self {
+            problem: Problem {
+                column_lower: round_bounds(lower, f64::ceil),
+                column_upper: round_bounds(upper, f64::floor),
+                ..original.clone()
+            },
+            postsolve: Postsolve {
+                original_column_count: column_count,
+                initial_values: Vec::new(),
+                original_columns: (0..column_count as u32).collect(),
+                working_columns: (0..column_count as u32).collect(),
+                steps: Vec::new(),
+                has_cardinality_column: false,
+            },
+            lattice: find_integer_lattice(original),
+            cliques: CliqueTable::new(column_count, &[]),
+            implications: Vec::new(),
+            is_implied_integer: vec![false; column_count],
+            cardinality_column: None,
+            row_blocks: row_blocks.to_vec(),
+            floored_totals: Vec::new(),
+        }
+    }
+}
+
 impl WorkingProblem<'_> {
+    /// Returns whether each point of the reduced problem is certain to be feasible, with its stated objective.
+    pub fn is_exact(&self) -> bool {
+        let is_inexact = |row: usize| self.rows[row].may_admit_infeasible_point();
+        !self.has_removed_inexact_row
+            && !self.list_active_rows().into_iter().any(is_inexact)
+            && self.get_offset_error() <= MAX_OFFSET_ERROR
+    }
+
+    fn get_offset_error(&self) -> f64 {
+        self.objective_offset.compute_total().error + self.offset_representation_error
+    }
+
     pub fn into_presolved(
         mut self,
         original: &Problem,
@@ -50,10 +104,7 @@ impl WorkingProblem<'_> {
         });
         // Without a lattice, the relative optimality tolerance would span many steps of a large objective.
         let is_offset_inexact = lattice.map_or_else(
-            || {
-                self.objective_offset.compute_total().error + self.offset_representation_error
-                    > 1e-7
-            },
+            || self.get_offset_error() > MAX_OFFSET_ERROR,
             |lattice| lattice.offset.abs() > EXACT_LIMIT,
         );
         let lattice =

@@ -7,7 +7,7 @@ use shunter_propagate::derive_bound;
 
 use crate::{
     Mode,
-    activity::{BOUND_LIMIT, ERROR_LIMIT, EXACT_LIMIT, NEGLIGIBLE_ERROR, RowActivity, is_integer},
+    activity::{ERROR_LIMIT, EXACT_LIMIT, NEGLIGIBLE_ERROR, RowActivity, is_integer},
     number::{Decimal, Number},
     working::{Outcome, WorkingProblem},
 };
@@ -19,6 +19,9 @@ const DENOMINATORS: [f64; 4] = [1.0, 60.0, 6720.0, 240_000.0];
 const MIN_EXCESS: f64 = 1e-3;
 /// With more decimal places, the exact scaling of a side could overflow.
 const MAX_SIDE_PLACE_COUNT: i32 = 22;
+/// The relative distance of a coefficient from the fraction that [`find_integral_scale`] takes it for: 4e-16,
+/// the rounding of the product, and that of the decimal coefficient.
+const MAX_SCALING_ERROR: f64 = 7e-16;
 
 /// Returns a multiplier that turns `values` into coprime integers, up to representation error.
 pub fn find_integral_scale(values: impl Iterator<Item = f64> + Clone) -> Option<(f64, f64)> {
@@ -134,6 +137,9 @@ impl WorkingProblem<'_> {
             self.is_side_redundant(row, &activity, 1.0),
         );
         if self.rows[row].length == 0 || is_redundant == (true, true) {
+            if self.mode == Mode::CountPreserving && is_redundant == (true, true) {
+                self.rows[row].error = 0.0;
+            }
             self.remove_row(row);
             return Ok(());
         }
@@ -158,15 +164,20 @@ impl WorkingProblem<'_> {
         Ok(())
     }
 
-    /// Returns whether the column bounds imply `sign * a x <= side`, up to a negligible rounding error.
+    /// Returns whether the column bounds imply `sign * a x <= side`. Except for a count, that includes the
+    /// error of `row` and a negligible rounding error.
     pub fn is_side_redundant(&self, row: usize, activity: &RowActivity, sign: f64) -> bool {
         let (side, row_error) = (self.rows[row].get_side(sign), self.rows[row].error);
         let maximum = activity.get_maximum_bound(sign);
         let sum_error = activity.get_minimum(-sign).finite_part.get_error();
-        maximum <= side
+        let max_excess = match self.mode {
+            Mode::CountPreserving => -row_error,
+            _ => row_error + (2.0 * sum_error).min(NEGLIGIBLE_ERROR),
+        };
+        side == f64::INFINITY
+            || maximum <= side && max_excess >= 0.0
             || maximum <= side + row_error + 3.0 * sum_error
-                && self.compute_excess(row, sign).get_upper_bound()
-                    <= row_error + (2.0 * sum_error).min(NEGLIGIBLE_ERROR)
+                && self.compute_excess(row, sign).get_upper_bound() <= max_excess
     }
 
     /// Returns the maximum of `sign * a x - side`, which must be finite.
@@ -193,12 +204,16 @@ impl WorkingProblem<'_> {
         // A coefficient that is no decimal number changes by its representation error.
         let get_scaling_error = |(column, value): (usize, f64)| match Decimal::from_float(value) {
             Some(_) => 0.0,
-            None => 4e-16 * value.abs() * self.columns[column].get_term_error(1.0).min(BOUND_LIMIT),
+            None => self.columns[column].get_term_error(MAX_SCALING_ERROR * value.abs()),
         };
         let scaling_error: f64 = match denominator {
             1.0 => 0.0,
             _ => self.iterate_row(row).map(get_scaling_error).sum(),
         };
+        // An error of a whole step, or an infinite one, leaves the rounded sides undecided.
+        if scaling_error * denominator >= divisor {
+            return Ok(());
+        }
         let scale_sides = |shift: f64| {
             let scale = |side: f64| scale_upper_side(side, shift, denominator, divisor);
             (0.0 - scale(-old_sides.0), scale(old_sides.1))

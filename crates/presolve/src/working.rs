@@ -6,14 +6,12 @@ use shunter_model::Problem;
 use shunter_parallel::update_elements;
 use shunter_propagate::get_representation_error;
 
+pub use crate::row_state::Row;
 use crate::{
     Mode,
     number::{Decimal, Number, SplitSum},
     postsolve::Step,
 };
-
-const MIN_FAR_SIDE_ERROR: f64 = 1e-9;
-const MIN_FAR_SIDE_RATIO: f64 = 16.0;
 
 /// A nonzero of a row or a column: `(index, coefficient)`.
 pub type Entry = (u32, f64);
@@ -92,56 +90,6 @@ impl Column {
     }
 }
 
-#[derive(Clone, Debug)]
-pub struct Row {
-    pub lower: f64,
-    pub upper: f64,
-    /// The violation that the rounding of earlier reductions can cause at a feasible point.
-    pub error: f64,
-    /// The number of entries in active columns.
-    pub length: u32,
-    /// Ascending. Entries of removed columns remain until `compact_entries`.
-    pub entries: Vec<Entry>,
-}
-
-impl Row {
-    pub fn new(lower: f64, upper: f64) -> Self {
-        Self { lower, upper, error: 0.0, length: 0, entries: Vec::new() }
-    }
-
-    /// Subtracts `from_lower` and `from_upper` from the sides.
-    pub fn shift_sides(&mut self, from_lower: Number, from_upper: Number) {
-        let (lower, upper) =
-            absorb_far_side_error(-from_lower + self.lower, -from_upper + self.upper);
-        (self.lower, self.upper) = (lower.value, upper.value);
-        self.error += lower.error.max(upper.error);
-    }
-
-    pub fn is_equality(&self) -> bool {
-        self.lower == self.upper
-    }
-
-    /// Returns the right-hand side of the row as `sign * a x <= side`.
-    pub fn get_side(&self, sign: f64) -> f64 {
-        if sign > 0.0 { self.upper } else { -self.lower }
-    }
-}
-
-/// Moves a side of a range outward by its own error if that is far above the other side's. A row has
-/// one error for both sides, which would otherwise widen the accurate side too.
-fn absorb_far_side_error(lower: Number, upper: Number) -> (Number, Number) {
-    let is_far = |side: Number, other: Number| {
-        other.value.is_finite()
-            && side.error > MIN_FAR_SIDE_ERROR.max(other.error)
-            && side.value.abs() > MIN_FAR_SIDE_RATIO * other.value.abs()
-    };
-    match () {
-        () if is_far(lower, upper) => (lower.get_lower_bound().into(), upper),
-        () if is_far(upper, lower) => (lower, upper.get_upper_bound().into()),
-        () => (lower, upper),
-    }
-}
-
 pub struct WorkingProblem<'a> {
     pub mode: Mode,
     pub assumes_large_problem: bool,
@@ -160,6 +108,8 @@ pub struct WorkingProblem<'a> {
     /// Whether a continuous column with a cost was eliminated at a value that may stem from an outward
     /// rounding. The objective of an exact solution then differs from that of its reduced point.
     pub has_rounded_fixing: bool,
+    /// Whether a removed row may have admitted an infeasible point.
+    pub has_removed_inexact_row: bool,
     pub original_columns: Vec<u32>,
     pub original_rows: Vec<u32>,
     /// The postsolve stack, in the order of the reductions.
@@ -254,6 +204,7 @@ impl WorkingProblem<'_> {
     }
 
     pub fn remove_row(&mut self, row: usize) {
+        self.has_removed_inexact_row |= self.rows[row].may_admit_infeasible_point();
         self.is_row_active[row] = false;
         self.rows[row].length = 0;
         self.change_count += 1;

@@ -51,8 +51,11 @@ impl CountEngine {
             }
         });
         let problem = append_objective_row(problem, threshold);
-        let is_integral =
-            |row| problem.get_row(row).values.iter().all(|value| value.fract() == 0.0);
+        // A column that is not integer is fixed.
+        let is_integral = |row| {
+            let mut entries = problem.get_row(row).iter();
+            entries.all(|(column, value)| problem.is_integer[column] && is_integer(value))
+        };
         let mut domain = Domain::new(&problem);
         let root_trail_length = domain.propagate().ok().map(|()| domain.get_trail_length());
         Self {
@@ -196,7 +199,8 @@ fn append_objective_row(problem: &Problem, threshold: f64) -> Problem {
     }
     let mut builder = ProblemBuilder::default();
     for column in 0..problem.column_count() {
-        builder.add_column(0.0, problem.column_lower[column], problem.column_upper[column], true);
+        let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
+        builder.add_column(0.0, lower, upper, problem.is_integer[column]);
     }
     for row in 0..problem.row_count() {
         builder.add_row(

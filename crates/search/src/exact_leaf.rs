@@ -20,28 +20,34 @@ const UNREDUCED_WORK_LIMIT: f64 = 2e7;
 pub(crate) fn solve_leaf(context: &mut ThreadContext, presolved_values: Vec<f64>) -> bool {
     let shared = context.shared;
     let presolved = shared.prepared.get_problem();
-    let values = shared.prepared.restore_solution(presolved_values.clone());
     if shared.settings.is_approximate {
         let is_single_point = !presolved.is_integer.contains(&false);
-        return shared.submit_original_solution(values) != Submission::Rejected && is_single_point;
+        return shared.submit_presolved_solution(presolved_values) != Submission::Rejected
+            && is_single_point;
     }
+    let values = shared.prepared.restore_solution(presolved_values.clone());
     let result = optimize_completion(&shared.original, values, &|| shared.is_finished());
-    if shared.settings.keeps_every_point || !matches!(result, AccurateResult::Infeasible) {
-        return submit_result(shared, result);
+    let objective = match &result {
+        AccurateResult::Optimal(vertex) => vertex.compute_objective(&shared.original),
+        _ => f64::INFINITY,
+    };
+    let is_solved = submit_result(shared, result);
+    if !is_solved || shared.settings.keeps_every_point {
+        return is_solved;
     }
     // Presolve rounds outward, and its dual reductions may have dropped solutions in favour of a point
-    // that only the rounding admits.
-    match optimize_completion(presolved, presolved_values, &|| shared.is_finished()) {
-        AccurateResult::Infeasible => true,
-        AccurateResult::Optimal(vertex) if is_pruned(shared, vertex.certify_bound(presolved)) => {
-            true
-        }
-        _ => *shared.is_model_exhausted.get_or_init(|| exhaust_unreduced_model(context)),
+    // that only the rounding admits. So the leaf stands for all of them, and only its presolved bound holds.
+    let bound = match optimize_completion(presolved, presolved_values, &|| shared.is_finished()) {
+        AccurateResult::Infeasible => f64::INFINITY,
+        AccurateResult::Optimal(vertex) => vertex.compute_objective(presolved) - vertex.duality_gap,
+        _ => f64::NEG_INFINITY,
+    };
+    if bound >= objective || shared.is_pruned(bound) {
+        return true;
     }
-}
-
-fn is_pruned(shared: &Shared, bound: CertifiedBound) -> bool {
-    bound.get_value() > shared.signals.threshold.load() || shared.is_beyond_limit(bound)
+    // A sub-MIP that has found a solution has a work limit far below that of this search.
+    (!shared.settings.has_parent || objective == f64::INFINITY)
+        && *shared.is_model_exhausted.get_or_init(|| exhaust_unreduced_model(context))
 }
 
 /// Returns whether the integer values behind `result` have no point of interest afterwards.
@@ -52,7 +58,7 @@ fn submit_result(shared: &Shared, result: AccurateResult) -> bool {
                 (vertex.certify_bound(&shared.original), vertex.duality_gap == 0.0);
             let solution = accept_vertex(&shared.original, vertex);
             let is_accepted = solution.map(|solution| shared.offer_incumbent(solution)).is_some();
-            is_accepted && is_optimal || is_pruned(shared, bound)
+            is_accepted && is_optimal || shared.is_pruned(bound.get_value())
         }
         AccurateResult::Infeasible => true,
         AccurateResult::Unbounded(values) => {
@@ -80,7 +86,8 @@ fn exhaust_unreduced_model(context: &mut ThreadContext) -> bool {
             optimize_completion(&parent.original, values.to_vec(), &|| parent.is_finished());
         submit_result(&parent, result);
     };
-    let is_exhausted = is_pruned(shared, search.run_search(context, submit_solution).bound);
+    let is_exhausted =
+        shared.is_pruned(search.run_search(context, submit_solution).bound.get_value());
     if is_exhausted {
         shared.raise_root_bound(CertifiedBound::INFEASIBLE);
     }

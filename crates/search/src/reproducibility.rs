@@ -34,9 +34,11 @@ pub(crate) struct Synchronization {
 fn is_final_objective(shared: &Shared, state: &State, objective: f64) -> bool {
     let (rule, frontier) = (&state.cutoff_rule, &state.frontier);
     let is_pruned = |bound| rule.get_cutoff(Some(objective)).prunes(rule.round_bound(bound));
+    // An exhausted root reaches the ledger only through the nodes, so the thread has to finish the one that it holds.
+    let job = shared.job.as_ref().filter(|_| state.root_bound.get_value() < f64::INFINITY);
     // The last test visits all nodes.
     !rule.is_counting
-        && (shared.job.as_ref().is_some_and(|job| is_pruned(job.get_bound()))
+        && (job.is_some_and(|job| is_pruned(job.get_bound()))
             || is_pruned(frontier.get_lowest_bound())
                 && is_pruned(frontier.get_lowest_open_bound()))
 }

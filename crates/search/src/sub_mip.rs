@@ -16,7 +16,7 @@ use shunter_model::Problem;
 use shunter_presolve::{Mode, Options, presolve_with_bounds};
 use shunter_relax::CertifiedBound;
 use shunter_task::{SubMip, SubMipEffort, SubMipTree};
-use shunter_tree::{Cutoff, CutoffRule, LeafId, Selection, Subtree};
+use shunter_tree::{Cutoff, CutoffRule, LeafId, Selection, Subtree, Tolerances};
 
 use crate::{
     PoolConfig, Prepared, SearchEvent, Settings,
@@ -109,10 +109,20 @@ impl<'a> SubMipSearch<'a> {
         let lattice = prepared.get_lattice();
         let root_id = is_proof.then(|| LeafId::derive_root(&prepared.encode()));
         let objective_limit = (self.sub_mip.threshold < f64::MAX).then_some(self.sub_mip.threshold);
+        // The bound of a general proof has to reach the parent's cutoff, despite the noise of a completion.
+        let (mut tolerances, share) =
+            (Tolerances::DEFAULT, if self.is_general_proof { 0.5 } else { 1.0 });
+        tolerances.absolute_gap *= share;
+        tolerances.relative_gap *= share;
         let config = PoolConfig {
             job: None,
             original: problem.clone(),
-            cutoff_rule: CutoffRule { lattice, objective_limit, ..CutoffRule::default() },
+            cutoff_rule: CutoffRule {
+                lattice,
+                objective_limit,
+                tolerances,
+                ..CutoffRule::default()
+            },
             prepared: Arc::new(prepared),
             thread_count: 1,
             seed: context.random.random(),

@@ -2,13 +2,18 @@
 
 from dataclasses import dataclass
 from pathlib import Path
+from random import Random
 from tempfile import TemporaryDirectory
 
 from differential.commands import Reply
+from differential.large_padding import add_large_padding
 from differential.trials import Mismatch, Trial, run_trial
 from differential.variants import list_variants
+from generators.kinds import FIRST_LARGE_VALUE_SEED
 from oracle.model import Model, Values
 from oracle.solve import solve_model
+
+LARGE_PADDING_PROBABILITY = 0.05
 
 
 @dataclass(frozen=True)
@@ -39,6 +44,9 @@ def check_model(model: Model, seed: int) -> tuple[int, list[Failure]]:
 
     job, solution = check_trial("plain", plain)
     variants = [] if failures else list_variants(seed, plain, job, solution)
+    is_padded = Random(f"padding {seed}").random() < LARGE_PADDING_PROBABILITY
+    if variants and seed >= FIRST_LARGE_VALUE_SEED and is_padded:
+        variants.append(("large_padding", add_large_padding(plain)))
     for variant, trial in variants:
         check_trial(variant, trial)
     return 1 + len(variants), failures

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from generators import accounting, planning, planted, rounded
+from generators import accounting, large_values, planning, planted, rounded
 from generators.builder import Builder
 from oracle.model import Model
 from oracle.mps import parse_mps
@@ -40,15 +40,27 @@ BUILD_FUNCTIONS: list[Callable[[Builder], None]] = [
     accounting.build_portfolio,
     accounting.build_scaled_units,
 ]
+# Only the seeds from this one on select these kinds, so that a lower seed keeps its model.
+FIRST_LARGE_VALUE_SEED = 1_000_000
+EXTENDED_BUILD_FUNCTIONS = [
+    *BUILD_FUNCTIONS,
+    *[large_values.build_epoch_slots] * 9,
+    *[large_values.build_epoch_means] * 2,
+]
+
+
+def select_build_function(seed: int) -> Callable[[Builder], None]:
+    functions = BUILD_FUNCTIONS if seed < FIRST_LARGE_VALUE_SEED else EXTENDED_BUILD_FUNCTIONS
+    return functions[seed % len(functions)]
 
 
 def get_kind(seed: int) -> str:
-    return BUILD_FUNCTIONS[seed % len(BUILD_FUNCTIONS)].__name__.removeprefix("build_")
+    return select_build_function(seed).__name__.removeprefix("build_")
 
 
 def generate_model(seed: int) -> Model:
     builder = Builder(seed)
-    BUILD_FUNCTIONS[seed % len(BUILD_FUNCTIONS)](builder)
+    select_build_function(seed)(builder)
     builder.model.sign = builder.random.choice([1, 1, -1])
     builder.model.constant = builder.round_number(builder.random.choice([0, 0, 0, 7, -1234.56]))
     return builder.model

@@ -5,11 +5,12 @@ from pathlib import Path
 import pytest
 
 from differential.seeds import check_model
-from generators.kinds import generate_model, get_kind
+from generators.kinds import FIRST_LARGE_VALUE_SEED, generate_model, get_kind
 from oracle.mps import parse_mps
 
 # The last ones have failed by a start, by a violation of 1e-17, or by cycling of the oracle.
 SEEDS = [*range(250), 287, 1752, 1967, 2091, 2717, 19_731, 100_900, 101_691, 102_381]
+SEEDS += range(FIRST_LARGE_VALUE_SEED, FIRST_LARGE_VALUE_SEED + 120)
 # Models of the kind `edge` whose answers have depended on the search.
 EDGE_PATHS = sorted(Path(__file__).parents[1].glob("cases/edge/*.mps"))
 

@@ -51,8 +51,34 @@ impl Shared {
     }
 
     /// As [`Self::submit_original_solution`], for a point in the presolved columns.
-    pub fn submit_presolved_solution(&self, values: Vec<f64>) -> Submission {
-        self.submit_original_solution(self.prepared.restore_solution(values))
+    ///
+    /// An engine closes the region of a feasible point without continuous columns. So such a point counts as
+    /// rejected if its completion is worse, and its presolved objective is still of interest.
+    pub fn submit_presolved_solution(&self, mut values: Vec<f64>) -> Submission {
+        let presolved = self.prepared.get_problem();
+        let presolved_objective = (!presolved.is_integer.contains(&false)).then(|| {
+            values.iter_mut().for_each(|value| *value = value.round());
+            presolved.compute_objective(&values)
+        });
+        match (
+            self.submit_original_solution(self.prepared.restore_solution(values)),
+            presolved_objective,
+        ) {
+            (Submission::Feasible { objective }, Some(bound))
+                if objective > bound
+                    && !self.is_pruned(bound)
+                    && !self.lock_state().cutoff_rule.is_counting =>
+            {
+                Submission::Rejected
+            }
+            (submission, _) => submission,
+        }
+    }
+
+    /// Returns whether a region with the lower bound `bound` has no point of interest.
+    pub fn is_pruned(&self, bound: f64) -> bool {
+        bound > self.signals.threshold.load()
+            || self.get_objective_limit().is_some_and(|limit| bound > limit)
     }
 
     /// See [`shunter_task::SolverLog::add_line`].

@@ -1,0 +1,130 @@
+//! A row of the working problem, with the rounding error of its sides.
+
+use crate::{activity::NEGLIGIBLE_ERROR, number::Number, working::Entry};
+
+const MIN_FAR_SIDE_ERROR: f64 = 1e-9;
+const MIN_FAR_SIDE_RATIO: f64 = 16.0;
+
+#[derive(Clone, Debug)]
+pub struct Row {
+    pub lower: f64,
+    pub upper: f64,
+    /// The violation that the rounding of earlier reductions can cause at a feasible point.
+    pub error: f64,
+    /// Whether a side has moved outward by a rounding error that `error` does not include.
+    pub is_widened: bool,
+    /// The number of entries in active columns.
+    pub length: u32,
+    /// Ascending. Entries of removed columns remain until `compact_entries`.
+    pub entries: Vec<Entry>,
+    pub inexact_shift: Option<Box<InexactShift>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Sides {
+    lower: f64,
+    upper: f64,
+    error: f64,
+    is_widened: bool,
+}
+
+/// The shifts since the first one that has rounded the sides. A later one may cancel them, as for `t2 - t1`.
+#[derive(Clone, Debug)]
+pub struct InexactShift {
+    origin: Sides,
+    total: [Number; 2],
+    /// The record is outdated once another reduction has changed these.
+    result: Sides,
+}
+
+impl Sides {
+    fn subtract_shift(self, [from_lower, from_upper]: [Number; 2]) -> Self {
+        let (lower, upper) = (-from_lower + self.lower, -from_upper + self.upper);
+        let (new_lower, new_upper) = absorb_far_side_error(lower, upper);
+        Self {
+            lower: new_lower.value,
+            upper: new_upper.value,
+            error: self.error + new_lower.error.max(new_upper.error),
+            is_widened: self.is_widened || (new_lower, new_upper) != (lower, upper),
+        }
+    }
+}
+
+impl Row {
+    pub fn new(lower: f64, upper: f64) -> Self {
+        let (error, is_widened, length, entries, inexact_shift) = Default::default();
+        Self { lower, upper, error, is_widened, length, entries, inexact_shift }
+    }
+
+    /// Subtracts `from_lower` and `from_upper` from the sides.
+    pub fn shift_sides(&mut self, from_lower: Number, from_upper: Number) {
+        let Self { lower, upper, error, is_widened, .. } = *self;
+        let (sides, shift) = (Sides { lower, upper, error, is_widened }, [from_lower, from_upper]);
+        let mut result = sides.subtract_shift(shift);
+        match &mut self.inexact_shift {
+            Some(earlier) if earlier.result == sides => {
+                earlier.total = [0, 1].map(|side| earlier.total[side] + shift[side]);
+                let combined = earlier.origin.subtract_shift(earlier.total);
+                if (combined.is_widened, combined.error) < (result.is_widened, result.error) {
+                    result = combined;
+                }
+                earlier.result = result;
+            }
+            record => {
+                let is_inexact =
+                    result.error > error + NEGLIGIBLE_ERROR || result.is_widened != is_widened;
+                *record =
+                    is_inexact.then(|| InexactShift { origin: sides, total: shift, result }.into());
+            }
+        }
+        Sides {
+            lower: self.lower,
+            upper: self.upper,
+            error: self.error,
+            is_widened: self.is_widened,
+        } = result;
+    }
+
+    /// Returns whether the row may admit a point that only a rounding error makes feasible.
+    pub fn may_admit_infeasible_point(&self) -> bool {
+        self.error > 0.0 || self.is_widened
+    }
+
+    pub fn is_equality(&self) -> bool {
+        self.lower == self.upper
+    }
+
+    /// Returns the right-hand side of the row as `sign * a x <= side`.
+    pub fn get_side(&self, sign: f64) -> f64 {
+        if sign > 0.0 { self.upper } else { -self.lower }
+    }
+}
+
+/// Moves a side of a range outward by its own error if that is far above the other side's. A row has
+/// one error for both sides, which would otherwise widen the accurate side too.
+fn absorb_far_side_error(lower: Number, upper: Number) -> (Number, Number) {
+    let is_far = |side: Number, other: Number| {
+        other.value.is_finite()
+            && side.error > MIN_FAR_SIDE_ERROR.max(other.error)
+            && side.value.abs() > MIN_FAR_SIDE_RATIO * other.value.abs()
+    };
+    match () {
+        () if is_far(lower, upper) => (lower.get_lower_bound().into(), upper),
+        () if is_far(upper, lower) => (lower, upper.get_upper_bound().into()),
+        () => (lower, upper),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Row;
+
+    #[test]
+    fn shifts_that_cancel_leave_no_error() {
+        let mut row = Row::new(0.000_001, f64::INFINITY);
+        row.shift_sides((-1_700_006_890.0).into(), (-1_700_006_890.0).into());
+        assert!(row.error > 1e-7);
+        row.shift_sides(1_700_006_906.0.into(), 1_700_006_906.0.into());
+        assert_eq!((row.lower, row.error), (-15.999_999, 0.0));
+    }
+}
