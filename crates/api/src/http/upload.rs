@@ -130,8 +130,7 @@ pub async fn receive_submission(
     let (uploads, parsed) =
         tokio::join!(receive_fields(multipart, options_sender, model_sender, memory), parse);
     let (mut uploads, (options, model)) = (uploads?, parsed?);
-    for upload in ["start", "fix", "variable_keys"].into_iter().filter_map(|name| uploads.get(name))
-    {
+    for upload in uploads.values() {
         memory.add_solution_file(upload.content.clone()).await?;
     }
     Ok(Submission {
