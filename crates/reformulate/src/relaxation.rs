@@ -124,9 +124,11 @@ pub(crate) fn match_rows(
     }
     let mut matches = vec![None; names.len()];
     for RowPattern { pattern, penalty } in patterns {
-        let is_match = |name: &str| {
-            pattern.matches(name)
-                || get_repeated_label(name).is_some_and(|label| pattern.matches(label))
+        // The row number after a repeated label is in no file, so no wildcard may match it by accident.
+        let has_row_number = pattern.to_string().contains("(row");
+        let is_match = |name: &str| match get_repeated_label(name) {
+            Some(label) => pattern.matches(label) || has_row_number && pattern.matches(name),
+            None => pattern.matches(name),
         };
         let mut rows = (0..names.len()).filter(|&row| is_match(&names[row])).peekable();
         if rows.peek().is_none() {
