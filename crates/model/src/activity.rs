@@ -4,7 +4,10 @@ use std::cmp::Ordering;
 
 use bigdecimal::BigDecimal;
 
-use crate::{Problem, compute_shortest_residual, decimal::convert_to_big_decimal};
+use crate::{
+    Problem, compute_shortest_residual,
+    decimal::{convert_to_big_decimal, round_up_to_f64},
+};
 
 /// A dot product of decimal numbers in twice the working precision (Ogita, Rump and Oishi's Dot2).
 #[derive(Clone, Copy, Default)]
@@ -50,7 +53,7 @@ impl Problem {
             .fold((0.0, 0.0), |(sum, magnitude), term| (sum + term, magnitude + term.abs()))
     }
 
-    /// Returns the activity of `row` to within about one ulp.
+    /// Returns the activity of `row` to within one ulp plus about 1e-30 of the magnitude of its terms.
     pub fn compute_activity(&self, row: usize, values: &[f64]) -> f64 {
         DecimalSum::from_terms(self.get_row(row).iter(), values).get_value()
     }
@@ -66,10 +69,19 @@ impl Problem {
 
     /// Compares the activity of `row` at the finite `values` with the finite `side`, without any error.
     pub fn compare_activity(&self, row: usize, values: &[f64], side: f64) -> Ordering {
+        self.compute_exact_activity(row, values).cmp(&convert_to_big_decimal(side))
+    }
+
+    /// Returns the least upper side of `row` that the finite `values` satisfy without any error.
+    pub fn compute_activity_ceiling(&self, row: usize, values: &[f64]) -> f64 {
+        round_up_to_f64(&self.compute_exact_activity(row, values))
+    }
+
+    fn compute_exact_activity(&self, row: usize, values: &[f64]) -> BigDecimal {
         let entries = self.get_row(row).iter().filter(|&(column, _)| values[column] != 0.0);
         let terms = entries.map(|(column, coefficient)| {
             convert_to_big_decimal(coefficient) * convert_to_big_decimal(values[column])
         });
-        terms.sum::<BigDecimal>().cmp(&convert_to_big_decimal(side))
+        terms.sum()
     }
 }

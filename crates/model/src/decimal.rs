@@ -74,6 +74,13 @@ pub(crate) fn round_to_f64(value: &BigDecimal) -> f64 {
     format!("{mantissa}e{}", -scale).parse().expect("the text is a number")
 }
 
+/// Returns the least `f64` that stands for at least `value`.
+pub(crate) fn round_up_to_f64(value: &BigDecimal) -> f64 {
+    let nearest = round_to_f64(value);
+    let is_below = nearest.is_finite() && convert_to_big_decimal(nearest) < *value;
+    if is_below { nearest.next_up() } else { nearest }
+}
+
 /// Returns the `f64` that is nearest to the decimal sum. In binary, 1.500001 - 2 is -0.4999990000000001.
 pub fn add_decimals(first: f64, second: f64) -> f64 {
     let sum = first + second;
@@ -88,9 +95,22 @@ pub fn add_decimals(first: f64, second: f64) -> f64 {
 
 /// Returns the `f64` that stands for the decimal sum of two finite numbers, if there is one.
 pub fn add_decimals_exactly(first: f64, second: f64) -> Option<f64> {
-    let sum = add_decimals(first, second);
-    let [exact_first, exact_second, rounded] = [first, second, sum].map(convert_to_big_decimal);
-    (exact_first + exact_second == rounded).then_some(sum)
+    let sum = first + second;
+    let is_integer_sum = is_integer(first) && is_integer(second) && sum.abs() < EXACT_INTEGER_LIMIT;
+    if is_integer_sum || first == 0.0 || second == 0.0 {
+        return Some(sum);
+    }
+    convert_exactly(&(convert_to_big_decimal(first) + convert_to_big_decimal(second)))
+}
+
+/// Returns the `f64` that stands for the decimal product of two finite numbers, if there is one.
+pub fn multiply_decimals_exactly(first: f64, second: f64) -> Option<f64> {
+    convert_exactly(&(convert_to_big_decimal(first) * convert_to_big_decimal(second)))
+}
+
+fn convert_exactly(value: &BigDecimal) -> Option<f64> {
+    Some(round_to_f64(value))
+        .filter(|&rounded| rounded.is_finite() && convert_to_big_decimal(rounded) == *value)
 }
 
 /// Returns the decimal number of at most 15 digits that rounds to `value`, minus `value`. Returns
@@ -164,5 +184,11 @@ mod tests {
         assert_eq!(add_decimals(1.500001, -2.0), -0.499999);
         assert_eq!(add_decimals_exactly(0.1, 0.2), Some(0.3));
         assert_eq!(add_decimals_exactly(1.0 / 3.0, 1000.0), None);
+    }
+
+    #[test]
+    fn product_is_decimal() {
+        assert_eq!(multiply_decimals_exactly(0.7, -3.0), Some(-2.1));
+        assert_eq!(multiply_decimals_exactly(1.0 / 3.0, 3001.0), None);
     }
 }

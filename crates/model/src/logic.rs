@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Problem;
+use crate::{Array, Problem};
 
 /// The constraints of a model file that are not linear. The [`Problem`] beside them is their
 /// relaxation: the row of an indicator is free, and the bounds of a semicontinuous column include 0.
@@ -57,6 +57,22 @@ pub struct Semicontinuous {
 impl Logic {
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// Reverses [`Self::enforce_indicators`]: moves the sides of the indicators from `lower` and `upper`
+    /// to `self`. Returns the remaining sides, with those of `problem` for the rows of indicators.
+    pub fn extract_indicator_sides(
+        &mut self,
+        problem: &Problem,
+        mut lower: Vec<f64>,
+        mut upper: Vec<f64>,
+    ) -> (Array<f64>, Array<f64>) {
+        for indicator in &mut self.indicators {
+            let row = indicator.row;
+            indicator.lower = std::mem::replace(&mut lower[row], problem.row_lower[row]);
+            indicator.upper = std::mem::replace(&mut upper[row], problem.row_upper[row]);
+        }
+        (lower.into(), upper.into())
     }
 
     /// Returns `problem` with the sides of the selected indicators as ordinary row bounds.

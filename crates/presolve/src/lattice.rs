@@ -66,7 +66,8 @@ pub fn find_objective_lattice(
 /// Returns the lattice with a step of 1, if the costs sum to an integer at each integer point.
 pub(crate) fn find_integer_lattice(problem: &Problem) -> Option<ObjectiveLattice> {
     let mut costs = problem.objective.iter().zip(&*problem.is_integer);
-    let offset = if is_integer(problem.objective_offset) { 0.0 } else { problem.objective_offset };
+    let offset =
+        if problem.objective_offset.fract() == 0.0 { 0.0 } else { problem.objective_offset };
     costs
         .all(|(&cost, &is_integral)| cost == 0.0 || is_integral && is_integer(cost))
         .then_some(ObjectiveLattice { step: 1.0, offset })

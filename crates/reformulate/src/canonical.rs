@@ -3,17 +3,40 @@
 use shunter_acceptance::{check_solution, compute_rounding_tolerance};
 use shunter_model::{AllowanceOptions, LiteralSides, Logic, Model, Problem, apply_allowances};
 
+use crate::{
+    RowPattern,
+    charged_sides::{ModelVersions, set_charged_sides},
+    relaxation::match_rows,
+};
+
 /// Replaces `model` and `logic` by their canonical form, and returns the numbers that this changes.
+/// The rows that match `relaxed_rows` get the sides from which they are charged.
 pub fn canonicalize_model(
     model: &mut Model,
     logic: &mut Logic,
     options: &AllowanceOptions,
+    relaxed_rows: &[RowPattern],
 ) -> LiteralSides {
     let (mut problem, mut canonical_logic) = apply_allowances(&model.problem, logic, options);
-    let literal_sides = list_literal_sides(
-        &logic.enforce_indicators(&model.problem, |_| true),
-        &canonical_logic.enforce_indicators(&problem, |_| true),
-    );
+    let literal = logic.enforce_indicators(&model.problem, |_| true);
+    let canonical = canonical_logic.enforce_indicators(&problem, |_| true);
+    let literal_sides = list_literal_sides(&literal, &canonical);
+    // The reformulation reports a pattern that matches no row.
+    if !relaxed_rows.is_empty()
+        && !literal_sides.rows.is_empty()
+        && let Ok(matches) = match_rows(&model.row_names, relaxed_rows)
+    {
+        let unfixed = if options.fixings.is_empty() {
+            canonical.clone()
+        } else {
+            let options = AllowanceOptions { fixings: Vec::new(), ..*options };
+            let (problem, logic) = apply_allowances(&model.problem, logic, &options);
+            logic.enforce_indicators(&problem, |_| true)
+        };
+        let rows = Vec::from_iter(matches.into_iter().map(|(row, _)| row));
+        let versions = ModelVersions { literal, unfixed, canonical };
+        set_charged_sides(&mut problem, &mut canonical_logic, &versions, &rows);
+    }
     if let Some(values) = find_fixed_point(&problem, options) {
         if check_solution(model, logic, &values, options.feasibility_tolerance)
             .violations

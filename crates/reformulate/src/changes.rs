@@ -1,5 +1,7 @@
 //! The penalty on the distance from a reference solution.
 
+use shunter_model::{EXACT_INTEGER_LIMIT, add_decimals_exactly, multiply_decimals_exactly};
+
 use crate::{
     ChangePenalty, MAX_PENALTY,
     draft::{Draft, Row},
@@ -8,16 +10,6 @@ use crate::{
 
 /// Keeps the objective constant exact enough.
 const MAX_REFERENCE: f64 = 1e12;
-/// The rounding error that folded penalties may add to the objective at the reference: a tenth of the
-/// optimality tolerance.
-const MAX_FOLDING_ERROR: f64 = 1e-7;
-
-/// Returns the exact rounding error of `first + second` (Knuth's two-sum).
-fn compute_sum_error(first: f64, second: f64) -> f64 {
-    let sum = first + second;
-    let added = sum - first;
-    ((first - (sum - added)) + (second - added)).abs()
-}
 
 impl Draft {
     /// A column whose reference is at a bound, as that of every binary is, changes only its cost,
@@ -27,7 +19,6 @@ impl Draft {
         if !(0.0..=MAX_PENALTY).contains(&penalty) {
             return Err(format!("change_penalty is {penalty}; expected 0 to {MAX_PENALTY:e}"));
         }
-        let mut folding_error = 0.0;
         for (column, value) in options.reference.iter().enumerate() {
             let Some(value) = value.filter(|_| self.columns.is_integer[column]) else { continue };
             let (reference, name) = (value.round(), &self.model.column_names[column]);
@@ -37,29 +28,37 @@ impl Draft {
                 ));
             }
             self.mapping.reference.push((column, reference));
-            let can_decrease = reference > self.columns.column_lower[column];
-            let slope = if can_decrease { -penalty } else { penalty };
-            // The folded terms cancel at the reference, and their rounding errors remain.
-            let error = reference.abs() * compute_sum_error(self.columns.objective[column], slope)
-                + slope.mul_add(reference, -(slope * reference)).abs()
-                + compute_sum_error(self.columns.objective_offset, -slope * reference);
-            if folding_error + error > MAX_FOLDING_ERROR {
+            if penalty > 0.0 && self.fold_penalty(column, reference, penalty).is_none() {
                 self.charge_distance(column, reference, 1.0, penalty);
                 self.charge_distance(column, reference, -1.0, penalty);
-                continue;
-            }
-            folding_error += error;
-            self.columns.objective[column] += slope;
-            self.columns.objective_offset -= slope * reference;
-            // |x - reference| = 2 max(x - reference, 0) - (x - reference).
-            if penalty > 0.0 && can_decrease {
-                self.charge_distance(column, reference, 1.0, 2.0 * penalty);
             }
         }
         if self.mapping.reference.is_empty() {
             return Err("change_penalty charges integer variables, but the start gives none".into());
         }
         Ok(())
+    }
+
+    /// Adds the penalty to the cost of `column` and to the objective constant. Changes nothing and
+    /// returns `None` unless each result is exact.
+    fn fold_penalty(&mut self, column: usize, reference: f64, penalty: f64) -> Option<()> {
+        let can_decrease = reference > self.columns.column_lower[column];
+        let slope = if can_decrease { -penalty } else { penalty };
+        let cost = add_decimals_exactly(self.columns.objective[column], slope)?;
+        if reference != 0.0 || can_decrease {
+            let increase_cost = add_decimals_exactly(penalty, penalty)?;
+            let shift = multiply_decimals_exactly(-slope, reference)?;
+            // Beyond this limit, the terms that cancel the constant hide the differences of the costs.
+            self.columns.objective_offset =
+                add_decimals_exactly(self.columns.objective_offset, shift)
+                    .filter(|offset| offset.abs() < EXACT_INTEGER_LIMIT)?;
+            // |x - reference| = 2 max(x - reference, 0) - (x - reference).
+            if can_decrease {
+                self.charge_distance(column, reference, 1.0, increase_cost);
+            }
+        }
+        self.columns.objective[column] = cost;
+        Some(())
     }
 
     /// Adds a column of `cost` for the positive part of `direction * (x - reference)`.

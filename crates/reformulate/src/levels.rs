@@ -1,10 +1,10 @@
 //! Prioritized objectives. Each level has its own linear model: the same columns, the level's objective,
 //! and one more row than the previous level, which limits that level's objective.
 
-use shunter_model::{Model, ObjectiveLevel, Problem};
+use shunter_model::{Model, ObjectiveLevel};
 
 use crate::{
-    MAX_PENALTY,
+    LevelSolution, MAX_PENALTY,
     draft::{Draft, Row},
     job_model::{Definition, JobModel},
 };
@@ -17,10 +17,6 @@ const COST_LEVEL_NAME: &str = "cost";
 const FRACTIONAL_VIOLATION_WEIGHT: f64 = 1024.0;
 /// The optimality tolerance of such a violation. A smaller one is not reported.
 pub(crate) const MIN_VIOLATION: f64 = 1e-6 / FRACTIONAL_VIOLATION_WEIGHT;
-/// The largest dual value, relative to the costs, for which a limit covers the rounding errors of its solution.
-const MAX_RELATIVE_DUAL: f64 = 1e3;
-/// Those errors move a limit by at most the relative optimality tolerance.
-const MAX_RELATIVE_MARGIN: f64 = 1e-9;
 
 /// A level is sparse if at most this fraction of the user's columns has a cost in it.
 const MAX_SPARSE_FRACTION: f64 = 0.1;
@@ -73,6 +69,20 @@ impl JobModel {
         levels.unwrap_or_default()
     }
 
+    /// Multiplies the solver's objective of the level with `level_index`. `self` is the first level.
+    pub(crate) fn scale_level(&mut self, level_index: usize, factor: f64) {
+        for definition in self.mapping.iter_mut().flat_map(|mapping| &mut mapping.definitions) {
+            if let Definition::Levels(levels) = definition {
+                levels[level_index].scale *= factor;
+            }
+        }
+        if level_index == 0 {
+            let problem = &mut self.linear.problem;
+            problem.objective = problem.objective.iter().map(|cost| factor * cost).collect();
+            problem.objective_offset *= factor;
+        }
+    }
+
     /// Returns the later level with the most costs, if the level with `level_index` is sparse and has fewer.
     pub fn find_guiding_level(&self, level_index: usize) -> Option<&ObjectiveLevel> {
         let column_count = self.get_user_column_count();
@@ -104,42 +114,16 @@ impl JobModel {
         guide
     }
 
-    /// Returns the model of the level after `level_index`, which is that of `self`. `values` is the best
-    /// solution of this level, and is feasible for the next one.
-    pub fn build_next_level(&self, level_index: usize, values: &[f64]) -> Self {
+    /// Returns the model of the level after `level_index`, which is that of `self`. `solution` is feasible for it.
+    pub fn build_next_level(&self, level_index: usize, solution: LevelSolution) -> Self {
         let (level, problem) = (&self.get_levels()[level_index], &self.linear.problem);
         let mut draft = Draft::new(self.linear.clone());
         draft.set_objective(&self.get_levels()[level_index + 1]);
         let row = Row::from_side(level.entries.clone(), 1.0, f64::INFINITY);
         draft.add_row(format!("{} (level {})", level.name, level_index + 1), row);
-        let (mut next, row) = (draft.build_problem(), problem.row_count());
-        let activity = next.compute_activity(row, values);
-        let relative_tolerance = level.relative_tolerance * (activity + level.offset).abs();
-        let tolerance = level.absolute_tolerance.max(relative_tolerance);
-        let mut limit = activity + tolerance + compute_rounding_margin(problem, level, values);
-        if tolerance > 0.0 {
-            limit += 4.0 * f64::EPSILON * (activity.abs() + tolerance);
-        }
-        while next.compare_activity(row, values, limit).is_gt() {
-            limit = limit.next_up();
-        }
+        let mut next = draft.build_problem();
+        let limit = self.compute_level_limit(level, &next, solution);
         next.row_upper = problem.row_upper.iter().copied().chain([limit]).collect();
         Self { linear: Model { problem: next.round_integer_rows(), ..draft.model }, ..self.clone() }
     }
-}
-
-/// Returns how much `level` may have gained from the rounding errors of `values`. A limit without this
-/// margin could exclude every exact solution of `problem`.
-fn compute_rounding_margin(problem: &Problem, level: &ObjectiveLevel, values: &[f64]) -> f64 {
-    let is_at_best_bound = |&entry: &(usize, f64)| values[entry.0] == problem.get_best_bound(entry);
-    let continuous = level.entries.iter().filter(|entry| !problem.is_integer[entry.0]);
-    if continuous.clone().all(is_at_best_bound) {
-        return 0.0;
-    }
-    let distances = (0..problem.row_count()).map(|row| problem.compute_side_distances(row, values));
-    let total_residual: f64 = distances.map(|(lower, upper)| lower.max(-upper).max(0.0)).sum();
-    let largest_cost = continuous.clone().map(|entry| entry.1.abs()).fold(0.0, f64::max);
-    let magnitude: f64 = continuous.map(|&(column, cost)| (cost * values[column]).abs()).sum();
-    (MAX_RELATIVE_DUAL * largest_cost * total_residual)
-        .min(MAX_RELATIVE_MARGIN * magnitude.max(1.0))
 }

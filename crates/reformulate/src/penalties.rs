@@ -8,7 +8,7 @@ use shunter_model::{Array, DecodeError, MAX_ALLOWANCE, Problem, decode_attachmen
 use shunter_propagate::get_rounding_error_factor;
 
 use crate::{
-    job_model::{Definition, Mapping, RelaxedSide, RowViolation},
+    job_model::{Definition, JobModel, Mapping, RelaxedSide, RowViolation},
     levels::MIN_VIOLATION,
 };
 
@@ -46,6 +46,19 @@ impl Penalties {
             Some(Ok(objective)) => (objective, lowered),
             _ => (objective, values),
         }
+    }
+}
+
+impl JobModel {
+    /// Yields each relaxed side without a penalty, after its column.
+    pub(crate) fn iterate_unpriced_sides(&self) -> impl Iterator<Item = (usize, &RelaxedSide)> {
+        let sides = self.mapping.iter().flat_map(|mapping| {
+            mapping.iterate_definitions().filter_map(|(column, definition)| match *definition {
+                Definition::Slack(index) => Some((column, &mapping.relaxed_sides[index])),
+                _ => None,
+            })
+        });
+        sides.filter(|(_, side)| side.penalty == 0.0)
     }
 }
 
@@ -107,8 +120,8 @@ impl Mapping {
 }
 
 impl RelaxedSide {
-    /// Also returns the rounding error of the amount. The amount is 0 if that error explains it, and
-    /// NaN if it depends on an undecided column.
+    /// Also returns the rounding error of the amount. The amount is 0 if that error explains it and it
+    /// is within the tolerance of `check`, and NaN if it depends on an undecided column.
     fn measure_violation(&self, problem: &Problem, user_values: &[f64]) -> (RowViolation, f64) {
         let &Self { row, direction, limit, penalty, condition, .. } = self;
         let entries = problem.get_row(row).iter();
@@ -118,13 +131,12 @@ impl RelaxedSide {
         let terms = entries.filter_map(|(column, value)| Some(value * user_values.get(column)?));
         let (activity, magnitude) =
             (terms.clone().sum::<f64>(), terms.clone().map(f64::abs).sum::<f64>());
-        let rounding_error =
-            (get_rounding_error_factor(terms.count() + 2) * magnitude).min(MAX_ALLOWANCE);
+        let rounding_error = get_rounding_error_factor(terms.count() + 2) * magnitude;
         let excess = direction * (activity - limit);
         let amount = match condition {
             Some(condition) if user_values[condition.column].is_nan() => f64::NAN,
             Some(condition) if !condition.is_met(user_values) => 0.0,
-            _ if excess <= rounding_error => 0.0,
+            _ if excess <= rounding_error.min(MAX_ALLOWANCE) => 0.0,
             _ => excess,
         };
         (RowViolation { row, amount, activity: activity + 0.0, limit, penalty }, rounding_error)

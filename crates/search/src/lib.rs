@@ -40,7 +40,7 @@ mod sum_columns;
 mod task_context;
 mod witness;
 
-pub use completion::{CompletedStart, complete_start};
+pub use completion::{CompletedStart, complete_start, has_exact_completion};
 pub use conflict_message::explain_conflict;
 pub use duals::{DualSolution, compute_duals};
 pub use pool::{PoolConfig, SearchEvent, StartOutcome};

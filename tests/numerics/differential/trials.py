@@ -12,9 +12,9 @@ from oracle.allowances import build_canonical_model
 from oracle.feasibility import RELATIVE_ROUNDING_ERROR, find_violations
 from oracle.model import Model, Rational, Values, parse_finite_number
 from oracle.mps import parse_values
-from oracle.relaxation import match_penalties, relax_rows
+from oracle.relaxation import match_penalties
 from oracle.search import Result
-from oracle.solve import Options, is_decided_by_check
+from oracle.solve import Options, build_penalized_model, is_decided_by_check
 
 CPU_SECONDS = 10
 
@@ -47,11 +47,12 @@ class Trial:
         padded_model = Model(columns, rows, model.ordered_sets, model.constant, model.sign)
         (directory / "model.lp").write_text(format_lp(padded_model))
         arguments = ["solve", "model.lp", f"--threads={self.thread_count}"]
-        for name, values in [("fix", options.fixings), ("start", self.start)]:
+        for name, values in [("fix", options.fixings), ("start", options.reference or self.start)]:
             if values:
                 (directory / f"{name}.sol").write_text(format_values(values))
                 arguments.append(f"--{name}={name}.sol")
         arguments += format_option("feasibility-tolerance", options.feasibility_tolerance)
+        arguments += format_option("change-penalty", options.change_penalty)
         arguments += format_option("cutoff", options.cutoff)
         arguments += format_option("cutoff", self.neutral_cutoff)
         arguments += [f"--relax-rows={pattern}" for pattern in options.relaxed_rows]
@@ -60,7 +61,7 @@ class Trial:
 
 def compute_optimality_tolerance(trial: Trial, objective: Rational) -> Rational:
     """Includes the error of printing `objective` in binary64."""
-    model, _ = relax_rows(trial.model, trial.options.relaxed_rows)
+    model, _ = build_penalized_model(trial.model, trial.options)
     columns = [column for column in model.columns.values() if column.cost]
     is_integral = all(column.is_integer and column.cost % 1 == 0 for column in columns)
     if (
@@ -125,8 +126,15 @@ def check_solution(directory: Path, trial: Trial, expected: Result, job: Reply) 
         raise Mismatch("solution violates the canonical model", ", ".join(violations))
     if options.relaxed_rows:
         return values
-    objective = model.compute_objective(values)
-    magnitude = sum(abs(model.columns[name].cost * value) for name, value in values.items())
+    reference = [
+        (name, x) for name, x in options.reference.items() if model.columns[name].is_integer
+    ]
+    change_count = sum(abs(values.get(name, 0) - value) for name, value in reference)
+    charge = (options.change_penalty or 0) * change_count
+    objective = model.compute_objective(values) + model.sign * charge
+    magnitude = charge + sum(
+        abs(model.columns[name].cost * value) for name, value in values.items()
+    )
     if abs(objective - mpq(job["objective"])) > mpq("1e-9") + RELATIVE_ROUNDING_ERROR * magnitude:
         description = f"expected {float(objective)}; actual {job['objective']}"
         raise Mismatch("objective differs from that of the solution", description)

@@ -1,5 +1,6 @@
 """The solves that follow the plain one for each model."""
 
+import math
 from collections.abc import Iterator
 from dataclasses import replace
 from random import Random
@@ -13,6 +14,7 @@ from oracle.solve import Options, solve_model
 
 PADDING_NONZERO_COUNT = 50_000
 PADDING_PROBABILITY = 0.2
+CHANGE_PENALTIES = [0.001, 0.7, 1 / 3, 7, 1000, 2500, 1e6, 1e12]
 # The coefficient and the side: a rounded number, a margin, a large factor, noise, a capacity.
 INDEPENDENT_ROWS = [(0.333333, 5), (1, 0.150001), (1e7, 3), (0.1 + 0.2, 1), (1, 353333.33)]
 
@@ -84,8 +86,28 @@ def list_option_variants(
         yield "rounded_fixing", Options(fixings=fixings)
 
 
+def list_change_variants(
+    random: Random, model: Model, solution: Values
+) -> Iterator[tuple[str, Trial]]:
+    """Yields a replan from `solution` or a point near it, with a cutoff at the exact optimum."""
+    integer_names = [name for name, column in model.columns.items() if column.is_integer]
+    reference = dict.fromkeys(model.columns, mpq(0)) | solution
+    if not integer_names or max(abs(reference[name]) for name in integer_names) >= 10**12:
+        return
+    for name in random.sample(integer_names, min(random.choice([0, 0, 1, 3]), len(integer_names))):
+        reference[name] += 1 if reference[name] + 1 <= model.columns[name].upper else -1
+    penalty = parse_number(random.choice(CHANGE_PENALTIES))
+    options = Options(change_penalty=penalty, reference=reference)
+    result = solve_model(model, options)
+    if result.objective is not None and abs(result.objective) < 1e19:
+        cutoff = float(result.objective)
+        if model.sign * (parse_number(cutoff) - result.objective) < 0:
+            cutoff = math.nextafter(cutoff, model.sign * math.inf)
+        yield "change_penalty", Trial(model, options, neutral_cutoff=cutoff)
+
+
 def list_variants(seed: int, plain: Trial, job: Reply, solution: Values) -> list[tuple[str, Trial]]:
-    """Returns all neutral variants, two with other options, and counts if the model permits."""
+    """Returns all neutral variants, two with other options, and counts and a replan if possible."""
     random, model = Random(seed), plain.model
     loose_options = Options(feasibility_tolerance=mpq(random.choice(["1e-12", "9e-7"])))
     loose_values = solve_model(model, loose_options).values
@@ -101,4 +123,7 @@ def list_variants(seed: int, plain: Trial, job: Reply, solution: Values) -> list
                 model.compute_objective(solution) + model.sign * random.choice([0, 9])
             )
             selection.append(("count_with_cutoff", Options(cutoff=cutoff, is_counting=True)))
-    return variants + [(name, Trial(model, options)) for name, options in selection]
+    variants += [(name, Trial(model, options)) for name, options in selection]
+    if job.get("status") == "optimal":
+        variants += list_change_variants(Random(f"changes {seed}"), model, solution)
+    return variants

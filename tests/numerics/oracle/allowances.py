@@ -106,7 +106,8 @@ class AllowanceRule:
             return False
         widened_row = self.widen_row(row)
         activity = sum(value * self.fixed_values[name] for name, value in row.terms.items())
-        return not widened_row.lower <= activity <= widened_row.upper
+        violation = max(widened_row.lower - activity, activity - widened_row.upper)
+        return bool(0 < violation <= CHECK_TOLERANCE * sum(map(abs, row.terms.values())))
 
     def widen_integer_side(self, row: Row, side: Rational) -> Rational:
         if all(value.denominator == 1 for value in row.terms.values()):

@@ -6,10 +6,12 @@ from dataclasses import dataclass, field, replace
 from gmpy2 import mpq
 
 from oracle.allowances import build_canonical_model
+from oracle.changes import charge_changes
+from oracle.charged_sides import set_charged_sides
 from oracle.check import is_accepted_by_check
 from oracle.feasibility import round_input_values
 from oracle.model import INFINITY, Model, Rational, Row, Values
-from oracle.relaxation import relax_rows
+from oracle.relaxation import match_penalties, relax_rows
 from oracle.search import Result, Search
 
 
@@ -20,6 +22,21 @@ class Options:
     relaxed_rows: list[str] = field(default_factory=list)
     cutoff: Rational | None = None
     is_counting: bool = False
+    change_penalty: Rational | None = None
+    # The start, from which changes are charged.
+    reference: Values = field(default_factory=dict)
+
+
+def build_penalized_model(model: Model, options: Options) -> tuple[Model, list[str]]:
+    """Returns the canonical model with its penalties, and its violation columns without one."""
+    tolerance, patterns = options.feasibility_tolerance, options.relaxed_rows
+    canonical = build_canonical_model(model, options.fixings, tolerance)
+    if patterns:
+        unfixed = build_canonical_model(model, {}, tolerance)
+        canonical = set_charged_sides(model, unfixed, canonical, match_penalties(model, patterns))
+    if options.change_penalty is not None:
+        canonical = charge_changes(canonical, options.change_penalty, options.reference)
+    return relax_rows(canonical, patterns)
 
 
 def limit_violation(model: Model, names: list[str], deadline: float) -> Model:
@@ -40,9 +57,9 @@ def is_decided_by_check(model: Model, options: Options) -> bool:
 
 
 def solve_before_deadline(model: Model, options: Options, deadline: float) -> Result:
-    canonical_model = build_canonical_model(model, options.fixings, options.feasibility_tolerance)
+    relaxed_model, unpriced_names = build_penalized_model(model, options)
     if options.is_counting:
-        count = Search(canonical_model, deadline).count_solutions(options.cutoff)
+        count = Search(relaxed_model, deadline).count_solutions(options.cutoff)
         return Result("counted", solution_count=count)
     if is_decided_by_check(model, options):
         if not is_accepted_by_check(model, options.fixings):
@@ -50,7 +67,6 @@ def solve_before_deadline(model: Model, options: Options, deadline: float) -> Re
         values = round_input_values(model, options.fixings)
         result = Result("optimal", model.compute_objective(values), values)
     else:
-        relaxed_model, unpriced_names = relax_rows(canonical_model, options.relaxed_rows)
         if unpriced_names:
             relaxed_model = limit_violation(relaxed_model, unpriced_names, deadline)
         result = Search(relaxed_model, deadline).find_optimum()

@@ -51,7 +51,6 @@ class Case:
     values: dict = field(default_factory=dict)
     checks: list = field(default_factory=list)
     steps: list = field(default_factory=list)
-    max_fixing_gain: float = 0
     neutral_options: list = field(default_factory=list)
     known_issue: dict | None = None
 
@@ -135,9 +134,7 @@ def assert_same_answer(directory, case, first_job, options):
     job = solve_case(directory, case, f"{case.options} {options}")
     assert job["status"] == first_job["status"], (options, job)
     cost = job["plan"]["true_cost"] if "--relax-rows" in options else job["objective"]
-    max_gain = case.max_fixing_gain if "--fix" in options else 0
-    gain = min(max(first_job["objective"] - cost, 0), max_gain)
-    assert cost + gain == approximate_objective(case, first_job["objective"]), options
+    assert cost == approximate_objective(case, first_job["objective"]), options
     assert case.max_node_count is None or job["node_count"] <= case.max_node_count
     assert "--start=own.sol" not in options or job["start"]["outcome"] != "ignored"
 

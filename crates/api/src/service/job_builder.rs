@@ -7,7 +7,8 @@ use shunter_model::{
     add_optional_lists, compress_blob,
 };
 use shunter_reformulate::{
-    ChangePenalty, Options, canonicalize_model, reformulate_model, restore_fractional_bounds,
+    ChangePenalty, Options, RowPattern, canonicalize_model, reformulate_model,
+    restore_fractional_bounds,
 };
 
 use super::{
@@ -42,7 +43,10 @@ pub fn build_job(
         (fixings.len(), submission.options.feasibility_tolerance);
     let allowance_options = AllowanceOptions { feasibility_tolerance, fixings };
     let literal = model.problem.clone();
-    let literal_sides = canonicalize_model(&mut model, &mut logic, &allowance_options);
+    let patterns = submission.options.relax_rows.iter().map(|text| text.parse());
+    let relaxed_rows: Vec<_> = patterns.collect::<Result<_, _>>().map_err(ApiError::bad_input)?;
+    let literal_sides =
+        canonicalize_model(&mut model, &mut logic, &allowance_options, &relaxed_rows);
     let stated = restore_fractional_bounds(&model.problem, &literal, &allowance_options.fixings);
     drop(literal);
     if submission.options.count {
@@ -54,7 +58,8 @@ pub fn build_job(
     let job_solution =
         job_solution.map(|solution| solution.rename_variables(&model.column_names, &keys));
     let reference = file_solution.as_ref().or(job_solution.as_ref());
-    let options = build_reformulation_options(&submission.options, &model, reference, levels)?;
+    let options =
+        build_reformulation_options(&submission.options, &model, reference, relaxed_rows, levels)?;
     // The name may come from the file name, which is no part of the model's identity.
     let name = std::mem::take(&mut model.name);
     let mut summary = ModelSummary {
@@ -77,7 +82,7 @@ pub fn build_job(
     let mut row_blocks = submission.decomposition.map(parse_blocks).transpose()?;
     let mut model = reformulate_model(model, &logic, &options).map_err(ApiError::bad_input)?;
     model.linear.problem = model.linear.problem.round_integer_rows();
-    model.literal_sides = literal_sides;
+    model.set_literal_sides(literal_sides);
     let constraints = model.list_stated_constraints(&stated, &logic);
     drop(stated);
     (summary.allowance_count, summary.allowance_names) = list_allowance_names(&model);
@@ -103,6 +108,7 @@ fn build_reformulation_options(
     options: &JobOptions,
     model: &Model,
     reference: Option<&NamedSolution>,
+    relaxed_rows: Vec<RowPattern>,
     levels: Vec<ObjectiveLevel>,
 ) -> Result<Options, ApiError> {
     let create_penalty = |penalty| -> Result<_, ApiError> {
@@ -110,9 +116,8 @@ fn build_reformulation_options(
         let reference = reference.ok_or_else(|| ApiError::bad_input(message))?;
         Ok(ChangePenalty { penalty, reference: model.match_solution(reference).values })
     };
-    let patterns = options.relax_rows.iter().map(|text| text.parse());
     Ok(Options {
-        relaxed_rows: patterns.collect::<Result<_, _>>().map_err(ApiError::bad_input)?,
+        relaxed_rows,
         change_penalty: options.change_penalty.map(create_penalty).transpose()?,
         is_counting: options.count,
         levels,

@@ -1,8 +1,9 @@
 //! Moves the long sides of all-integer rows onto attainable activities. That excludes no integer point.
 
-use num_integer::Integer;
-
-use super::digits::{Digits, has_more_places};
+use super::{
+    digits::{Digits, has_more_places},
+    scaled_row::{ScaledRow, scale_number},
+};
 use crate::{Decimal, Problem};
 
 impl Problem {
@@ -37,17 +38,9 @@ impl Problem {
         {
             return None;
         }
-        let side = Decimal::from_f64(side);
-        let coefficients = Vec::from_iter(entries.values.iter().copied().map(Decimal::from_f64));
-        let exponent = coefficients.iter().map(|value| value.exponent).min()?.min(side.exponent);
-        let scale_number = |number: Decimal| {
-            let power = 10i128.checked_pow((number.exponent - exponent).try_into().ok()?)?;
-            i128::from(number.mantissa).checked_mul(power)
-        };
-        let step = (coefficients.into_iter())
-            .try_fold(0i128, |divisor, value| Some(divisor.gcd(&scale_number(value)?)))?;
-        let multiple = scale_number(side)?.div_euclid(step).checked_mul(step)?;
+        let scaled = ScaledRow::scale_numbers(entries.values, [side])?;
+        let (multiple, exponent) = (scaled.round_down(scaled.sides[0])?, scaled.exponent);
         let rounded = format!("{multiple}e{exponent}").parse().ok()?;
-        (scale_number(Decimal::from_f64(rounded))? == multiple).then_some(rounded)
+        (scale_number(Decimal::from_f64(rounded), exponent)? == multiple).then_some(rounded)
     }
 }

@@ -5,13 +5,16 @@
 //! - No other module infers anything from the digits of a number. The result is exact data.
 //! - An allowance follows from the numbers of its row, or of the rows that continuous columns connect to it.
 //! - With only short decimals, the result equals the input.
-//! - A fixed value moves only if the fixed values of its component violate a row by themselves.
+//! - A fixed value moves only if the fixed values of its component violate a row by themselves, and by
+//!   so little that a move can satisfy it.
 //! - The time is linear in the size of the model.
 
 mod components;
 mod digits;
+mod furthest_activity;
 mod integer_rows;
 mod rule;
+mod scaled_row;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -55,13 +58,8 @@ pub fn apply_allowances(
         });
     let mut logic = logic.clone();
     if !logic.indicators.is_empty() {
-        let (mut lower, mut upper) = (row_lower.to_vec(), row_upper.to_vec());
-        for indicator in &mut logic.indicators {
-            let row = indicator.row;
-            indicator.lower = std::mem::replace(&mut lower[row], problem.row_lower[row]);
-            indicator.upper = std::mem::replace(&mut upper[row], problem.row_upper[row]);
-        }
-        (row_lower, row_upper) = (lower.into(), upper.into());
+        (row_lower, row_upper) =
+            logic.extract_indicator_sides(problem, row_lower.to_vec(), row_upper.to_vec());
     }
     for domain in &mut logic.semicontinuous {
         (domain.lower, domain.upper) = rule.widen_bounds(domain.column, domain.lower, domain.upper);

@@ -7,7 +7,7 @@ use super::{
     components::Components,
     digits::{Digits, compute_relative_error, has_more_places, is_margin},
 };
-use crate::{Logic, Problem, add_decimals, is_integer};
+use crate::{Logic, Problem, activity::DecimalSum, add_decimals, is_integer};
 
 /// No allowance of the table is larger, and `check` accepts a violation of this size.
 pub const MAX_ALLOWANCE: f64 = 1e-6;
@@ -38,7 +38,7 @@ pub(super) struct AllowanceRule<'a> {
     components: OnceLock<Components>,
     /// By column: the largest relative error of a capacity in its component.
     capacity_errors: OnceLock<Vec<f64>>,
-    /// By column: 1 if its component has a violated row with only fixed columns, and otherwise 0.
+    /// By column: 1 if its component has a slightly violated row with only fixed columns, and otherwise 0.
     fixed_row_violations: OnceLock<Vec<f64>>,
 }
 
@@ -209,6 +209,15 @@ impl<'a> AllowanceRule<'a> {
                 return 0.0;
             }
             let (lower, upper) = self.widen_row(row);
+            // No move of the values satisfies such a row. It is relaxed, or the model is infeasible.
+            let coefficients = problem.get_row(row).values.iter();
+            let largest_move = MAX_ALLOWANCE * coefficients.map(|value| value.abs()).sum::<f64>();
+            let activity = DecimalSum::from_terms(problem.get_row(row).iter(), &values);
+            if activity.compute_distance(lower).max(-activity.compute_distance(upper))
+                > largest_move
+            {
+                return 0.0;
+            }
             let is_below =
                 lower.is_finite() && problem.compare_activity(row, &values, lower).is_lt();
             let is_above =

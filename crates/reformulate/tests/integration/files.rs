@@ -5,7 +5,7 @@ use shunter_generate::random::solve_by_enumeration;
 use shunter_model::{
     ParsedModel, parse_model, parse_solution, read_model_with_warnings, read_solution,
 };
-use shunter_reformulate::{JobModel, Options, reformulate_model};
+use shunter_reformulate::{JobModel, LevelSolution, Options, reformulate_model};
 
 const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../model/tests/data/writers");
 
@@ -118,5 +118,11 @@ fn violation_ranks_before_a_small_cost_on_a_large_value() {
     let text = "min x\nst\n link: x - 100000 y >= 0\n cover: y >= 1\nbin\n y\nend";
     let first_level = reformulate_text(text, &["cover"]).unwrap();
     assert_eq!(compute_optimum(&first_level), 0.0);
-    assert_eq!(compute_optimum(&first_level.build_next_level(0, &[2e5, 1.0, 0.0])), 1e5);
+    let solution = LevelSolution {
+        objective: 0.0,
+        values: &[2e5, 1.0, 0.0],
+        literal_sides: &Default::default(),
+        has_exact_completion: |_, _| false,
+    };
+    assert_eq!(compute_optimum(&first_level.build_next_level(0, solution)), 1e5);
 }

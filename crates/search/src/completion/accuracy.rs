@@ -11,6 +11,10 @@ pub(super) const ROUNDING_ERROR: f64 = 2.0 * f64::EPSILON;
 /// A larger violation is no floating-point noise, so a chain of rows may have amplified it.
 const ABSOLUTE_NOISE: f64 = 1e-14;
 const RELATIVE_NOISE: f64 = 1e-12;
+/// What violations may gain a solution. An objective limit and the limit of a level allow five times
+/// this, so a reported objective is attainable as a limit.
+pub(super) const RELATIVE_VIOLATION_GAIN: f64 = 2e-10;
+pub(super) const MAX_VIOLATION_GAIN: f64 = 1e-7;
 
 pub(super) struct RowViolation {
     pub row: usize,
@@ -98,8 +102,8 @@ pub(super) struct ErrorBudget {
 
 impl ErrorBudget {
     pub fn new(objective: f64, component_count: usize) -> Self {
-        // An objective limit allows for more than this gain, so a reported objective is attainable as a limit.
-        let violation_gain = (2e-10 * objective.abs().max(1.0)).min(1e-7);
+        let violation_gain =
+            (RELATIVE_VIOLATION_GAIN * objective.abs().max(1.0)).min(MAX_VIOLATION_GAIN);
         Self {
             violation_gain: violation_gain / component_count as f64,
             rounding_error: get_negligible_gap(objective) / component_count as f64,

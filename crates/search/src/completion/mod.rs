@@ -74,6 +74,23 @@ pub(crate) fn is_objective_accurate(problem: &Problem, values: &[f64]) -> bool {
     })
 }
 
+/// Returns whether rational arithmetic finds continuous values that satisfy `problem` with the integer
+/// columns of `values`. `values` is within the bounds, and satisfies the rows of only integer columns.
+/// `false` proves nothing.
+pub fn has_exact_completion(problem: &Problem, values: &[f64]) -> bool {
+    let (components, _) = find_violated_components(problem, values);
+    let parts =
+        Vec::from_iter(components.iter().map(|part| part.extract_problem(problem, values).0));
+    let cost: usize = parts.iter().map(|part| SETUP_NONZERO_COUNT + part.nonzero_count()).sum();
+    cost <= OPTIMIZED_NONZERO_COUNT
+        && parts.iter().all(|part| {
+            matches!(
+                solve_rationally(part, &|| false),
+                AccurateResult::Optimal(_) | AccurateResult::Unbounded(_)
+            )
+        })
+}
+
 /// Returns the best point with the rounded integer columns of `values`, with its certificate.
 pub(crate) fn optimize_completion(
     problem: &Problem,

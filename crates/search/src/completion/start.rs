@@ -4,7 +4,11 @@ use shunter_acceptance::accept_solution;
 use shunter_model::Problem;
 use shunter_tree::get_optimality_tolerance;
 
-use super::{accept_vertex, complete_solution, get_negligible_gap, optimize_completion};
+use super::{
+    accept_vertex,
+    accuracy::{MAX_VIOLATION_GAIN, RELATIVE_VIOLATION_GAIN},
+    complete_solution, get_negligible_gap, optimize_completion,
+};
 use crate::accurate_lp::AccurateResult;
 
 /// An accepted solution with the integer values of a start.
@@ -26,9 +30,11 @@ pub fn complete_start(
 ) -> Option<CompletedStart> {
     let given_objective = accept_solution(problem, &mut values).ok();
     let mut solution = complete_solution(problem, values.clone(), should_stop)?;
-    if let Some(given) =
-        given_objective.filter(|&given| solution.0 <= given + get_negligible_gap(given))
-    {
+    // The limit of an objective level relies on this, also for an objective near 0.
+    let is_confirmed = |&given: &f64| {
+        solution.0 <= given + (RELATIVE_VIOLATION_GAIN * given.abs()).min(MAX_VIOLATION_GAIN)
+    };
+    if let Some(given) = given_objective.filter(is_confirmed) {
         solution = (given, values);
     }
     let limit = objective_limit.unwrap_or(f64::INFINITY);

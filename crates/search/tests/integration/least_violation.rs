@@ -3,8 +3,8 @@
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::{ParsedModel, parse_model};
-use shunter_reformulate::{Evaluation, Options, reformulate_model};
-use shunter_search::{SolveOptions, SolveStatus, solve};
+use shunter_reformulate::{Evaluation, LevelSolution, Options, reformulate_model};
+use shunter_search::{SolveOptions, SolveStatus, has_exact_completion, solve};
 
 /// Solves each level with the rows `demand*` relaxed. Also returns the number of nodes.
 fn solve_levels(text: &str) -> (Evaluation, u64) {
@@ -20,7 +20,10 @@ fn solve_levels(text: &str) -> (Evaluation, u64) {
         if level_index + 1 >= job.get_levels().len() {
             return (job.evaluate_solution(&values), node_count);
         }
-        job = job.build_next_level(level_index, &values);
+        let (objective, literal_sides) = (result.objective.unwrap(), &job.literal_sides);
+        let solution =
+            LevelSolution { objective, values: &values, literal_sides, has_exact_completion };
+        job = job.build_next_level(level_index, solution);
         level_index += 1;
     }
 }

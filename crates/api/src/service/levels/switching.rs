@@ -12,8 +12,8 @@ use shunter_ledger::{
     Action, BlobHash, Incumbent, JobId, JobRecord, Level, LevelSetup, LevelSwitch, RunId,
 };
 use shunter_model::{Array, Problem, decode_row_blocks, decode_solution, encode_solution};
-use shunter_reformulate::JobModel;
-use shunter_search::complete_start;
+use shunter_reformulate::{JobModel, LevelSolution};
+use shunter_search::{complete_start, has_exact_completion};
 use shunter_transport::run_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -168,8 +168,15 @@ impl Service {
         if let Some(values) = &values {
             blobs.insert(0, self.put_blob(encode_solution(values).into()).await?);
         }
-        let derive_model = move |model: &JobModel| match values.filter(|_| !is_guide) {
-            Some(values) => model.build_next_level(index - 1, &values),
+        let objective = incumbent.as_ref().filter(|_| !is_guide).map(|solution| solution.objective);
+        let submitted = self.load_model_blob(record.spec.model).await?;
+        let derive_model = move |model: &JobModel| match objective.zip(values.as_deref()) {
+            Some((objective, values)) => {
+                let literal_sides = &submitted.literal_sides;
+                let solution =
+                    LevelSolution { objective, values, literal_sides, has_exact_completion };
+                model.build_next_level(index - 1, solution)
+            }
             None => model.build_guide(index),
         };
         let (model, problem) = self.store_derived_model(base_model, derive_model).await?;
@@ -185,9 +192,7 @@ impl Service {
         let solution = solutions
             .into_iter()
             .min_by(|first, second| first.objective.total_cmp(&second.objective));
-        let previous_objective =
-            incumbent.as_ref().filter(|_| !is_guide).map(|solution| solution.objective);
-        Ok(Some(LevelSetup { model, previous_objective, solution, unrepaired_starts }))
+        Ok(Some(LevelSetup { model, previous_objective: objective, solution, unrepaired_starts }))
     }
 
     async fn store_derived_model(
