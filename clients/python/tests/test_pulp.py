@@ -207,3 +207,14 @@ def test_linear_program_gets_duals_and_reduced_costs():
     problem += 2 * trains + hours <= 7, "crew"
     problem.solve(Shunter(msg=False, threads=1))
     assert (get_constraints(problem)["crew"].pi, trains.dj, hours.dj) == (2.5, 0, -0.5)
+
+
+def test_plan_beyond_cutoff_reaches_no_gap():
+    problem = pulp.LpProblem("week")
+    locos = add_variable(problem, "locos", 0, 2, pulp.LpInteger)
+    problem += 40 * locos
+    problem += locos >= 3, "power"
+    solver = Shunter(msg=False, threads=1, relax_rows="power", cutoff=50)
+    outcome = problem.solve(solver)
+    assert (solver.result.job.status, locos.value()) == ("cutoff", 2)
+    assert outcome.status.name == "Stopped" if IS_PULP_4 else outcome == pulp.LpStatusNotSolved

@@ -1,4 +1,5 @@
 import gzip
+import json
 import pickle
 from pathlib import Path
 
@@ -280,7 +281,7 @@ def solve_week(costs, **options):
     return next(key for key in costs if model.duty[key].value == 1), solver.result
 
 
-@pytest.mark.parametrize("option", ["start", "start_file", "start_job"])
+@pytest.mark.parametrize("option", ["start", "start_copy", "start_file", "start_job"])
 def test_start_matches_after_a_label_collision_changes(shared_cluster, tmp_path, option):
     def replan(first_costs, second_costs):
         _, result = solve_week(first_costs, cluster=shared_cluster.file)
@@ -288,7 +289,8 @@ def test_start_matches_after_a_label_collision_changes(shared_cluster, tmp_path,
         text = "".join(f'"{label}";{value:g}\n' for label, value in result.values.items())
         path.write_bytes(gzip.compress(text.encode()))
         start = {
-            "start": {"start": dict(result.values)},
+            "start": {"start": json.loads(json.dumps(result.values))},
+            "start_copy": {"start": dict(result.values)},
             "start_file": {"start": path},
             "start_job": {"start_job": result.job.job_id},
         }[option]
@@ -296,7 +298,7 @@ def test_start_matches_after_a_label_collision_changes(shared_cluster, tmp_path,
 
     assert replan({"ICE 1": 10, "ICE-1": 30, "RE 7": 20}, {"ICE 1": 10, "RE 7": 9}) == "ICE 1"
     weeks = {"ICE-1": 10, "RE 7": 20}, {"ICE 1": 10, "ICE-1": 30, "RE 7": 9}
-    if option == "start_job":
+    if option in ("start_copy", "start_job"):
         assert replan(*weeks) == "ICE-1"
     else:
         with pytest.raises(shunter.ShunterError, match=r"ambiguous label duty\(ICE_1\)"):
@@ -379,9 +381,10 @@ def test_label_without_its_name_draws_a_warning(shared_cluster, recwarn, tmp_pat
     message, costs = r"duty\(ICE_1\) is taken as duty\[ICE-1\]", {"ICE-1": 10, "RE7": 9}
     options = {"change_penalty": 100, **location}
     with pytest.warns(UserWarning, match=message):
-        assert solve_week(costs, start=dict(result.values), **options)[0] == "ICE-1"
-    with pytest.warns(UserWarning, match=message):
-        assert solve_week(costs, start_job=job_id, **location)[0] == "RE7"
+        assert solve_week(costs, start={"duty(ICE_1)": 1}, **options)[0] == "ICE-1"
+    with pytest.warns(UserWarning, match=r"duty\(ICE_1\) is not taken as duty\[ICE-1\]"):
+        duty, result = solve_week(costs, start_job=job_id, **location)
+    assert (duty, result.job.fields["start"]["match"]["unknown_name_count"]) == ("RE7", 1)
     with pytest.raises(shunter.ShunterError, match=message):
         solve_week(costs, start_job=job_id, **options)
     assert solve_week(costs, start_job=job_id, match_labels=True, **options)[0] == "ICE-1"

@@ -25,6 +25,9 @@ STATUS_CODES = {
     "unbounded": 3,
 }
 OTHER_STATUS_CODE = 4
+# Both solvers take a limit of this magnitude as infinite.
+INFINITE_LIMIT = 1e20
+MAX_GAP = 1e15
 
 
 def milp(
@@ -50,27 +53,31 @@ def milp(
         bounds = Bounds(0, np.inf) if bounds is None else Bounds(*bounds)
     rows = stack_constraints(constraints, costs.size)
     options = {OPTION_NAMES.get(name, name): value for name, value in (options or {}).items()}
+    if options.get("time_limit") == np.inf:
+        del options["time_limit"]
+    if options.get("gap") == np.inf:
+        options["gap"] = MAX_GAP
     with tempfile.TemporaryDirectory(prefix="shunter-") as directory:
         path = Path(directory, "milp.mps")
         path.write_text("\n".join(format_mps(costs, types.astype(int).tolist(), bounds, rows)))
         result = solve(path, **options)
-    job, point = result.job, None
-    if result.values is not None:
-        point = np.zeros(costs.size)
-        point[[int(name[1:]) for name in result.values]] = list(result.values.values())
+    job = result.job
     stop_reason = get_stop_reason(job, options)
     status = STATUS_CODES.get(stop_reason, OTHER_STATUS_CODE)
-    return OptimizeResult(
-        status=status,
-        success=status == 0,
-        message=f"{stop_reason}: {job.detail}" if job.detail else stop_reason,
-        x=point,
-        fun=job.objective,
-        mip_node_count=job.node_count,
-        mip_dual_bound=job.bound,
-        mip_gap=job.gap,
-        job=job,
-    )
+    fields: dict[str, Any] = {
+        "x": None,
+        "fun": job.objective,
+        "mip_node_count": job.node_count,
+        "mip_dual_bound": job.bound,
+        "mip_gap": job.gap,
+    }
+    if status > STATUS_CODES["time_limit"]:
+        fields = dict.fromkeys(fields)
+    elif result.values is not None:
+        fields["x"] = np.zeros(costs.size)
+        fields["x"][[int(name[1:]) for name in result.values]] = list(result.values.values())
+    message = f"{stop_reason}: {job.detail}" if job.detail else stop_reason
+    return OptimizeResult(status=status, success=status == 0, message=message, job=job, **fields)
 
 
 def broadcast_vector(name: str, values: ArrayLike, size: int) -> Vector:
@@ -111,13 +118,19 @@ def stack_constraints(constraints: Any, column_count: int) -> LinearConstraint:
     matrices = [sparse.csc_array(part.A, dtype=float) for part in parts]
     matrix = sparse.vstack(matrices, format="csc")
     matrix.sum_duplicates()
+    if (invalid_values := matrix.data[~np.isfinite(matrix.data)]).size:
+        raise ValueError(f"A contains {invalid_values[0]}; expected finite numbers")
     lower, upper = zip(*[(part.lb, part.ub) for part in parts], strict=True)
     return LinearConstraint(matrix, np.concatenate(lower), np.concatenate(upper))
 
 
 def list_limits(name: str, limits: Any, size: int) -> list[tuple[float, float]]:
-    lower = broadcast_vector(f"{name}.lb", limits.lb, size).tolist()
-    return list(zip(lower, broadcast_vector(f"{name}.ub", limits.ub, size).tolist(), strict=True))
+    lower = broadcast_vector(f"{name}.lb", limits.lb, size)
+    upper = broadcast_vector(f"{name}.ub", limits.ub, size)
+    # No number meets a lower limit of infinity. A model file states that with crossed limits.
+    is_empty = (lower >= INFINITE_LIMIT) | (upper <= -INFINITE_LIMIT)
+    lower, upper = np.where(is_empty, 1.0, lower), np.where(is_empty, 0.0, upper)
+    return list(zip(lower.tolist(), upper.tolist(), strict=True))
 
 
 def format_mps(
@@ -128,7 +141,7 @@ def format_mps(
     for row, (lower, upper) in enumerate(list_limits("constraints", rows, rows.A.shape[0])):
         if lower != -np.inf:
             sides.append((row, f"r{row}", "E" if lower == upper else "G", lower))
-        if upper != np.inf and (lower != upper or lower == -np.inf):
+        if upper != np.inf and lower != upper:
             sides.append((row, f"r{row}" if lower == -np.inf else f"r{row}_upper", "L", upper))
     matrix = rows.A[np.array([side[0] for side in sides], dtype=int), :].tocsc()
     starts, indices, values = matrix.indptr.tolist(), matrix.indices.tolist(), matrix.data.tolist()

@@ -8,7 +8,7 @@ from typing import Any
 
 from .output_files import write_file
 from .solver import check_solve_paths, solve
-from .types import Result
+from .types import Duals, Result
 
 # A character class. Model files refuse these characters in names, and UTF-8 has no surrogates.
 INVISIBLE_CHARACTERS = (
@@ -26,6 +26,21 @@ def list_relaxations(options: Mapping[str, Any]) -> list[str]:
     if relaxations is None:
         return []
     return [relaxations] if isinstance(relaxations, str) else list(relaxations)
+
+
+def split_relaxation(relaxation: str) -> tuple[str, str]:
+    """Split `PATTERN[=PENALTY]` before the equals sign. A name may itself contain one."""
+    pattern, separator, penalty = relaxation.rpartition("=")
+    try:
+        float(penalty)
+    except ValueError:
+        return relaxation, ""
+    return (pattern, separator + penalty) if separator else (relaxation, "")
+
+
+def get_exact_duals(result: Result) -> Duals | None:
+    """Estimates can be far off, and a modeling library has no way to mark them."""
+    return result.duals if result.duals and result.duals.is_optimal else None
 
 
 def solve_with_row_names(

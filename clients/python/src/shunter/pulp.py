@@ -10,7 +10,13 @@ from typing import Any, Self
 import pulp
 
 from .errors import ShunterError
-from .plugins import has_explicit_start, list_relaxations, solve_with_row_names
+from .plugins import (
+    get_exact_duals,
+    has_explicit_start,
+    list_relaxations,
+    solve_with_row_names,
+    split_relaxation,
+)
 from .pulp_model import IS_PULP_4, encode_name, get_constraints, map_labels, write_model
 from .solver import find_binary, get_stop_reason
 from .types import Duals, Result, StrPath, encode_assignment, rename_variables
@@ -105,7 +111,9 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
         has_solution = result.values is not None
         reason = get_stop_reason(result.job, self.solve_options)
         if IS_PULP_4:
-            status = pulp.LpSolveStatus[PULP_4_STATUSES.get(reason, "Stopped")]
+            # With objective levels, a job keeps a plan beyond its cutoff, which has no gap.
+            name = None if reason == "cutoff" and has_solution else PULP_4_STATUSES.get(reason)
+            status = pulp.LpSolveStatus[name or "Stopped"]
             bound = result.job.bound
             return self.buildStats(lp, status, has_solution, start=start_clocks, best_bound=bound)
         solution_status = (
@@ -124,7 +132,11 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
                 model_file = Path(f"{problem.name}-pulp.mps")
             try:
                 variables = write_model(problem, model_file, self.mip)
-                if not (self.mip and problem.isMIP()) and not list_relaxations(options):
+                # A relaxed row without a penalty gives objective levels, which have no duals.
+                has_levels = any(
+                    not split_relaxation(item)[1] for item in list_relaxations(options)
+                )
+                if not (self.mip and problem.isMIP()) and not has_levels:
                     options.setdefault("duals", "fixed")
                 start = {
                     item.name: item.varValue for item in variables if item.varValue is not None
@@ -143,7 +155,7 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
                 variable.varValue = None if values is None else values.get(variable.name, 0.0)
         for constraint in get_constraints(problem).values():
             constraint.slack = None if values is None else 0.0 - constraint.value()
-        assign_duals(problem, variables, self.result.duals)
+        assign_duals(problem, variables, get_exact_duals(self.result))
         if self.keepFiles and values is not None:
             assignment = {encode_name(item.name): item.varValue for item in variables}
             model_file.with_suffix(".sol").write_bytes(encode_assignment(assignment))

@@ -13,6 +13,7 @@ from urllib.parse import quote
 import pulp
 
 from .plugins import INVISIBLE_CHARACTERS
+from .pulp_sequences import find_objective_limit
 from .sides import (
     DECIMAL_CONTEXT,
     Operand,
@@ -135,7 +136,9 @@ def format_model(
         yield from lines
     yield "RHS"
     for name, row in rows.items():
-        if row.constant:
+        if name in constraints and (limit := find_objective_limit(name, row)) is not None:
+            yield f" RHS {name} {limit!r}"
+        elif row.constant:
             side = get_side(name, row) if is_mip and name in constraints else -float(row.constant)
             yield f" RHS {name} {side!r}"
     yield "BOUNDS"

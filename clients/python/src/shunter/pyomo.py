@@ -27,8 +27,8 @@ from pyomo.opt import (
     TerminationCondition,
 )
 
-from .plugins import has_explicit_start, solve_with_row_names
-from .pyomo_labels import LabelledValues
+from .plugins import get_exact_duals, has_explicit_start, solve_with_row_names
+from .pyomo_labels import LabelledValues, attach_names, translate_labels, withhold_start_labels
 from .pyomo_model import ModelFile
 from .solver import StopReason, find_binary, get_stop_reason
 from .types import Duals, Result, StrPath
@@ -147,8 +147,10 @@ class Shunter:
             variables = model_file.variables
             is_solution_fixed = isinstance(solve_options.get("fix"), LabelledValues)
             for option in ("start", "fix"):
-                if isinstance(assignment := solve_options.get(option), LabelledValues):
-                    solve_options[option] = assignment.translate_labels(variables)
+                if isinstance(assignment := solve_options.get(option), Mapping):
+                    solve_options[option] = translate_labels(assignment, variables)
+            if model_file.ignored_labels:
+                withhold_start_labels(solve_options, model_file.ignored_labels, Path(directory))
             if is_solution_fixed:
                 solve_options["fix"] = omit_fixed_variables(solve_options["fix"], variables) or None
             start = {name: item.value for name, item in variables.items() if item.value is not None}
@@ -157,15 +159,12 @@ class Shunter:
             with time_step("for solver", report_timing):
                 self.result = solve_with_row_names(path, solve_options, model_file.row_names)
         if self.result.values is not None:
-            values = LabelledValues(self.result.values)
-            values.names = {
-                label: str(variables[label].name) for label in values if label in variables
-            }
+            values = attach_names(self.result.values, variables)
             self.result = Result(self.result.job, values, self.result.duals)
         reason = get_stop_reason(self.result.job, solve_options)
         free_labels = [label for label, item in variables.items() if not item.fixed]
         results = create_results(self.result, reason, free_labels)
-        if duals := self.result.duals:
+        if duals := get_exact_duals(self.result):
             add_suffix_values(results.solution(0), duals, model_file)
         if isinstance(model, IBlock):
             for solution in results.solution:

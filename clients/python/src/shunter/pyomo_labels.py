@@ -1,6 +1,7 @@
 """The labels of Pyomo components in the LP file."""
 
 import bz2
+import codecs
 import fnmatch
 import gzip
 import hashlib
@@ -11,6 +12,7 @@ import warnings
 import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 from pyomo.core.base.label import cpxlp_label_from_name
@@ -40,27 +42,57 @@ DECOMPRESSORS: dict[bytes, Callable[[bytes], bytes]] = {
 ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
 
 
+class NamedLabel(str):
+    """A label with its Pyomo name. As a key, it survives a copy of its mapping."""
+
+    name: str
+
+
 class LabelledValues(SolutionValues):
     """A solution by label that also has the Pyomo name for which each label stood."""
 
     names: Mapping[str, str] = {}
 
-    def translate_labels(self, variables: Mapping[str, Any]) -> dict[str, float]:
-        """Return the values under the labels that `variables` have for the same names."""
-        labels_by_name = defaultdict(list)
-        for label, variable in variables.items():
-            labels_by_name[str(variable.name)].append(label)
 
-        def translate_label(label: str) -> str:
-            if (name := self.names.get(label)) is None:
-                return label
-            # The value of a removed variable must not pass to the one that now has its label.
-            labels = labels_by_name[name] or [
-                append_hash(label, name) if label in variables else label
-            ]
-            return labels[0] if len(labels) == 1 else label
+def attach_names(values: Mapping[str, float], variables: Mapping[str, Any]) -> LabelledValues:
+    names = {label: str(variables[label].name) for label in values if label in variables}
 
-        return rename_variables(self, translate_label)
+    def create_key(label: str) -> str:
+        if label not in names or not is_shared_label(label, names[label]):
+            return label
+        key = NamedLabel(label)
+        key.name = names[label]
+        return key
+
+    labelled = LabelledValues((create_key(label), value) for label, value in values.items())
+    labelled.names = names
+    return labelled
+
+
+def collect_names(assignment: Mapping[str, float]) -> dict[str, str]:
+    """Return the Pyomo names that `assignment` has for its labels."""
+    names = assignment.names if isinstance(assignment, LabelledValues) else {}
+    return {**names, **{key: key.name for key in assignment if isinstance(key, NamedLabel)}}
+
+
+def translate_labels(
+    assignment: Mapping[str, float], variables: Mapping[str, Any]
+) -> Mapping[str, float]:
+    """Return `assignment` under the labels that `variables` have for the same names."""
+    if not (names := collect_names(assignment)):
+        return assignment
+    labels_by_name = defaultdict(list)
+    for label, variable in variables.items():
+        labels_by_name[str(variable.name)].append(label)
+
+    def translate_label(label: str) -> str:
+        if (name := names.get(label)) is None:
+            return label
+        # The value of a removed variable must not pass to the one that now has its label.
+        labels = labels_by_name[name] or [append_hash(label, name) if label in variables else label]
+        return labels[0] if len(labels) == 1 else label
+
+    return rename_variables(assignment, translate_label)
 
 
 def hash_name(name: str) -> str:
@@ -106,45 +138,74 @@ def assign_labels(names: Iterable[str], references: Mapping[str, set[str]]) -> d
     return labels
 
 
+def is_shared_label(label: str, name: str) -> bool:
+    """Return whether another index of the variable `name` could have `label` too."""
+    # The underscores for the commas of a tuple are the same for each index.
+    return label.partition("(")[2].count("_") > name.count(",") and label == create_label(name)
+
+
 def check_shared_labels(
     labels: Mapping[str, str], references: Mapping[str, set[str]], options: Mapping[str, Any]
-) -> None:
-    """Report labels in `references` that another index of the same variable could have had.
+) -> set[str]:
+    """Report labels in `references` that another index could have had. Return those to ignore.
 
-    A file or a job may stem from another model, so it is refused where it can change the optimum.
+    A file or a job may stem from another model. It is refused where it can change the optimum, and
+    otherwise gives such a variable no value.
     """
-    if options.get("match_labels"):
-        return
-    for option, known_labels in references.items():
+    ignored_labels: set[str] = set()
+    for option, known_labels in {} if options.get("match_labels") else references.items():
         names = [
             name
             for name, label in labels.items()
-            if label in known_labels
-            and label == create_label(name)
-            # The underscores for the commas of a tuple are the same for each index.
-            and label.partition("(")[2].count("_") > name.count(",")
+            if label in known_labels and is_shared_label(label, name)
         ]
-        if names:
-            message = (
-                f"{option}: labels that do not identify their index: {len(names)}; for example, "
-                f"{labels[names[0]]} is taken as {names[0]}, but may stem from an index with other "
-                "punctuation; pass result.values, which is matched by exact names, or confirm the "
-                "labels with the option match_labels=True"
-            )
-            is_decisive = option == "fix" or options.get("change_penalty") is not None
-            if is_decisive and not isinstance(options[option], Mapping):
-                raise ShunterError("bad_input", message)
-            warnings.warn(message, stacklevel=2)
+        if not names:
+            continue
+        is_mapping = isinstance(options[option], Mapping)
+        is_refused = not is_mapping and (
+            option == "fix"
+            or options.get("change_penalty") is not None
+            # These need the job itself, and not a part of its solution.
+            or (option == "start_job" and (options.get("replace") or options.get("after")))
+        )
+        label, name = labels[names[0]], names[0]
+        example = f"{label} is taken as {name}, but"
+        if not (is_mapping or is_refused):
+            example = f"{label} is not taken as {name}, since it"
+        message = (
+            f"{option}: labels that do not identify their index: {len(names)}; for example, "
+            f"{example} may stem from an index with other punctuation; pass result.values, which "
+            "is matched by exact names, or confirm the labels with the option match_labels=True"
+        )
+        if is_refused:
+            raise ShunterError("bad_input", message)
+        warnings.warn(message, stacklevel=2)
+        if not is_mapping:
+            ignored_labels.update(labels[name] for name in names)
+    return ignored_labels
+
+
+def withhold_start_labels(options: dict[str, Any], labels: set[str], directory: Path) -> None:
+    """Replace the start file or `start_job` by a start in which `labels` are unknown."""
+    unknown_labels = {label: append_hash(label, "") for label in labels}
+    if options.get("start") is None:
+        values = Client(options["cluster"]).get_solution(options.pop("start_job")).values or {}
+        options["start"] = rename_variables(values, lambda label: unknown_labels.get(label, label))
+    elif not isinstance(options["start"], Mapping):
+        words = {label.encode(): other.encode() for label, other in unknown_labels.items()}
+        content = decompress_content(read_file(options["start"])).removeprefix(codecs.BOM_UTF8)
+        options["start"] = directory / f"start-{Path(options['start']).name}"
+        options["start"].write_bytes(
+            re.sub(rb'[^\s,;"]+', lambda word: words.get(word[0], word[0]), content)
+        )
 
 
 def read_reference_labels(options: Mapping[str, Any]) -> dict[str, set[str]]:
-    """Return the variable labels in the options `start`, `fix` and `start_job`."""
+    """Return the variable labels without a name in the options `start`, `fix` and `start_job`."""
     references = {}
     for option in ("start", "fix"):
-        if isinstance(assignment := options.get(option), LabelledValues):
-            references[option] = assignment.keys() - assignment.names.keys()
-        elif isinstance(assignment, Mapping):
-            references[option] = set(assignment)
+        if isinstance(assignment := options.get(option), Mapping):
+            references[option] = assignment.keys() - collect_names(assignment).keys()
         elif assignment is not None:
             references[option] = find_labels(read_file(assignment))
     if options.get("start_job") is not None and options.get("cluster") is not None:
@@ -174,16 +235,6 @@ def find_labels(content: bytes) -> set[str]:
     """Return the words of a solution file of any format, which include its labels."""
     content = decompress_content(content)
     return set(re.findall(r'[^\s,;"]+', content.decode("utf-8-sig", errors="replace")))
-
-
-def split_relaxation(relaxation: str) -> tuple[str, str]:
-    """Split `PATTERN[=PENALTY]` before the equals sign. A name may itself contain one."""
-    pattern, separator, penalty = relaxation.rpartition("=")
-    try:
-        float(penalty)
-    except ValueError:
-        return relaxation, ""
-    return (pattern, separator + penalty) if separator else (relaxation, "")
 
 
 def match_constraints(

@@ -15,7 +15,7 @@ from pyomo.core.kernel.variable import IVariable
 from pyomo.repn.plugins.lp_writer import LPWriter
 
 from .errors import ShunterError
-from .plugins import list_relaxations
+from .plugins import list_relaxations, split_relaxation
 from .pyomo_fixings import get_fixed_value, has_finite_value, round_fixed_integers
 from .pyomo_labels import (
     append_hash,
@@ -25,7 +25,6 @@ from .pyomo_labels import (
     hash_name,
     match_constraints,
     read_reference_labels,
-    split_relaxation,
 )
 from .pyomo_sides import correct_side
 from .sides import is_integer_for_solver
@@ -75,6 +74,8 @@ class ModelFile:
         labels = [f"x{index + 1}" for index in range(len(self._components))]
         # The lines of the option `variable_keys`.
         self.key_lines: list[str] = []
+        # The labels of the start that may stand for another variable.
+        self.ignored_labels: set[str] = set()
         if has_symbolic_labels or list_relaxations(options):
             names = [str(component.name) for component in self._components]
             labels = self._create_symbolic_labels(names, options)
@@ -177,7 +178,7 @@ class ModelFile:
             )
             for ctype in set(types)
         }
-        check_shared_labels(labels_by_type.get(Var, {}), references, options)
+        self.ignored_labels = check_shared_labels(labels_by_type.get(Var, {}), references, options)
         labels = []
         counts: Counter[tuple[str, type]] = Counter()
         for name, ctype in zip(names, types, strict=True):
