@@ -18,10 +18,9 @@ use utoipa::IntoParams;
 
 use super::{
     ErrorResponse, JsonResult,
-    memory::Reservation,
     upload::{QueryString, RequestId, SubmitForm, receive_submission, receive_update},
 };
-use crate::Service;
+use crate::{Service, service::JobPart};
 
 const MAX_POLL_TIMEOUT_SECONDS: f64 = MAX_POLL_TIMEOUT.as_secs_f64();
 
@@ -88,9 +87,13 @@ pub async fn submit_job(
     RequestId(request_id): RequestId,
     request: Request,
 ) -> JsonResult<JobStatus> {
-    let memory = Reservation::new(&service);
+    let memory = service.get_reservation();
     let submission = receive_submission(request, &memory).await;
-    if let Err(refusal) = memory.check_limit() {
+    if let Some(job_id) = submission.as_ref().ok().and_then(|item| item.options.start_job.as_ref())
+    {
+        _ = memory.add_demand(service.estimate_job_demand(job_id, JobPart::Names).await).await;
+    }
+    if let Err(refusal) = memory.check_room_for_job().and_then(|()| memory.check_limit()) {
         service.refuse_unread_request(request_id.as_deref(), refusal).await?;
     }
     Ok(Json(service.submit_job(submission?, request_id.as_deref()).await?))
@@ -153,6 +156,26 @@ pub async fn get_job(
     Ok(Json(service.poll_job(&job_id, revision, timeout).await?))
 }
 
+/// Receives the body of an update or a resume, and reserves the memory of that change.
+async fn admit_update(
+    service: &Service,
+    job_id: &str,
+    request_id: Option<&str>,
+    request: Request,
+) -> Result<JobUpdate, ApiError> {
+    let memory = service.get_reservation();
+    let update = receive_update(request, &memory).await;
+    let has_start =
+        update.as_ref().is_ok_and(|item| item.start.is_some() || item.start_base64.is_some());
+    let part = if has_start { JobPart::Names } else { JobPart::Status };
+    if let Err(refusal) =
+        memory.add_last_demand(service.estimate_job_demand(job_id, part).await).await
+    {
+        service.refuse_unread_request(request_id, refusal).await?;
+    }
+    update
+}
+
 /// Change the gap or the limits of a queued or running job, or add a solution.
 #[utoipa::path(patch, path = "/v1/jobs/{job_id}", params(RequestId), request_body = JobUpdate,
     responses((status = OK, body = JobStatus)))]
@@ -162,12 +185,9 @@ pub async fn update_job(
     Path(job_id): Path<String>,
     request: Request,
 ) -> JsonResult<JobStatus> {
-    let memory = Reservation::new(&service);
-    let (update, request_id) = (receive_update(request, &memory).await, request_id.as_deref());
-    if let Err(refusal) = memory.check_limit() {
-        service.refuse_unread_request(request_id, refusal).await?;
-    }
-    Ok(Json(service.update_job(&job_id, update?, request_id).await?))
+    let request_id = request_id.as_deref();
+    let update = admit_update(&service, &job_id, request_id, request).await?;
+    Ok(Json(service.update_job(&job_id, update, request_id).await?))
 }
 
 /// Remove a job that is not queued or running, with its solution.
@@ -202,12 +222,9 @@ pub async fn resume_job(
     Path(job_id): Path<String>,
     request: Request,
 ) -> JsonResult<JobStatus> {
-    let memory = Reservation::new(&service);
-    let (update, request_id) = (receive_update(request, &memory).await, request_id.as_deref());
-    if let Err(refusal) = memory.check_limit() {
-        service.refuse_unread_request(request_id, refusal).await?;
-    }
-    Ok(Json(service.resume_job(&job_id, update?, request_id).await?))
+    let request_id = request_id.as_deref();
+    let update = admit_update(&service, &job_id, request_id, request).await?;
+    Ok(Json(service.resume_job(&job_id, update, request_id).await?))
 }
 
 /// Get the best solution so far, with the status at the same instant.

@@ -1,13 +1,13 @@
 //! Limits the memory of a request. A failed allocation ends the process, and the client's retry
 //! would then end the next leader.
 //!
-//! The limit depends on the coordinator and its open trees, so a refusal is committed under its request id.
+//! The limit depends on the coordinator and its ledger, so a refusal is committed under its request id.
 //! `journal/request_exhausts_coordinator_memory.md` has the measurements behind the estimates.
 
 use std::{
     io::{BufRead, BufReader, Read},
     sync::{
-        Arc, LazyLock,
+        Arc, LazyLock, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
@@ -18,8 +18,8 @@ use rustix::process::{Resource, getrlimit};
 use shunter_client::{ApiError, ErrorCode};
 use shunter_transport::run_blocking;
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
-use tokio::sync::{Mutex, MutexGuard, OnceCell};
 
+use super::memory_budget::{Allocation, Pool};
 use crate::Service;
 
 /// A growing buffer doubles, and holds both allocations meanwhile.
@@ -27,8 +27,10 @@ pub const BUFFER_COPY_COUNT: usize = 3;
 const SOLUTION_LINE_BYTES: usize = 160;
 /// Bounds the time of an estimate. The reader refuses this size below 8 million rows and columns.
 const MAX_MEASURED_SOLUTION_BYTES: u64 = 4 << 30;
-/// Requests above this fraction of the limit run one at a time.
+/// A request up to this fraction of the limit is small.
 const LARGE_REQUEST_DIVISOR: usize = 16;
+/// The small requests together have this fraction of the limit. Further ones count as large.
+const SMALL_POOL_DIVISOR: usize = 8;
 
 static PROCESS_LIMIT_BYTES: LazyLock<usize> = LazyLock::new(|| {
     // These limits also count the address space that the allocator reserves and does not use.
@@ -37,7 +39,6 @@ static PROCESS_LIMIT_BYTES: LazyLock<usize> = LazyLock::new(|| {
     let limit = limits.into_iter().chain([find_memory_limit()]).flatten().min();
     limit.map_or(usize::MAX, |bytes| bytes as usize)
 });
-static LARGE_REQUEST_LOCK: Mutex<()> = Mutex::const_new(());
 
 /// Returns the memory limit of this process's cgroup, or else the memory of the machine.
 pub fn find_memory_limit() -> Option<u64> {
@@ -49,39 +50,107 @@ pub fn find_memory_limit() -> Option<u64> {
     Some(cgroup.map_or(system.total_memory(), |limits| limits.total_memory))
 }
 
+/// Returns the resident memory of this process.
+pub fn measure_resident_bytes() -> Option<usize> {
+    let (mut system, pid) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
+    let details = ProcessRefreshKind::nothing().without_tasks().with_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, details);
+    Some(system.process(pid)?.memory() as usize)
+}
+
 fn get_request_limit() -> usize {
     *PROCESS_LIMIT_BYTES / 4 * 3
 }
 
-/// The memory that one request may need. Its handler holds a clone until it replies.
+/// What a step of a request needs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Demand {
+    /// A request is refused without these.
+    pub required_bytes: usize,
+    /// An upper bound, which is reserved as far as the limit allows.
+    pub peak_bytes: usize,
+}
+
+impl Demand {
+    pub fn from_required_bytes(byte_count: usize) -> Self {
+        Self { required_bytes: byte_count, peak_bytes: byte_count }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LedgerSize {
+    pub tree_bytes: usize,
+    pub record_bytes: usize,
+}
+
+/// The memory that one request may need. The last clone releases it.
 #[derive(Clone, Default)]
-pub struct Reservation {
+pub struct Reservation(Arc<ReservationState>);
+
+#[derive(Default)]
+struct ReservationState {
     service: Option<Service>,
-    tree_bytes: usize,
-    byte_count: Arc<AtomicUsize>,
-    exclusive: Arc<OnceCell<MutexGuard<'static, ()>>>,
+    /// Estimated once, and only if the request is large or a submit.
+    ledger_size: OnceLock<LedgerSize>,
+    required_bytes: AtomicUsize,
+    peak_bytes: AtomicUsize,
+    allocation: Allocation,
 }
 
 impl Reservation {
     pub fn new(service: &Service) -> Self {
-        let tree_bytes = service.estimate_tree_bytes();
-        Self { service: Some(service.clone()), tree_bytes, ..Self::default() }
+        Self(Arc::new(ReservationState { service: Some(service.clone()), ..Default::default() }))
     }
 
-    /// Waits if this request and another one are both large.
     pub async fn add_bytes(&self, byte_count: usize) -> Result<(), ApiError> {
-        let total_bytes = self.byte_count.fetch_add(byte_count, Relaxed) + byte_count;
+        self.add_demand(Demand::from_required_bytes(byte_count)).await
+    }
+
+    /// Waits while other requests hold the memory. Large requests that can grow further run one at a time.
+    pub async fn add_demand(&self, demand: Demand) -> Result<(), ApiError> {
+        self.reserve_demand(demand, true).await
+    }
+
+    /// As [`Self::add_demand`], for a request that will wait for no further memory.
+    pub async fn add_last_demand(&self, demand: Demand) -> Result<(), ApiError> {
+        self.reserve_demand(demand, false).await
+    }
+
+    async fn reserve_demand(&self, demand: Demand, can_grow: bool) -> Result<(), ApiError> {
+        self.0.required_bytes.fetch_add(demand.required_bytes, Relaxed);
+        let previous_bytes = self.0.peak_bytes.fetch_add(demand.peak_bytes, Relaxed);
+        let total_bytes = previous_bytes + demand.peak_bytes;
         self.check_limit()?;
-        if total_bytes > get_request_limit() / LARGE_REQUEST_DIVISOR {
-            self.exclusive.get_or_init(|| LARGE_REQUEST_LOCK.lock()).await;
+        if self.try_small_pool(total_bytes) {
+            return Ok(());
         }
-        let threshold = self.get_limit() / 2;
-        if let Some(service) = &self.service
-            && (total_bytes - byte_count..total_bytes).contains(&threshold)
+        let limit = self.get_limit();
+        self.0.allocation.resize_large(total_bytes.min(limit), limit, can_grow).await;
+        if let Some(service) = &self.0.service
+            && (previous_bytes..total_bytes).contains(&(limit / 2))
         {
             service.clear_caches().await;
         }
         Ok(())
+    }
+
+    fn try_small_pool(&self, byte_count: usize) -> bool {
+        let (allocation, limit) = (&self.0.allocation, get_request_limit());
+        byte_count <= limit / LARGE_REQUEST_DIVISOR
+            && !allocation.is_large()
+            && allocation.try_resize(Pool::Small, byte_count, limit / SMALL_POOL_DIVISOR)
+    }
+
+    /// Holds `byte_count` beyond the added demands, if that needs no wait. A later call replaces it.
+    pub fn try_hold_extra_bytes(&self, byte_count: usize) -> bool {
+        let total_bytes = self.0.peak_bytes.load(Relaxed) + byte_count;
+        self.try_small_pool(total_bytes)
+            || self.0.allocation.try_resize(Pool::Large, total_bytes, self.get_limit())
+    }
+
+    /// Releases all but the buffer of a finished reply with `byte_count`.
+    pub fn keep_only_reply(&self, byte_count: usize) {
+        self.0.allocation.shrink_to(2 * byte_count);
     }
 
     /// Adds what the reader needs for the start or fix file `content`.
@@ -89,24 +158,48 @@ impl Reservation {
         self.add_bytes(run_blocking(move || estimate_solution_bytes(&content)).await).await
     }
 
-    /// A small request is always possible, since it may stop the job of a large tree.
+    fn get_ledger_size(&self) -> LedgerSize {
+        let estimate_size = || self.0.service.as_ref().map(Service::estimate_ledger_size);
+        *self.0.ledger_size.get_or_init(|| estimate_size().unwrap_or_default())
+    }
+
+    /// A small request is always possible, since it may stop or delete the jobs that fill the memory.
     fn get_limit(&self) -> usize {
-        let (limit, remainder) =
-            (get_request_limit(), PROCESS_LIMIT_BYTES.saturating_sub(self.tree_bytes));
+        let (limit, ledger) = (get_request_limit(), self.get_ledger_size());
+        let remainder = PROCESS_LIMIT_BYTES.saturating_sub(ledger.tree_bytes + ledger.record_bytes);
         remainder.clamp(limit / LARGE_REQUEST_DIVISOR, limit)
     }
 
     pub fn check_limit(&self) -> Result<(), ApiError> {
-        if self.byte_count.load(Relaxed) <= self.get_limit() {
+        let byte_count = self.0.required_bytes.load(Relaxed);
+        if byte_count <= get_request_limit() / LARGE_REQUEST_DIVISOR
+            || byte_count <= self.get_limit()
+        {
             return Ok(());
         }
         let message = format!(
-            "the files and penalties of this request may need over {} MiB, which is the limit of a \
-             coordinator that can use {} MiB, with {} MiB in the trees of unfinished jobs; give the \
+            "this request may need over {} MiB, which is the limit of a coordinator that can use {} MiB, \
+             with {} MiB in the trees of unfinished jobs and {} MiB in the records of all jobs; give the \
              coordinators more memory",
             self.get_limit() >> 20,
             *PROCESS_LIMIT_BYTES >> 20,
-            self.tree_bytes >> 20
+            self.get_ledger_size().tree_bytes >> 20,
+            self.get_ledger_size().record_bytes >> 20
+        );
+        Err(ApiError::new(ErrorCode::TooLarge, message))
+    }
+
+    /// Refuses a further job, however small, once the records take half of the memory.
+    pub fn check_room_for_job(&self) -> Result<(), ApiError> {
+        let record_bytes = self.get_ledger_size().record_bytes;
+        if record_bytes <= *PROCESS_LIMIT_BYTES / 2 {
+            return Ok(());
+        }
+        let message = format!(
+            "the records of all jobs need {} MiB, which is over half of the {} MiB that a coordinator can \
+             use; remove jobs with `shunter delete`, or give the coordinators more memory",
+            record_bytes >> 20,
+            *PROCESS_LIMIT_BYTES >> 20
         );
         Err(ApiError::new(ErrorCode::TooLarge, message))
     }
@@ -146,8 +239,10 @@ mod tests {
             (50, 51, false),
             (100, 4, true),
         ] {
-            let memory = Reservation { tree_bytes: tree_share * percent, ..Reservation::default() };
-            memory.byte_count.store(request_share * percent, Relaxed);
+            let size = LedgerSize { tree_bytes: tree_share * percent, record_bytes: 0 };
+            let memory = Reservation::default();
+            memory.0.ledger_size.set(size).unwrap();
+            memory.0.required_bytes.store(request_share * percent, Relaxed);
             assert_eq!(memory.check_limit().is_ok(), is_admitted, "{tree_share}, {request_share}");
         }
     }

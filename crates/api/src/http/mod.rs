@@ -7,8 +7,10 @@ mod draining;
 mod identity;
 mod jobs;
 pub(crate) mod memory;
+mod memory_budget;
 mod middleware;
 mod polling;
+mod route_memory;
 mod server;
 mod tokens;
 mod upload;
@@ -52,11 +54,11 @@ type JsonResult<T> = Result<Json<T>, ErrorResponse>;
 )]
 struct ApiDocument;
 
-fn build_router(
-    service: Service,
+fn build_api_routes(
+    service: &Service,
     transport: HttpTransport,
     tokens: Reloading<Vec<String>>,
-) -> Router {
+) -> OpenApiRouter<Service> {
     let authentication = from_fn_with_state(
         (service.clone(), transport.clone(), tokens),
         access::authenticate_request,
@@ -65,12 +67,13 @@ fn build_router(
         from_fn_with_state((service.clone(), transport), middleware::forward_to_leader),
         from_fn_with_state(service.clone(), identity::exchange_commit_marks),
         from_fn_with_state(service.clone(), identity::check_job_identity),
+        from_fn(route_memory::reserve_memory),
     );
     let polling = from_fn_with_state(service.clone(), polling::wait_on_follower);
     let job_routes =
         OpenApiRouter::new().routes(routes!(jobs::get_job, jobs::update_job, jobs::delete_job));
     // A route layer applies to the routes above it.
-    let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
+    OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(jobs::submit_job, jobs::list_jobs))
         .route_layer(DefaultBodyLimit::max(MAX_UPLOAD_BYTES))
         .routes(routes!(jobs::cancel_job))
@@ -105,7 +108,14 @@ fn build_router(
         .route_layer(authentication)
         .routes(routes!(cluster::check_liveness))
         .routes(routes!(cluster::check_readiness))
-        .split_for_parts();
+}
+
+fn build_router(
+    service: Service,
+    transport: HttpTransport,
+    tokens: Reloading<Vec<String>>,
+) -> Router {
+    let (router, mut document) = build_api_routes(&service, transport, tokens).split_for_parts();
     describe_commit_marks(&mut document);
     complete_document(&mut document);
     let serve_asset = |content_type: &'static str, content: &'static str| {

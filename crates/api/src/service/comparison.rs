@@ -9,10 +9,13 @@ use shunter_reformulate::JobModel;
 use shunter_transport::run_blocking;
 
 use super::{
-    Service, compare_results, error::convert_error, parse_job_id, solution::SOLUTION_PERMITS,
-    variable_keys::KeyedSolution,
+    JobPart, Service, compare_results, error::convert_error, memory_estimates::REPLY_COPY_COUNT,
+    parse_job_id, variable_keys::KeyedSolution,
 };
+use crate::http::memory::Demand;
 
+/// The numbers and the JSON syntax of a listed variable.
+const CHANGE_BYTES: usize = 64;
 const MAX_JOB_COUNT: usize = 100;
 /// In all jobs of one comparison.
 const MAX_LISTED_CHANGE_COUNT: usize = 2_000_000;
@@ -73,8 +76,16 @@ impl Service {
         }
         let mut records =
             self.read_records([base_id].iter().chain(job_ids).copied().collect()).await?;
+        self.reserve_statuses(&records).await?;
         let base_record = records.remove(0);
-        let _permit = SOLUTION_PERMITS.acquire().await;
+        self.reserve_memory(self.estimate_demand(&base_record, JobPart::Names).await).await?;
+        // The other jobs are loaded one at a time.
+        let mut largest = Demand::default();
+        for record in records.iter().filter(|record| record.spec.model != base_record.spec.model) {
+            let demand = self.estimate_demand(record, JobPart::Names).await;
+            largest = std::cmp::max_by_key(largest, demand, |demand| demand.required_bytes);
+        }
+        self.reserve_memory(largest).await?;
         let (base, mut jobs) = (self.build_status(&base_record).await?, Vec::new());
         let base_plan = self.load_plan(&base_record, &base).await?.map(Arc::new);
         for record in records {
@@ -84,6 +95,8 @@ impl Service {
             {
                 let (count, changes) =
                     run_blocking(move || list_changes(&base_plan, &plan, limit)).await;
+                let bytes: usize = changes.iter().map(|item| CHANGE_BYTES + item.name.len()).sum();
+                self.reserve_memory(Demand::from_required_bytes(REPLY_COPY_COUNT * bytes)).await?;
                 (job.changed_variable_count, job.changed_variables) = (Some(count), changes);
             }
             jobs.push(job);

@@ -1,17 +1,60 @@
 //! The duals of a job's relaxation, or of its model with the integer variables of the best solution.
 
-use std::time::Duration;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use parking_lot::Mutex;
 use shunter_client::{ApiError, ErrorCode, JobDuals, MAX_DUALS_SECONDS, NamedValue};
-use shunter_model::{Model, StatedConstraint};
+use shunter_model::{Model, Problem, StatedConstraint};
 use shunter_reformulate::{DualOptions, DualProgram};
 use shunter_search::{DualSolution, compute_duals};
 use tokio::sync::Semaphore;
 
-use super::{Service, parse_job_id, start::run_preparation, status::JobMetadata};
+use super::{JobPart, Service, parse_job_id, start::run_preparation, status::JobMetadata};
+use crate::http::memory::{Demand, Reservation, measure_resident_bytes};
 
-/// The leader solves one linear program at a time, on one thread.
-static SOLVER_PERMITS: Semaphore = Semaphore::const_new(1);
+/// The leader solves one large linear program at a time, on one thread. Small ones do not wait for it.
+static LARGE_SOLVER_PERMITS: Semaphore = Semaphore::const_new(1);
+static SMALL_SOLVER_PERMITS: Semaphore = Semaphore::const_new(1);
+const MAX_SMALL_NONZERO_COUNT: usize = 20_000;
+/// The wait for a permit and the time limit together, so that the reply comes before a follower gives up.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(280);
+
+/// The program and the solvers, without the fill of the factors.
+const NONZERO_BYTES: usize = 80;
+const ROW_OR_COLUMN_BYTES: usize = 500;
+const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+fn estimate_solver_bytes(problem: &Problem) -> usize {
+    NONZERO_BYTES * problem.nonzero_count()
+        + ROW_OR_COLUMN_BYTES * (problem.row_count() + problem.column_count())
+}
+
+/// No estimate bounds the fill of the factors. The result extends `memory` as the process grows beyond
+/// `reserved_bytes`, and returns true from the first time that this fails.
+fn create_memory_guard(
+    memory: Option<Reservation>,
+    reserved_bytes: usize,
+) -> impl Fn() -> bool + Send + Sync {
+    let initial_bytes = memory.as_ref().and_then(|_| measure_resident_bytes());
+    let state = Mutex::new((Instant::now(), false));
+    move || {
+        let (last_poll, is_exhausted) = &mut *state.lock();
+        if let Some((memory, initial_bytes)) = memory.as_ref().zip(initial_bytes)
+            && !*is_exhausted
+            && last_poll.elapsed() >= MEMORY_POLL_INTERVAL
+        {
+            let resident_bytes = measure_resident_bytes().unwrap_or(0);
+            let excess_bytes = resident_bytes.saturating_sub(initial_bytes + reserved_bytes);
+            // The arrays of the factors double.
+            *is_exhausted = excess_bytes > 0 && !memory.try_hold_extra_bytes(2 * excess_bytes);
+            *last_poll = Instant::now();
+        }
+        *is_exhausted
+    }
+}
 
 fn name_duals(model: &Model, program: &DualProgram, solution: &DualSolution) -> JobDuals {
     let name_values = |names: &[String], values: Vec<f64>| {
@@ -64,27 +107,49 @@ impl Service {
             );
             return Err(ApiError::new(ErrorCode::Conflict, message));
         }
-        let permit = SOLVER_PERMITS.acquire().await;
+        let (metadata, request_start) = (JobMetadata::decode(&record)?, Instant::now());
+        let permits = match metadata.model.nonzero_count <= MAX_SMALL_NONZERO_COUNT {
+            true => &SMALL_SOLVER_PERMITS,
+            false => &LARGE_SOLVER_PERMITS,
+        };
+        let permit =
+            tokio::time::timeout(REQUEST_TIMEOUT, permits.acquire()).await.map_err(|_| {
+                ApiError::new(
+                    ErrorCode::Conflict,
+                    "the leader computes the duals of other requests; try again later",
+                )
+            })?;
+        let model_bytes = self.estimate_demand(&record, JobPart::Names).await.required_bytes;
+        // Building the program takes as much as the model, and the solvers then use that memory.
+        self.reserve_memory(Demand::from_required_bytes(2 * model_bytes)).await?;
         let (name, values) = match is_relaxation {
             true => ("relaxation", None),
             false => ("fixed model", Some(self.load_solution(record.id).await?.2)),
         };
-        let (model, metadata) = (self.load_model(&record).await?, JobMetadata::decode(&record)?);
-        let (constraints, id) = (self.load_stated_constraints(&record).await?, record.id);
-        run_preparation(move |cancellation| {
-            let _permit = permit;
+        let model = self.load_model(&record).await?;
+        let constraints = self.load_stated_constraints(&record).await?;
+        let (model, program) = run_preparation(move |_| {
             let options = decode_dual_options(&metadata, constraints)?;
-            let program =
-                model.build_dual_program(&options, values.as_deref()).map_err(ApiError::failed)?;
-            let time_limit = Duration::from_secs_f64(time_limit_seconds);
-            let result =
-                compute_duals(&program.problem, time_limit, &|| cancellation.is_cancelled());
-            let solution = result.map_err(|cause| {
-                let message = format!("the {name} of job {id} is {cause}, so it has no duals");
-                ApiError::new(ErrorCode::Conflict, message)
-            })?;
-            Ok(name_duals(&model.linear, &program, &solution))
+            let program = model.build_dual_program(&options, values.as_deref());
+            Ok::<_, ApiError>((model, program.map_err(ApiError::failed)?))
         })
-        .await
+        .await?;
+        let solver_bytes = estimate_solver_bytes(&program.problem).max(model_bytes);
+        if let Some(memory) = &self.memory {
+            memory.add_last_demand(Demand::from_required_bytes(solver_bytes - model_bytes)).await?;
+        }
+        let is_out_of_memory = Arc::new(create_memory_guard(self.memory.clone(), solver_bytes));
+        let result = run_preparation(move |cancellation| {
+            let (_permit, cancellation) = (permit, cancellation.clone());
+            let time_limit = Duration::from_secs_f64(time_limit_seconds)
+                .min(REQUEST_TIMEOUT.saturating_sub(request_start.elapsed()));
+            let is_cancelled = Arc::new(move || cancellation.is_cancelled());
+            compute_duals(&program.problem, time_limit, is_cancelled, is_out_of_memory)
+                .map(|solution| name_duals(&model.linear, &program, &solution))
+        });
+        result.await.map_err(|cause| {
+            let message = format!("the {name} of job {job_id} is {cause}, so it has no duals");
+            ApiError::new(ErrorCode::Conflict, message)
+        })
     }
 }

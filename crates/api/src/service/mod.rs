@@ -15,6 +15,7 @@ mod estimate;
 mod events;
 mod job_builder;
 mod levels;
+mod memory_estimates;
 mod metrics;
 mod model_cache;
 mod plan;
@@ -32,7 +33,7 @@ mod submission;
 mod submit;
 mod successor;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod tokens;
 mod variable_keys;
 mod verdict;
@@ -45,6 +46,7 @@ use std::{
 
 use bytes::Bytes;
 pub use converted_jobs::judge_converted_job;
+pub(crate) use memory_estimates::JobPart;
 use parking_lot::Mutex;
 use shunter_client::{ApiError, JobHistory, JobList, JobState, JobStatus, PagePosition};
 use shunter_coordinator::{ClusterSummary, Coordinator};
@@ -56,6 +58,7 @@ pub use submission::Submission;
 pub use verdict::compare_results;
 
 use self::error::convert_error;
+use crate::http::memory::Reservation;
 
 const FULL_DISKS_MESSAGE: &str = "the disks of the coordinators are full; free space on them, or remove jobs with `shunter delete`";
 
@@ -64,9 +67,12 @@ const FULL_DISKS_MESSAGE: &str = "the disks of the coordinators are full; free s
 pub struct Service {
     coordinator: Coordinator,
     author: Author,
+    /// That of the HTTP request, if this clone serves one.
+    memory: Option<Reservation>,
     /// The replicas that a bootstrap starts the cluster with.
     initial_members: Arc<[Member]>,
     cached_model: Arc<tokio::sync::Mutex<model_cache::ModelCache>>,
+    blob_sizes: Arc<tokio::sync::Mutex<memory_estimates::BlobSizes>>,
     cached_plans: Arc<Mutex<plan::PlanCache>>,
     start_checks: Arc<start_checks::StartChecks>,
     /// Held from the proposal of a client's change until its reply has been read.
@@ -89,6 +95,8 @@ impl Service {
             author: Author::ClusterToken,
             initial_members: initial_members.into(),
             cached_model: Arc::default(),
+            memory: None,
+            blob_sizes: Arc::default(),
             cached_plans: Arc::default(),
             start_checks: Arc::default(),
             change_lock: Arc::default(),
@@ -108,13 +116,6 @@ impl Service {
     /// Returns the status without the plan and the leader's soft state.
     pub(crate) async fn describe_committed_job(&self, job_id: &str) -> Result<JobStatus, ApiError> {
         describe_job(&self.read_record(parse_job_id(job_id)?).await?)
-    }
-
-    pub(crate) fn estimate_tree_bytes(&self) -> usize {
-        self.coordinator.get_replica().with_state(|state| {
-            let trees = state.0.iter_jobs().filter_map(|job| job.tree.as_ref());
-            trees.map(|tree| tree.estimate_memory_bytes()).sum()
-        })
     }
 
     pub(crate) fn list_member_addresses(&self) -> Vec<String> {
@@ -211,6 +212,7 @@ impl Service {
             Vec::from_iter(select(ledger).into_iter().map(|job| job.record.clone()))
         };
         let records = self.coordinator.read(clone_records).await.map_err(convert_error)?;
+        self.reserve_statuses(&records).await?;
         let (mut jobs, summary) =
             (Vec::with_capacity(records.len()), self.coordinator.get_summary());
         for mut record in records {

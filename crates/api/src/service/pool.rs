@@ -5,7 +5,8 @@ use shunter_coordinator::count_integer_differences;
 use shunter_ledger::{JobRecord, PoolOptions};
 use shunter_transport::run_blocking;
 
-use super::{Service, format_solution, parse_job_id, solution::SOLUTION_PERMITS};
+use super::{JobPart, Service, format_solution, memory_estimates::REPLY_COPY_COUNT, parse_job_id};
+use crate::http::memory::Demand;
 
 impl Service {
     pub async fn get_pool(&self, job_id: &str) -> Result<JobPool, ApiError> {
@@ -18,7 +19,7 @@ impl Service {
                 format!("job {job_id} was submitted without --pool-size"),
             ));
         };
-        let _permit = SOLUTION_PERMITS.acquire().await;
+        self.reserve_memory(self.estimate_demand(&record, JobPart::Names).await).await?;
         let (model, mut solutions) = (self.load_model(&record).await?, Vec::new());
         let (is_integer, mut points) = (
             &model.linear.problem.is_integer[..model.get_user_column_count()],
@@ -35,10 +36,13 @@ impl Service {
                 continue;
             }
             points.push(values.clone());
+            let point_bytes = size_of_val(&values[..]);
             let objective = model.linear.sense.convert_objective(incumbent.objective);
             let (model, record) =
                 (model.clone(), JobRecord { incumbent: Some(incumbent), ..record.clone() });
             let text = run_blocking(move || format_solution(&model, &record, &values)).await?;
+            let byte_count = point_bytes + REPLY_COPY_COUNT * text.len();
+            self.reserve_memory(Demand::from_required_bytes(byte_count)).await?;
             solutions.push(PooledSolution {
                 objective,
                 distance: distances.first().copied().unwrap_or(0),

@@ -33,7 +33,7 @@ const ACCEPTED_START_MESSAGE: &str = "feasible as given";
 const INACCURATE_START_MESSAGE: &str = "as given, it uses the feasibility tolerance";
 
 /// Bounds the memory in which solution files are built. Further requests wait.
-pub(super) static SOLUTION_PERMITS: Semaphore = Semaphore::const_new(4);
+static SOLUTION_PERMITS: Semaphore = Semaphore::const_new(4);
 
 /// How the best solution differs from the first starting solution that the user gave.
 pub struct PlanChanges {

@@ -2,21 +2,23 @@
 
 use std::{sync::Arc, time::Duration};
 
-use shunter_client::StartOutcome;
+use shunter_client::{JobOptions, StartOutcome};
 use shunter_coordinator::{Coordinator, CoordinatorConfig};
-use shunter_ledger::{CheckedStart, JobId, JobSpec, NewJob, Operation};
+use shunter_ledger::{
+    CheckedStart, History, HistoryPoint, Incumbent, JobId, JobSpec, JobStatus, NewJob, Operation,
+};
 use shunter_model::parse_model;
 use shunter_replication::{FileDisk, ReplicaOptions};
 use shunter_transport::{ClusterId, Endpoint, Member, MemoryNetwork, Role};
 use tempfile::TempDir;
 
 use super::{
-    Service,
-    status::{CHECK_TIMEOUT_MESSAGE, describe_start},
+    Service, Submission,
+    status::{CHECK_TIMEOUT_MESSAGE, describe_history, describe_job, describe_start},
 };
 use crate::http::memory::Reservation;
 
-async fn start_service() -> (Service, TempDir) {
+pub(crate) async fn start_service() -> (Service, TempDir) {
     let (directory, network) = (tempfile::tempdir().unwrap(), Arc::new(MemoryNetwork::default()));
     let endpoint = Endpoint::new_in_process(network, ClusterId(1), Role::Coordinator);
     let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
@@ -65,4 +67,42 @@ async fn request_above_half_of_the_memory_limit_frees_the_cached_model() {
     let cached_count = is_cached.iter().filter(|&&flag| flag).count();
     assert!(cached_count > 0);
     assert_eq!(cached_count, is_cached.len() / 2);
+}
+
+#[tokio::test]
+async fn refuted_bound_is_reported_nowhere() {
+    let (service, _directory) = start_service().await;
+    for relax_rows in [Vec::new(), vec!["*".to_owned()]] {
+        let text = "Minimize\n x\nSubject To\n x >= 1\nEnd\n";
+        let model = parse_model(text.as_bytes(), "model.lp", None).unwrap();
+        let options = JobOptions { relax_rows, ..JobOptions::default() };
+        let (start, fix, decomposition, variable_keys) = Default::default();
+        let submission = Submission { model, options, start, fix, decomposition, variable_keys };
+        let id = service.submit_job(submission, None).await.unwrap().job_id.parse().unwrap();
+        let mut record = service.read_record(id).await.unwrap();
+        (record.status, record.levels.guide) = (JobStatus::Failed, None);
+        record.incumbent = Some(Incumbent { objective: 2.0, ..Incumbent::default() });
+        for (bound, is_reported) in [(1.0, true), (3.0, false)] {
+            record.bound = bound;
+            let job = describe_job(&record).unwrap();
+            if let Some(level) = job.levels.first() {
+                assert_eq!(level.bound.is_some(), is_reported);
+                continue;
+            }
+            let (unix_ms, running_seconds, objective, node_count, open_node_count, thread_seconds) =
+                Default::default();
+            let points = vec![HistoryPoint {
+                unix_ms,
+                running_seconds,
+                objective,
+                bound,
+                node_count,
+                open_node_count,
+                thread_seconds,
+            }];
+            let history = describe_history(&job, &History { points, outages: Vec::new() });
+            let values = [job.bound, job.gap, history.progress[0].bound];
+            assert_eq!(values.map(|value| value.is_some()), [is_reported; 3]);
+        }
+    }
 }

@@ -1,0 +1,137 @@
+//! The memory of the ledger, and of the requests that read a job.
+//! `journal/duals_request_aborts_coordinators.md` has the measurements.
+
+use std::collections::HashMap;
+
+use shunter_client::ApiError;
+use shunter_ledger::{BlobHash, HistoryPoint, Job, JobRecord, LogLine};
+use shunter_model::{Array, read_compression_header};
+
+use super::{Service, parse_job_id, status::JobMetadata};
+use crate::http::memory::{BUFFER_COPY_COUNT, Demand, LedgerSize, Reservation};
+
+/// The text of a reply exists as a value, and in a growing buffer.
+pub(super) const REPLY_COPY_COUNT: usize = 1 + BUFFER_COPY_COUNT;
+/// A record is in the ledger, in the log, and in a snapshot that is being written or read.
+const RECORD_COPY_COUNT: usize = 3;
+const STATUS_BYTES: usize = 2048;
+/// The longest log, history or list of events.
+const PROGRESS_BYTES: usize = 2 << 20;
+/// A blob has its matrix by row and by column.
+const STORED_NONZERO_BYTES: usize = 24;
+const MAX_CACHED_SIZE_COUNT: usize = 1024;
+
+/// The expanded length of each model blob.
+pub(super) type BlobSizes = HashMap<BlobHash, usize>;
+
+/// What a request reads of a job, beside its status.
+#[derive(Clone, Copy, Debug)]
+pub enum JobPart {
+    Status,
+    /// The log, the history or the events.
+    Progress,
+    /// The model and a solution, and a reply with up to one entry for each row or column.
+    Names,
+    /// The model and the presolved model of each level.
+    Audit,
+}
+
+fn estimate_status_bytes(record: &JobRecord) -> usize {
+    REPLY_COPY_COUNT * (STATUS_BYTES + record.spec.metadata.len())
+}
+
+fn estimate_record_bytes(job: &Job) -> usize {
+    let lines = job.log.lines.iter().map(|line| size_of::<LogLine>() + line.text.len());
+    let solutions = job.record.incumbent.iter().chain(&job.pool);
+    size_of::<Job>()
+        + job.record.spec.metadata.len()
+        + job.history.points.len() * size_of::<HistoryPoint>()
+        + lines.sum::<usize>()
+        + solutions.map(|solution| solution.difference.len()).sum::<usize>()
+}
+
+impl Service {
+    /// The operations of the result take their memory from `memory`. Those of a local solve have no limit.
+    pub(crate) fn with_reservation(self, memory: Reservation) -> Self {
+        Self { memory: Some(memory), ..self }
+    }
+
+    pub(crate) fn get_reservation(&self) -> Reservation {
+        self.memory.clone().unwrap_or_default()
+    }
+
+    pub(crate) async fn reserve_memory(&self, demand: Demand) -> Result<(), ApiError> {
+        match &self.memory {
+            Some(memory) => memory.add_demand(demand).await,
+            None => Ok(()),
+        }
+    }
+
+    pub(super) async fn reserve_statuses(&self, records: &[JobRecord]) -> Result<(), ApiError> {
+        let required_bytes = records.iter().map(estimate_status_bytes).sum();
+        self.reserve_memory(Demand::from_required_bytes(required_bytes)).await
+    }
+
+    pub(crate) fn estimate_ledger_size(&self) -> LedgerSize {
+        self.coordinator.get_replica().with_state(|state| {
+            let mut size = LedgerSize::default();
+            for job in state.0.iter_jobs() {
+                let levels = (0..job.record.list_levels().len())
+                    .filter_map(|index| job.get_level_search(index))
+                    .filter(|search| !std::ptr::eq(*search, job));
+                for search in levels.chain([job]) {
+                    size.tree_bytes +=
+                        search.tree.as_ref().map_or(0, |tree| tree.estimate_memory_bytes());
+                    size.record_bytes += RECORD_COPY_COUNT * estimate_record_bytes(search);
+                }
+            }
+            size
+        })
+    }
+
+    /// Reads this replica's ledger, so it only estimates. The handler reports an unknown job.
+    pub(crate) async fn estimate_job_demand(&self, job_id: &str, part: JobPart) -> Demand {
+        let record = parse_job_id(job_id).ok().and_then(|id| {
+            let replica = self.coordinator.get_replica();
+            replica.with_state(|state| Some(state.0.get_job(id).ok()?.record.clone()))
+        });
+        match record {
+            Some(record) => self.estimate_demand(&record, part).await,
+            None => Demand::default(),
+        }
+    }
+
+    pub(super) async fn estimate_demand(&self, record: &JobRecord, part: JobPart) -> Demand {
+        let status_bytes = estimate_status_bytes(record);
+        let model_count = match part {
+            JobPart::Status => return Demand { required_bytes: 0, peak_bytes: status_bytes },
+            JobPart::Progress => {
+                return Demand { required_bytes: 0, peak_bytes: status_bytes + PROGRESS_BYTES };
+            }
+            JobPart::Names => 1,
+            JobPart::Audit => 2 * record.list_levels().len().max(1),
+        };
+        let blob_bytes = self.measure_blob(record.spec.model).await.unwrap_or(0);
+        let nonzero_count = JobMetadata::decode(record).map_or(0, |data| data.model.nonzero_count);
+        // The names, and some tens of bytes for each row and column.
+        let name_bytes = blob_bytes.saturating_sub(STORED_NONZERO_BYTES * nonzero_count);
+        let required_bytes = model_count * blob_bytes + name_bytes;
+        let peak_bytes = required_bytes + REPLY_COPY_COUNT * name_bytes + status_bytes;
+        Demand { required_bytes, peak_bytes }
+    }
+
+    /// Loads one blob at a time, and none twice.
+    async fn measure_blob(&self, hash: BlobHash) -> Option<usize> {
+        let mut sizes = self.blob_sizes.lock().await;
+        if sizes.len() >= MAX_CACHED_SIZE_COUNT {
+            sizes.clear();
+        }
+        if !sizes.contains_key(&hash) && self.contains_blob(hash) {
+            let blob = Array::from_owner(self.get_blob(hash).await.ok()?);
+            let length =
+                read_compression_header(blob.clone()).map_or(blob.len(), |header| header.length);
+            sizes.insert(hash, length);
+        }
+        sizes.get(&hash).copied()
+    }
+}

@@ -1,0 +1,13 @@
+# A refuted job reported its objective as its bound
+
+**Found by** the leads tester.
+
+**How it showed.** A solution of cost 2 beat a false bound, so the job failed. It then showed the bound 2 and the gap 0, and `compare` proved the wrong order with it.
+
+**Cause.** A reported bound is lowered to the objective, which hides a rounding error, and also hid the refutation.
+
+**Fix.** The status, its current level, the history, the metrics and an earlier result have no bound once a solution refutes it. `compare` reads the status.
+
+**Cost.** None.
+
+**Test.** `refuted_bound_is_reported_nowhere` in `crates/api`. It sets the record directly, since no correct worker produces one.
