@@ -5,6 +5,9 @@ use utoipa::ToSchema;
 
 use crate::JobStatus;
 
+/// Exceeds the difference up to which a job takes two values of a level for a tie.
+const TIE_TOLERANCE: f64 = 1e-6;
+
 /// One level of a prioritized objective. Its values hold under the limits that the earlier levels set.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct LevelStatus {
@@ -12,6 +15,9 @@ pub struct LevelStatus {
     pub is_maximization: bool,
     /// The best value that the search of this level has found.
     pub objective: Option<f64>,
+    /// The value of the job's present solution, also before this level has begun.
+    #[serde(default)]
+    pub plan_objective: Option<f64>,
     /// No solution is better than this value.
     pub bound: Option<f64>,
     /// Whether `objective` is proven optimal.
@@ -34,7 +40,23 @@ impl JobStatus {
             || !self.levels.is_empty() && self.revision != earlier.revision
     }
 
-    /// Returns a key that is lexicographically lower for a better solution of this job.
+    /// Returns whether the solution is worse than that of the `earlier` status, which takes a restore.
+    pub fn has_worse_solution(&self, earlier: &Self) -> bool {
+        let (rank, earlier_rank) = (self.compute_solution_rank(), earlier.compute_solution_rank());
+        if rank != earlier_rank {
+            return rank > earlier_rank;
+        }
+        let levels = self.levels.iter().zip(&earlier.levels);
+        let mut losses =
+            levels.filter(|(level, _)| level.objective.is_none()).filter_map(|(level, earlier)| {
+                let (value, earlier_value) = level.plan_objective.zip(earlier.plan_objective)?;
+                let loss = (value - earlier_value) / earlier_value.abs().max(1.0);
+                Some(if level.is_maximization { -loss } else { loss })
+            });
+        losses.find(|loss| !(0.0..=TIE_TOLERANCE).contains(loss)).is_some_and(|loss| loss > 0.0)
+    }
+
+    /// Returns a key that is lexicographically lower for better objectives of this job.
     pub fn compute_solution_rank(&self) -> Vec<f64> {
         let levels = self.levels.iter().map(|level| (level.objective, level.is_maximization));
         let convert_objective = |(objective, is_maximization): (Option<f64>, bool)| {

@@ -1,11 +1,11 @@
 //! The decoded problems that solutions are verified against, within a budget.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
 use shunter_ledger::BlobHash;
-use shunter_model::{Array, DecodeError, Problem};
-use shunter_reformulate::Penalties;
+use shunter_model::{Array, DecodeError, ObjectiveLevel, Problem, expand_blob};
+use shunter_reformulate::{JobModel, Penalties};
 use shunter_transport::run_blocking;
 use tokio::sync::Semaphore;
 
@@ -15,9 +15,16 @@ use crate::{Coordinator, CoordinatorError};
 const BUDGET_BYTES: usize = 512 << 20;
 const MAX_DECODING_COUNT: usize = 2;
 
+/// What the evaluation of a solution needs beside the problem.
+#[derive(Clone)]
+pub(crate) struct ObjectiveParts {
+    pub penalties: Penalties,
+    pub levels: Arc<[ObjectiveLevel]>,
+}
+
 pub(crate) struct ProblemCache {
     /// Most recently used first.
-    entries: Mutex<VecDeque<(BlobHash, (Problem, Penalties))>>,
+    entries: Mutex<VecDeque<(BlobHash, (Problem, ObjectiveParts))>>,
     decoding_permits: Semaphore,
 }
 
@@ -37,7 +44,7 @@ impl ProblemCache {
         self.entries.lock().clear();
     }
 
-    fn find_problem(&self, hash: BlobHash) -> Option<(Problem, Penalties)> {
+    fn find_problem(&self, hash: BlobHash) -> Option<(Problem, ObjectiveParts)> {
         let mut entries = self.entries.lock();
         let index = entries.iter().position(|(other, _)| *other == hash)?;
         entries.make_contiguous()[..=index].rotate_right(1);
@@ -48,7 +55,7 @@ impl ProblemCache {
     fn insert_problem(
         &self,
         hash: BlobHash,
-        problem: (Problem, Penalties),
+        problem: (Problem, ObjectiveParts),
         used_hashes: &[BlobHash],
     ) {
         let (mut entries, mut byte_count) = (self.entries.lock(), estimate_bytes(&problem.0));
@@ -65,7 +72,7 @@ impl Coordinator {
     pub(crate) async fn load_problem(
         &self,
         hash: BlobHash,
-    ) -> Result<(Problem, Penalties), CoordinatorError> {
+    ) -> Result<(Problem, ObjectiveParts), CoordinatorError> {
         let cache = &self.shared.problems;
         if let Some(problem) = cache.find_problem(hash) {
             return Ok(problem);
@@ -73,9 +80,12 @@ impl Coordinator {
         let _permit = cache.decoding_permits.acquire().await;
         let blob = Array::from_owner(self.get_blob(hash).await?);
         let decode = move || {
+            let blob = expand_blob(blob)?;
+            let (levels, penalties) =
+                (JobModel::decode_levels(&blob)?.into(), Penalties::decode_blob(blob.clone())?);
             Ok::<_, DecodeError>((
-                Problem::decode_blob(blob.clone())?,
-                Penalties::decode_blob(blob)?,
+                Problem::decode_blob(blob)?,
+                ObjectiveParts { penalties, levels },
             ))
         };
         let problem = run_blocking(decode).await?;

@@ -2,13 +2,15 @@
 
 use bytes::Bytes;
 use shunter_acceptance::{accept_solution, select_objective};
-use shunter_ledger::{Action, BlobHash, Incumbent, JobId, Ledger, LedgerError, Reply, RunId};
+use shunter_ledger::{
+    Action, BlobHash, Incumbent, JobId, Ledger, LedgerError, Reply, Rules, RunId,
+};
 use shunter_model::{Violation, decode_solution, encode_solution, encode_solution_difference};
 use shunter_protocol::decode_incumbent;
 use shunter_transport::run_blocking;
 use shunter_tree::is_bound_undercut;
 
-use crate::{Coordinator, CoordinatorError};
+use crate::{Coordinator, CoordinatorError, problem_cache::ObjectiveParts};
 
 /// A solution that differs from the base by more becomes the next base.
 const MAX_DIFFERENCE_BYTES: usize = 32 << 10;
@@ -99,7 +101,8 @@ impl Coordinator {
         offered_objective: Option<f64>,
         mut values: Vec<f64>,
     ) -> Result<Result<Incumbent, Vec<Violation>>, CoordinatorError> {
-        let (problem, penalties) = self.load_problem(model).await?;
+        let (problem, ObjectiveParts { penalties, levels }) = self.load_problem(model).await?;
+        let stores_levels = self.read_local(Ledger::get_rules) >= Rules::Version5;
         let is_small = problem.nonzero_count() + problem.column_count() <= MAX_INLINE_NONZERO_COUNT;
         let verify = move || {
             let objective = accept_solution(&problem, &mut values)?;
@@ -109,16 +112,18 @@ impl Coordinator {
                 objective,
                 offered_objective.unwrap_or(objective),
             );
-            Ok(penalties.remove_excess_charges(&problem, objective, values))
+            let (objective, values) = penalties.remove_excess_charges(&problem, objective, values);
+            let levels = levels.iter().filter(|_| stores_levels);
+            Ok((objective, levels.map(|level| level.compute_objective(&values)).collect(), values))
         };
         let verdict = if is_small { verify() } else { run_blocking(verify).await };
-        let (objective, values) = match verdict {
+        let (objective, level_objectives, values) = match verdict {
             Ok(verified) => verified,
             Err(violations) => return Ok(Err(violations)),
         };
         let (base_blob, difference) = self.encode_difference(base_blob, &values).await?;
         let column_count = values.len();
-        Ok(Ok(Incumbent { objective, column_count, base_blob, difference }))
+        Ok(Ok(Incumbent { objective, column_count, base_blob, difference, level_objectives }))
     }
 
     pub async fn get_solution_values(

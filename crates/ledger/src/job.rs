@@ -147,11 +147,16 @@ impl Job {
                 !rule.get_cutoff(search.record.get_objective()).prunes(pruned_bound)
             };
             let is_tightened = gap < self.record.spec.options.gap;
-            if is_tightened && self.suspended_levels.values().chain([&*self]).any(has_pruned) {
+            let has_pruned =
+                is_tightened && self.suspended_levels.values().chain([&*self]).any(has_pruned);
+            if has_pruned && !self.record.has_plan_order() {
                 return Err(LedgerError::GapAlreadyPruned { job: self.record.id, gap });
             }
             self.record.spec.options.gap = gap;
             self.record.epoch += 1;
+            if is_tightened && self.record.has_plan_order() {
+                self.reopen_last_level(has_pruned);
+            }
         }
         let options = &mut self.record.spec.options;
         change.time_limit_seconds.update_limit(&mut options.time_limit_seconds);
@@ -337,12 +342,23 @@ impl Job {
         if !is_current || self.record.spec.options.is_counting {
             return Reply::Ignored;
         }
+        self.replace_tree();
+        Reply::Done
+    }
+
+    /// Discards all that has assumed a cutoff. The incumbent, the bound and the presolve result stay.
+    pub(crate) fn discard_search(&mut self) {
+        (self.root.parts, self.lowest_cutoff) = (Default::default(), f64::INFINITY);
+        self.next_sequences.clear();
+        self.replace_tree();
+    }
+
+    fn replace_tree(&mut self) {
         self.root.tree_epoch += 1;
         self.tree = self.get_root_id().map(OpenTree::new);
         self.quarantined_leaves.clear();
         self.audit_log = AuditLog::default();
         self.raise_leaf_bounds(self.record.bound);
-        Reply::Done
     }
 
     pub(crate) fn quarantine_leaves(&mut self, ids: Vec<LeafId>) {
@@ -378,6 +394,13 @@ impl Job {
                     "{count} subproblems could not be solved: the solver could not certify them, or \
                      every worker that held them crashed or was killed; `shunter resume` retries them"
                 ), unix_ms);
+            }
+            Some(JobStatus::Infeasible)
+                if self.record.has_plan_order() && self.record.get_best_solution().is_some() =>
+            {
+                let message = "internal error: an objective level has no solution under the limits \
+                               of the earlier ones; the job keeps its plan";
+                self.fail_job(message.into(), unix_ms);
             }
             Some(status) => self.finish_job(status, unix_ms),
             None => self.publish_progress(unix_ms),
@@ -449,10 +472,12 @@ impl Job {
         self.record.incumbent.is_some() && self.get_cutoff().prunes(self.record.bound)
     }
 
-    fn find_final_status(&self, unix_ms: u64) -> Option<JobStatus> {
+    pub(crate) fn find_final_status(&self, unix_ms: u64) -> Option<JobStatus> {
         let record = &self.record;
         let options = &record.spec.options;
-        let leaf_count = self.tree.as_ref().map(OpenTree::leaf_count);
+        // A job with levels can resume after it has released a tree without leaves.
+        let is_released = record.has_plan_order() && record.presolved_blob.is_some();
+        let leaf_count = self.tree.as_ref().map(OpenTree::leaf_count).or(is_released.then_some(0));
         let is_proven = leaf_count == Some(0) || self.is_gap_reached();
         let is_stalled = leaf_count == Some(self.quarantined_leaves.len());
         let is_out_of_time = self.is_out_of_time(unix_ms);

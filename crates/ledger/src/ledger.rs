@@ -101,7 +101,7 @@ impl Ledger {
             Action::CommitSolution(id, solution) => {
                 return Ok(self
                     .get_job_mut(id, JobStatus::is_active)?
-                    .commit_solution(solution, unix_ms));
+                    .commit_search_solution(solution, unix_ms));
             }
             Action::Refine(id, batches) => {
                 return Ok(Reply::Refined(self.get_running_job_mut(id)?.apply_batches(batches)));
@@ -243,6 +243,9 @@ impl Ledger {
         self.find_repeated_job(&job.spec.request_id).is_none()
             && replaced_job.is_some_and(|replaced| {
                 replaced.record.get_best_objective() != job.replaced_objective
+                    || job
+                        .replaced_plan_key
+                        .is_some_and(|key| replaced.record.get_plan_key() != Some(key))
             })
     }
 
@@ -313,9 +316,13 @@ impl Ledger {
         if kind == ChangeKind::Resume && job.record.is_resumable() {
             change = job.remove_expired_limits(change, unix_ms)?;
         }
+        let was_stopped = !job.record.status.is_active();
         self.resume_job(id, change)?;
         let job = self.get_job_mut(id, |_| true)?;
         start.into_iter().for_each(|start| job.add_checked_start(start, unix_ms));
+        if was_stopped && job.record.status.is_active() {
+            job.resume_levels(unix_ms);
+        }
         Ok(())
     }
 

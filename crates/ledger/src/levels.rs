@@ -7,17 +7,23 @@
 //! - The model of a level limits each earlier level by that level's incumbent. A better incumbent
 //!   therefore discards all later levels.
 //! - A switch raises the epoch, and no command of an earlier epoch applies after it.
-//! - A job is optimal only if all its levels are.
+//! - Only a plan that is better in the job's order replaces the published one (see `plans`).
+//! - A final status rests only on proven levels (see `outcomes`).
 
 mod guide;
+mod outcomes;
+mod plans;
 
 use std::mem::{replace, swap};
 
 use serde::{Deserialize, Serialize};
 
 use self::guide::Guide;
+pub use self::plans::compare_level_values;
+pub(crate) use self::plans::{PlanOutcome, PlanSource};
 use crate::{
-    BlobHash, CheckedStart, Incumbent, Job, JobOptions, JobRecord, JobStatus, Reply, StartOutcome,
+    BlobHash, CheckedStart, Incumbent, Job, JobOptions, JobRecord, JobStatus, Reply, Rules,
+    StartOutcome,
 };
 
 /// A level has made progress when the distance between its objective and its bound falls to this fraction.
@@ -33,6 +39,7 @@ pub struct Level {
     /// The bound that follows from the column bounds alone.
     pub trivial_bound: f64,
     /// `Optimal`, `GapLimit` or `Failed`, once the search of a level with an incumbent has ended.
+    /// `Cutoff`, once that of the last level has ended without one.
     pub outcome: Option<JobStatus>,
     pub running_seconds: f64,
     /// The value of `running_seconds` at the last progress.
@@ -41,6 +48,13 @@ pub struct Level {
     pub progress_distance: Option<f64>,
     #[serde(default)]
     pub has_had_guide: bool,
+    /// The worst objective of this level that the model of the next one admits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub limit: Option<f64>,
+    /// The value of `running_seconds` when a start arrived, after the next level had begun, that a worker has
+    /// yet to repair for this one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pending_start_seconds: Option<f64>,
 }
 
 /// The default is that of a job with one objective.
@@ -57,7 +71,7 @@ pub struct Levels {
     pub first_epoch: u64,
     switch_seconds: f64,
     /// The starts that a worker has yet to repair for the current level.
-    pub(crate) unrepaired_starts: Vec<BlobHash>,
+    unrepaired_starts: Vec<BlobHash>,
 }
 
 /// Suspends the current level of a job, and continues or begins another one.
@@ -80,6 +94,12 @@ pub struct LevelSetup {
     pub solution: Option<Incumbent>,
     /// The points that a worker has to complete or repair for `model`.
     pub unrepaired_starts: Vec<BlobHash>,
+    /// The [`Level::limit`] of the previous level.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub previous_limit: Option<f64>,
+    /// The switch is ignored if [`JobRecord::get_candidate_key`] has changed from this value.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub candidate_key: Option<BlobHash>,
 }
 
 impl Level {
@@ -94,6 +114,8 @@ impl Level {
             progress_seconds: 0.0,
             progress_distance: None,
             has_had_guide: false,
+            limit: None,
+            pending_start_seconds: None,
         }
     }
 
@@ -127,6 +149,19 @@ impl Levels {
 
     pub fn is_at_last_level(&self) -> bool {
         self.current_index + 1 >= self.states.len()
+    }
+
+    /// Records that a worker has tried the start `blob` for the current search.
+    pub(crate) fn remove_start(&mut self, blob: BlobHash) {
+        self.unrepaired_starts.retain(|&other| other != blob);
+        if let Some(level) = self.states.get_mut(self.current_index) {
+            level.pending_start_seconds.take_if(|_| self.unrepaired_starts.is_empty());
+        }
+    }
+
+    /// Returns whether the last level has ended, or had a solution at its last suspension.
+    pub(crate) fn has_last_level_result(&self) -> bool {
+        self.states.last().is_some_and(|last| last.incumbent.is_some() || last.outcome.is_some())
     }
 
     /// Returns whether a proof of the current search is a proof for the job.
@@ -173,6 +208,11 @@ impl LevelSwitch {
 }
 
 impl JobRecord {
+    /// Returns whether the job has levels, and compares its plans over all of them.
+    pub fn has_plan_order(&self) -> bool {
+        !self.levels.is_empty() && self.get_rules() >= Rules::Version5
+    }
+
     /// Returns the present state of each level. A job with one objective has none.
     pub fn list_levels(&self) -> Vec<Level> {
         let mut states = self.levels.states.clone();
@@ -230,11 +270,13 @@ impl JobRecord {
         starts.map(|start| start.blob).chain(self.levels.unrepaired_starts.iter().copied())
     }
 
-    /// Returns whether a stopped job has a level to search, other than the current one.
+    /// Returns whether a stopped job has a level to search, other than the open leaves of the current one.
     pub(crate) fn has_level_left(&self) -> bool {
         use JobStatus::{Cancelled, Failed, GapLimit, TimeLimit};
-        matches!(self.status, Cancelled | Failed | GapLimit | TimeLimit)
-            && !self.levels.is_search_conclusive()
+        let can_restart_last_level = self.status == GapLimit && self.has_plan_order();
+        can_restart_last_level
+            || matches!(self.status, Cancelled | Failed | GapLimit | TimeLimit)
+                && !self.levels.is_search_conclusive()
     }
 
     fn compute_level_seconds(&self) -> f64 {
@@ -253,6 +295,9 @@ impl Job {
     pub(crate) fn switch_level(&mut self, switch: LevelSwitch, unix_ms: u64) -> Reply {
         let (LevelSwitch { index, setup }, levels) = (switch, self.record.list_levels());
         let Some(setup) = setup else { return self.resume_level(index) };
+        if setup.candidate_key.is_some_and(|key| key != self.record.get_candidate_key()) {
+            return Reply::Ignored;
+        }
         if setup.previous_objective.is_none() {
             return self.begin_guide(index, setup, unix_ms);
         }
@@ -264,6 +309,7 @@ impl Job {
         }
         self.begin_search(index, setup.unrepaired_starts);
         self.record.levels.states[index].model = Some(setup.model);
+        self.record.levels.states[index - 1].limit = setup.previous_limit;
         if let Some(solution) = setup.solution {
             self.commit_solution(solution, unix_ms);
         }
@@ -285,10 +331,24 @@ impl Job {
         Reply::Done
     }
 
+    /// Applies `update` to the search of the level with `index`, without a switch.
+    fn update_level_search(&mut self, index: usize, update: impl FnOnce(&mut Job)) {
+        let Some(search) = self.suspended_levels.get_mut(&index) else { return update(self) };
+        update(search);
+        search.apply_trivial_bound();
+        let seconds = self.record.list_levels()[index].running_seconds;
+        let level = &mut self.record.levels.states[index];
+        (level.incumbent, level.bound) = (search.record.incumbent.clone(), search.record.bound);
+        if let Some(objective) = level.get_objective() {
+            level.record_progress(seconds, objective - level.bound);
+        }
+    }
+
     /// Suspends the current search, and makes `search` that of the level with `index`.
     fn replace_search(&mut self, index: usize, search: Job) {
         let (mut states, old_index) = (self.record.list_levels(), self.record.levels.current_index);
         let is_guide = self.record.levels.guide.is_some();
+        let has_plan_order = self.record.has_plan_order();
         let mut suspended = replace(self, search);
         self.take_shared_state(&mut suspended);
         if states[old_index].is_proven() && !is_guide {
@@ -302,13 +362,18 @@ impl Job {
         }
         let record = &mut self.record;
         record.epoch += 1;
+        let mut unrepaired_starts = Vec::new();
+        if has_plan_order {
+            swap(&mut unrepaired_starts, &mut record.levels.unrepaired_starts);
+            record.last_gain = None;
+        }
         record.levels = Levels {
             states,
             current_index: index,
             guide: None,
             first_epoch: record.epoch,
             switch_seconds: record.running_seconds,
-            unrepaired_starts: Vec::new(),
+            unrepaired_starts,
         };
     }
 
@@ -322,6 +387,7 @@ impl Job {
         let (record, source) = (&mut self.record, &mut source.record);
         swap(&mut record.starts, &mut source.starts);
         record.spec.clone_from(&source.spec);
+        record.rules = source.rules;
         (record.status, record.epoch) = (source.status, source.epoch);
         (record.relations, record.last_gain) = (source.relations.clone(), source.last_gain);
         (record.statistics, record.running_seconds) = (source.statistics, source.running_seconds);
@@ -341,6 +407,24 @@ impl Job {
         }
     }
 
+    /// Makes each search that has begun try the start `blob`, except those of the levels before `first_index`.
+    pub(crate) fn enqueue_level_start(&mut self, blob: BlobHash, first_index: usize) {
+        let suspended = self.suspended_levels.range_mut(first_index..);
+        let searched_index = self.record.levels.get_searched_index();
+        let current = searched_index.is_none_or(|index| index >= first_index);
+        let records = suspended.map(|(_, search)| &mut search.record);
+        for JobRecord { levels, .. } in records.chain(current.then_some(&mut self.record)) {
+            if !levels.unrepaired_starts.contains(&blob) {
+                levels.unrepaired_starts.push(blob);
+            }
+        }
+        for (index, pair) in self.record.list_levels().windows(2).enumerate().skip(first_index) {
+            let seconds = pair[1].model.map(|_| pair[0].running_seconds);
+            self.record.levels.states[index].pending_start_seconds = seconds;
+        }
+    }
+
+    /// For a job without a plan order.
     /// Switches to the level that `checked` improves. Returns the start for the current level.
     pub(crate) fn select_start_level(&mut self, mut checked: CheckedStart) -> CheckedStart {
         let Some(objective) = checked.solution.as_ref().map(|solution| solution.objective) else {
@@ -367,38 +451,6 @@ impl Job {
         if let Some(level) = levels.get_searched_index().and_then(|index| levels.states.get(index))
         {
             *bound = bound.max(level.trivial_bound);
-        }
-    }
-
-    /// Records the state of the current level, and converts the final status of its search to that of the
-    /// job. A job that goes on after the end of its search waits for a [`LevelSwitch`].
-    pub(crate) fn settle_level(
-        &mut self,
-        search_status: Option<JobStatus>,
-        unix_ms: u64,
-    ) -> Option<JobStatus> {
-        use JobStatus::{Failed, GapLimit, Optimal, TimeLimit};
-        if self.record.levels.guide.is_some() {
-            return self.settle_guide(search_status?, unix_ms);
-        }
-        let record = &mut self.record;
-        let Some(objective) = record.get_objective().filter(|_| !record.levels.is_empty()) else {
-            return search_status;
-        };
-        let (seconds, distance) = (record.compute_level_seconds(), objective - record.bound);
-        let level = &mut record.levels.states[record.levels.current_index];
-        level.record_progress(seconds, distance);
-        level.outcome =
-            search_status.filter(|status| matches!(status, Optimal | GapLimit | Failed));
-        let Some(outcome) = level.outcome else { return search_status };
-        let levels = &record.levels;
-        let has_last_level_ended = levels.states.last().is_some_and(|last| last.outcome.is_some());
-        if levels.is_search_conclusive() || has_last_level_ended && outcome != Optimal {
-            Some(outcome)
-        } else if levels.is_at_last_level() && record.spec.options.gap > 0.0 {
-            Some(GapLimit)
-        } else {
-            self.is_out_of_time(unix_ms).then_some(TimeLimit)
         }
     }
 }

@@ -49,7 +49,7 @@ pub use history::{History, HistoryPoint, Outage};
 pub use ids::{BlobHash, JobId, RunId, WorkerId};
 pub use job::Job;
 pub use ledger::Ledger;
-pub use levels::{Level, LevelSetup, LevelSwitch, Levels};
+pub use levels::{Level, LevelSetup, LevelSwitch, Levels, compare_level_values};
 pub use open_tree::OpenTree;
 pub use record::{
     Incumbent, JobOptions, JobRecord, JobRelations, JobSpec, JobStatus, Start, StartOutcome,

@@ -75,6 +75,9 @@ pub struct Incumbent {
     pub base_blob: Option<BlobHash>,
     /// The values that differ from the base. It is small, so that one log entry commits a solution.
     pub difference: Bytes,
+    /// The objective at each level of a job that has several.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub level_objectives: Vec<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -70,6 +70,9 @@ pub struct NewJob {
     /// If `replaced_job` has another objective by now, the reply is [`Reply::Ignored`], which is not
     /// recorded as the request's result.
     pub replaced_objective: Option<f64>,
+    /// As `replaced_objective`, for the [`crate::JobRecord::get_plan_key`] of a job with levels.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_plan_key: Option<BlobHash>,
     /// The [`crate::Level::trivial_bound`] of each objective level, if there are several.
     #[serde(default)]
     pub level_bounds: Vec<f64>,
@@ -100,6 +103,7 @@ impl NewJob {
             starts: Vec::new(),
             replaced_job: None,
             replaced_objective: None,
+            replaced_plan_key: None,
             level_bounds: Vec::new(),
             predecessor: None,
             start_source: None,

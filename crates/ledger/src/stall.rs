@@ -16,7 +16,7 @@ pub struct Gain {
 }
 
 impl JobRecord {
-    /// Returns `None` for a counting job, during presolve, and before the first solution of the last objective level.
+    /// Returns `None` for a counting job, during presolve, and before the first result of the last objective level.
     pub fn get_stalled_seconds(&self) -> Option<f64> {
         self.last_gain.map(|gain| self.running_seconds - gain.running_seconds)
     }
@@ -27,14 +27,22 @@ impl JobRecord {
             .is_some_and(|(seconds, limit)| seconds >= limit)
     }
 
+    /// Once the last level has a result, this measures the level that the job searches.
     pub(crate) fn record_gain(&mut self) {
-        let (objective, bound) = self.get_last_level_result();
+        let has_plan_order = self.has_plan_order();
+        let (objective, bound) = match has_plan_order && self.levels.has_last_level_result() {
+            true => (self.get_objective(), self.bound),
+            false => self.get_last_level_result(),
+        };
         let objective =
             objective.filter(|_| self.presolved_blob.is_some() && !self.spec.options.is_counting);
         self.last_gain = objective.map(|objective| {
             let is_stalled = |last: &Gain| match bound.is_finite() {
                 true => {
-                    objective - bound > (1.0 - MIN_GAIN_FRACTION) * (last.objective - last.bound)
+                    let (distance, last_distance) =
+                        (objective - bound, last.objective - last.bound);
+                    distance > (1.0 - MIN_GAIN_FRACTION) * last_distance
+                        || has_plan_order && distance == last_distance
                 }
                 false => objective == last.objective,
             };

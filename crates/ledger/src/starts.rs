@@ -2,9 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobHash, Incumbent, Job, JobStatus, Start, StartOutcome};
+use crate::{
+    BlobHash, Incumbent, Job, JobStatus, Start, StartOutcome,
+    levels::{PlanOutcome, PlanSource},
+};
 
 const BEYOND_CUTOFF_MESSAGE: &str = "its objective is worse than the cutoff";
+const WORSE_START_NOTE: &str = "; the job already has a better solution";
 
 /// A start after the coordinator's verification.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,10 +45,15 @@ impl CheckedStart {
 impl Job {
     /// Commits the solution of `checked`, and makes it the latest start.
     pub(crate) fn add_checked_start(&mut self, checked: CheckedStart, unix_ms: u64) {
-        let CheckedStart { mut start, solution, .. } = self.select_start_level(checked);
-        if let Some(solution) = solution {
-            self.commit_start_solution(&mut start, solution, unix_ms);
-        }
+        let mut start = if self.record.has_plan_order() {
+            self.offer_level_start(checked, unix_ms)
+        } else {
+            let CheckedStart { mut start, solution, .. } = self.select_start_level(checked);
+            if let Some(solution) = solution {
+                self.commit_start_solution(&mut start, solution, unix_ms);
+            }
+            start
+        };
         let starts = &mut self.record.starts;
         if let Some(index) = starts.iter().rposition(|earlier| earlier.blob == start.blob) {
             // A start is repaired only once.
@@ -70,13 +79,37 @@ impl Job {
         }
     }
 
+    /// Compares the solution of `checked` over all levels, and leaves the start to a worker of each level
+    /// that it was not verified for.
+    fn offer_level_start(&mut self, checked: CheckedStart, unix_ms: u64) -> Start {
+        let CheckedStart { mut start, solution, level_model } = checked;
+        let model = level_model.unwrap_or(self.record.spec.model);
+        let levels = self.record.list_levels();
+        let verified_index =
+            levels.iter().position(|level| solution.is_some() && level.model == Some(model));
+        let source = verified_index.map_or(PlanSource::DiscardedLevel, PlanSource::Level);
+        match solution.map(|solution| self.offer_plan(solution, source, unix_ms)) {
+            Some(PlanOutcome::Worse) => start.message += WORSE_START_NOTE,
+            Some(PlanOutcome::BeyondCutoff) => {
+                (start.outcome, start.message) =
+                    (StartOutcome::Ignored, BEYOND_CUTOFF_MESSAGE.into());
+            }
+            _ => {}
+        }
+        let is_new = self.record.starts.iter().all(|earlier| earlier.blob != start.blob);
+        if is_new && start.outcome != StartOutcome::Ignored {
+            self.enqueue_level_start(start.blob, verified_index.map_or(0, |index| index + 1));
+        }
+        start
+    }
+
     fn commit_start_solution(&mut self, start: &mut Start, solution: Incumbent, unix_ms: u64) {
         let (objective, record) = (solution.objective, &self.record);
         let is_worse = record.get_objective().is_some_and(|incumbent| incumbent < objective);
         if !self.admits_objective(objective) {
             (start.outcome, start.message) = (StartOutcome::Ignored, BEYOND_CUTOFF_MESSAGE.into());
         } else if is_worse {
-            start.message += "; the job already has a better solution";
+            start.message += WORSE_START_NOTE;
         } else {
             self.commit_solution(solution, unix_ms);
         }
@@ -85,7 +118,15 @@ impl Job {
     /// As [`Self::add_checked_start`], for a job that stays stopped.
     pub(crate) fn add_start_after_end(&mut self, checked: CheckedStart, unix_ms: u64) {
         let previous_objective = self.record.get_objective();
+        let previous_level_count = self.suspended_levels.len();
+        let previous_epoch = self.record.epoch;
         self.add_checked_start(checked, unix_ms);
+        let has_switched = self.record.epoch != previous_epoch;
+        if self.record.has_plan_order()
+            && (has_switched || self.suspended_levels.len() < previous_level_count)
+        {
+            return self.withdraw_status(unix_ms);
+        }
         let Some(objective) = self.record.get_objective() else { return };
         let is_optimal = self.record.get_cutoff_rule().proves_optimal(objective, self.record.bound)
             && self.settle_level(Some(JobStatus::Optimal), unix_ms) == Some(JobStatus::Optimal);
@@ -108,7 +149,7 @@ impl Job {
         mut outcome: StartOutcome,
         mut message: String,
     ) {
-        self.record.levels.unrepaired_starts.retain(|&other| other != blob);
+        self.record.levels.remove_start(blob);
         // A worker reports a start after the commit of its solution, which only a cutoff prevents.
         let record = &mut self.record;
         if matches!(outcome, StartOutcome::Accepted | StartOutcome::Repaired)

@@ -1,11 +1,19 @@
 //! The objective of a solution, for the decimal numbers that the costs and the values stand for.
 
-use crate::{Problem, activity::DecimalSum};
+use crate::{ObjectiveLevel, Problem, activity::DecimalSum};
 
 /// Continuous terms may exceed an objective limit by this fraction of their magnitude.
 const RELATIVE_LIMIT_TOLERANCE: f64 = 1e-9;
 /// Half of the least optimality tolerance.
 const MAX_LIMIT_TOLERANCE: f64 = 5e-7;
+
+impl ObjectiveLevel {
+    /// Returns the solver's objective of this level at `values`.
+    pub fn compute_objective(&self, values: &[f64]) -> f64 {
+        let sum = DecimalSum::from_terms(self.entries.iter().copied(), values);
+        self.scale.abs() * sum.add_product(self.offset, 1.0).get_value()
+    }
+}
 
 impl Problem {
     /// Returns the objective of `values`, offset included, to within one ulp.

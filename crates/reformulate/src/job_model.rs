@@ -134,6 +134,16 @@ impl JobModel {
         })
     }
 
+    /// Returns [`Self::get_levels`] of the model in `blob`, without decoding its rows and names.
+    pub fn decode_levels(blob: &Array<u8>) -> Result<Vec<ObjectiveLevel>, DecodeError> {
+        let definitions = decode_mapping(blob)?.into_iter().flat_map(|mapping| mapping.definitions);
+        let levels = definitions.rev().find_map(|definition| match definition {
+            Definition::Levels(levels) => Some(levels),
+            _ => None,
+        });
+        Ok(levels.unwrap_or_default())
+    }
+
     pub fn is_reformulated(&self) -> bool {
         self.mapping.is_some()
     }

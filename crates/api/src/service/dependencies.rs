@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shunter_client::ApiError;
 use shunter_coordinator::CoordinatorError;
-use shunter_ledger::{Action, CheckedStart, JobRecord, Ledger};
+use shunter_ledger::{Action, BlobHash, CheckedStart, JobRecord, Ledger};
 use shunter_transport::run_blocking;
 use tokio::time::sleep;
 
@@ -69,7 +69,11 @@ impl Service {
         record: &JobRecord,
     ) -> Result<Option<CheckedStart>, ApiError> {
         let Some(source) = record.relations.start_source else { return Ok(None) };
-        if self.read_record(source.job).await?.get_best_objective() == source.objective {
+        // With levels, plans that differ can have equal objectives.
+        let source_record = self.read_record(source.job).await?;
+        let objective = source_record.get_best_objective();
+        if objective == source.objective && (source_record.levels.is_empty() || objective.is_none())
+        {
             return Ok(None);
         }
         let keys = self.load_variable_keys(record).await?;
@@ -79,6 +83,10 @@ impl Service {
             run_blocking(move || solution.rename_variables(&model.linear.column_names, &keys))
                 .await;
         let (spec, start) = self.prepare_level_start(record, solution).await?;
+        let blob = BlobHash::hash_bytes(&start.blob);
+        if record.starts.iter().any(|earlier| earlier.blob == blob) {
+            return Ok(None);
+        }
         self.check_start(&spec, start).await.map(Some)
     }
 }

@@ -26,7 +26,7 @@ type CheckKey = (BlobHash, BlobHash, Duration, Option<u64>);
 type Check = Shared<BoxFuture<'static, Option<Option<CompletedStart>>>>;
 
 /// Runs `work` on a blocking thread. Its argument is set after `timeout`, or when the future is dropped.
-async fn run_with_timeout<T: Send + 'static>(
+pub(super) async fn run_with_timeout<T: Send + 'static>(
     timeout: Duration,
     work: impl FnOnce(&AtomicBool) -> T + Send + 'static,
 ) -> T {

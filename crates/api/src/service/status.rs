@@ -7,13 +7,13 @@ use shunter_client::{
     ProgressPoint, StartMatch, StartOutcome, StartReport, UtilizationPoint, format_duration,
 };
 use shunter_coordinator::{ClusterSummary, LiveJob};
-use shunter_ledger::{self as ledger, History, Incumbent, JobRecord, Ledger, Level};
+use shunter_ledger::{self as ledger, History, JobRecord, Ledger, Level};
 use shunter_model::Sense;
 
 use super::{
     detail::build_detail,
     estimate::estimate_completion,
-    levels::{LevelSummary, describe_levels, describe_unproven_level},
+    levels::{LevelSummary, describe_levels, describe_unproven_level, has_withdrawn_bounds},
     request::hash_parts,
 };
 
@@ -85,11 +85,9 @@ pub fn get_solution_key(record: &JobRecord) -> String {
     if record.levels.is_empty() {
         return format!("{:x}", record.get_objective().map_or(u64::MAX, f64::to_bits));
     }
-    // A guide can replace a solution without a change of any objective.
+    // A plan that wins a tie changes no objective.
     let objectives = Vec::from_iter(record.list_levels().iter().map(Level::get_objective));
-    let Incumbent { base_blob, difference, .. } =
-        record.get_best_solution().cloned().unwrap_or_default();
-    hash_parts(&[format!("{objectives:?} {base_blob:?}").as_bytes(), &difference]).to_string()
+    hash_parts(&[format!("{objectives:?} {:?}", record.get_plan_key()).as_bytes()]).to_string()
 }
 
 /// Returns the committed part of a job's status. The leader adds its soft state.
@@ -97,13 +95,10 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
     let metadata = JobMetadata::decode(record)?;
     let sense = get_sense(&metadata.model);
     let (objective, bound) = record.get_last_level_result();
-    let is_refuted = record.is_bound_refuted();
-    let bound = convert_finite(sense, cap_bound(bound, objective)).filter(|_| !is_refuted);
+    let bound = convert_finite(sense, cap_bound(bound, objective))
+        .filter(|_| !has_withdrawn_bounds(record));
     let objective = objective.and_then(|value| convert_finite(sense, value));
-    let mut levels = describe_levels(record, &metadata.levels);
-    for level in levels.iter_mut().filter(|level| is_refuted && level.is_current) {
-        (level.bound, level.is_proven) = (None, false);
-    }
+    let levels = describe_levels(record, &metadata.levels);
     let thread_seconds = record.statistics.thread_seconds;
     let total_seconds = thread_seconds.get_total();
     let status = convert_state(record.status);
@@ -124,12 +119,7 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
     };
     let earlier_result = record.get_retirement().map(|earlier| EarlierResult {
         status: convert_state(earlier.status),
-        bound: convert_finite(sense, cap_bound(earlier.bound, record.get_objective())).filter(
-            |_| {
-                let rule = record.get_cutoff_rule();
-                record.get_objective().is_none_or(|value| !rule.refutes_bound(value, earlier.bound))
-            },
-        ),
+        bound: find_earlier_bound(record).and_then(|bound| convert_finite(sense, bound)),
         solution_count: options.count.then_some(earlier.solution_count),
         detail: earlier.message.clone(),
     });
@@ -147,10 +137,10 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         earlier_result,
         phase: if status.is_finished() { "finished".to_owned() } else { status.to_string() },
         waiting_reason: None,
-        detail: describe_retirement(record)
-            .or(detail)
-            .or_else(|| describe_stop(record))
-            .or_else(|| describe_unproven_level(&levels)),
+        detail: describe_retirement(record).or_else(|| {
+            let notices = [detail, describe_stop(record), describe_unproven_level(&levels)];
+            notices.into_iter().flatten().reduce(|text, notice| format!("{text}; {notice}"))
+        }),
         last_improvement_at: record.last_improvement_unix_ms.map(convert_time),
         uncertified_bound_count: record.statistics.uncertified_bound_count,
         quarantined_leaf_count: record.quarantined_leaf_count,
@@ -183,6 +173,14 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         warnings: metadata.warnings,
         revision: get_revision(record),
     })
+}
+
+/// Returns the bound that the retired job of `record` had reported, unless its solution refutes that.
+fn find_earlier_bound(record: &JobRecord) -> Option<f64> {
+    let mut earlier = record.clone();
+    earlier.restore_earlier_result();
+    let (objective, bound) = earlier.get_last_level_result();
+    (!earlier.is_bound_refuted()).then(|| cap_bound(bound, objective))
 }
 
 /// Returns why the active job of `record` has no worker.

@@ -189,10 +189,11 @@ impl Service {
         if let Some(id) = predecessor {
             self.read_job(id, |_| ()).await?;
         }
-        let (start_objective, job_solution) = match start_job {
+        let (start_record, job_solution) = match start_job {
             Some(id) => self.load_start_from_job(id, &mut submission).await?.unzip(),
             None => (None, None),
         };
+        let start_objective = start_record.as_ref().and_then(JobRecord::get_best_objective);
         let kept_job = start_job.filter(|_| stored_solution == StoredSolution::Keep);
         let kept_job = kept_job.filter(|_| job_solution.is_some());
         let BuiltJob { model_blob, mut summary, mut starts, mut warnings, levels } =
@@ -239,7 +240,10 @@ impl Service {
             job.starts.push(checked);
         }
         // The solution lock covers neither the commits of another leader nor those of abandoned requests.
-        Ok(NewJob { replaced_objective: start_objective, ..job })
+        let replaced_record =
+            start_record.filter(|record| options.replace && record.has_plan_order());
+        let replaced_plan_key = replaced_record.and_then(|record| record.get_plan_key());
+        Ok(NewJob { replaced_objective: start_objective, replaced_plan_key, ..job })
     }
 
     pub(super) async fn load_variable_keys(
@@ -263,16 +267,14 @@ impl Service {
         Ok((record, run_blocking(name_solution).await))
     }
 
-    /// Returns the objective and the solution of job `id`. A replacement must run even without one.
+    /// Returns the record and the solution of job `id`. A replacement must run even without one.
     pub(super) async fn load_start_from_job(
         &self,
         id: JobId,
         submission: &mut Submission,
-    ) -> Result<Option<(f64, KeyedSolution)>, ApiError> {
+    ) -> Result<Option<(JobRecord, KeyedSolution)>, ApiError> {
         match self.load_keyed_solution(id, submission.variable_keys.is_some()).await {
-            Ok((record, solution)) => {
-                Ok(record.get_best_objective().map(|objective| (objective, solution)))
-            }
+            Ok(start) => Ok(Some(start)),
             Err(error)
                 if error.code == ErrorCode::NoSolution && submission.options.after.is_some() =>
             {

@@ -33,23 +33,20 @@ impl Job {
     }
 
     /// Gives the level a solution of its guide, with the level's objective. The guide breaks ties.
+    /// A job with a [plan order](crate::JobRecord::has_plan_order) gets each solution at its commit instead.
     pub(crate) fn commit_guided_solution(&mut self, solution: Incumbent, unix_ms: u64) -> Reply {
         let index = self.record.levels.current_index;
-        let is_no_worse = |search: &&mut Job| {
-            solution.objective <= search.record.get_objective().unwrap_or(f64::MAX)
-        };
-        let Some(search) = self.suspended_levels.get_mut(&index).filter(is_no_worse) else {
+        let is_no_worse =
+            |search: &Job| solution.objective <= search.record.get_objective().unwrap_or(f64::MAX);
+        if self.record.has_plan_order()
+            || !self.suspended_levels.get(&index).is_some_and(is_no_worse)
+        {
             return Reply::Ignored;
-        };
-        search.record.incumbent = None;
-        search.commit_solution(solution, unix_ms);
-        search.apply_trivial_bound();
-        let seconds = self.record.compute_level_seconds();
-        let level = &mut self.record.levels.states[index];
-        (level.incumbent, level.bound) = (search.record.incumbent.clone(), search.record.bound);
-        if let Some(objective) = level.get_objective() {
-            level.record_progress(seconds, objective - level.bound);
         }
+        self.update_level_search(index, |search| {
+            search.record.incumbent = None;
+            search.commit_solution(solution, unix_ms);
+        });
         Reply::Done
     }
 

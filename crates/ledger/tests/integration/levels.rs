@@ -1,11 +1,11 @@
-//! The objective levels of one job.
+//! The objective levels of one job under the rules of version 4. `plan_order` has the later rules.
 
 use shunter_ledger::*;
 use shunter_tree::{LeafId, ObjectiveLattice, Refinement, Subtree};
 
-const JOB: JobId = JobId(1);
+pub const JOB: JobId = JobId(1);
 
-struct Fixture(Ledger);
+pub struct Fixture(pub Ledger);
 
 fn hash_model(limit: f64) -> BlobHash {
     BlobHash::hash_bytes(&limit.to_le_bytes())
@@ -16,7 +16,7 @@ fn create_solution(objective: f64) -> Incumbent {
     Incumbent { objective, base_blob, ..Incumbent::default() }
 }
 
-fn create_preparation() -> Action {
+pub fn create_preparation() -> Action {
     let lattice = Some(ObjectiveLattice { step: 1.0, offset: 0.0 });
     Action::Prepare(
         JOB,
@@ -48,19 +48,19 @@ impl Fixture {
         self.0.apply(Command { unix_ms: 0, run_id, clocks: Vec::new(), action })
     }
 
-    fn apply_action(&mut self, action: impl Into<Action>) -> Reply {
+    pub fn apply_action(&mut self, action: impl Into<Action>) -> Reply {
         self.apply_in_run(None, action.into()).unwrap()
     }
 
-    fn get_job(&self) -> &Job {
+    pub fn get_job(&self) -> &Job {
         self.0.get_job(JOB).unwrap()
     }
 
-    fn get_record(&self) -> &JobRecord {
+    pub fn get_record(&self) -> &JobRecord {
         &self.get_job().record
     }
 
-    fn list_objectives(&self) -> Vec<Option<f64>> {
+    pub fn list_objectives(&self) -> Vec<Option<f64>> {
         self.get_record().list_levels().iter().map(Level::get_objective).collect()
     }
 
@@ -68,7 +68,7 @@ impl Fixture {
         self.apply_action(Action::CommitSolution(JOB, create_solution(objective)))
     }
 
-    fn refine_leaf(&mut self, leaf_id: LeafId, subtree: Subtree, cutoff: f64) {
+    pub fn refine_leaf(&mut self, leaf_id: LeafId, subtree: Subtree, cutoff: f64) {
         let (worker, statistics) = (WorkerId(0), Default::default());
         let refinements = vec![Refinement { leaf_id, subtree, cutoff }];
         let sequence = self.get_job().get_next_sequence(worker);
@@ -76,7 +76,7 @@ impl Fixture {
         self.apply_action(Action::Refine(JOB, vec![batch]));
     }
 
-    fn raise_bound(&mut self, bound: f64) {
+    pub fn raise_bound(&mut self, bound: f64) {
         self.refine_leaf(
             self.get_job().get_root_id().unwrap(),
             Subtree::open(bound),
@@ -91,6 +91,8 @@ impl Fixture {
             previous_objective: Some(previous_objective),
             solution,
             unrepaired_starts: Vec::new(),
+            previous_limit: None,
+            candidate_key: None,
         };
         let reply = self
             .apply_action(Action::SwitchLevel(JOB, LevelSwitch { index: 1, setup: Some(setup) }));
@@ -105,13 +107,15 @@ impl Fixture {
             previous_objective,
             solution,
             unrepaired_starts,
+            previous_limit: None,
+            candidate_key: None,
         });
         let reply = self.apply_action(Action::SwitchLevel(JOB, LevelSwitch { index: 0, setup }));
         self.apply_action(create_preparation());
         reply
     }
 
-    fn return_to_level(&mut self, index: usize) {
+    pub fn return_to_level(&mut self, index: usize) {
         let switch = Action::SwitchLevel(JOB, LevelSwitch { index, setup: None });
         assert_eq!(self.apply_action(switch), Reply::Done);
     }

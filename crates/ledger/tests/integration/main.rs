@@ -2,6 +2,7 @@
 
 mod levels;
 mod open_tree;
+mod plan_order;
 mod promises;
 mod queue;
 mod requests;

@@ -153,8 +153,7 @@ fn large_tree_survives_snapshots_and_pruning() {
     }
     leaves.sort_by(|left, right| left.1.total_cmp(&right.1));
     let objective = leaves[leaves.len() / 2].1;
-    let incumbent =
-        Incumbent { objective, column_count: 1, base_blob: None, difference: Default::default() };
+    let incumbent = Incumbent { objective, column_count: 1, ..Incumbent::default() };
     apply_action(&mut ledger, Action::CommitSolution(JOB, incumbent));
     leaves.retain(|&(_, bound)| bound < objective);
     assert_leaves(&ledger, &leaves);

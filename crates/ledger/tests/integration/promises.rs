@@ -73,12 +73,8 @@ impl Fixture {
 
     fn commit_solution(&mut self, objective: f64) -> Reply {
         let blob = BlobHash::hash_bytes(&objective.to_le_bytes());
-        let solution = Incumbent {
-            objective,
-            column_count: 1,
-            base_blob: Some(blob),
-            difference: Default::default(),
-        };
+        let solution =
+            Incumbent { objective, column_count: 1, base_blob: Some(blob), ..Incumbent::default() };
         self.apply(Action::CommitSolution(JOB, solution)).unwrap()
     }
 }

@@ -21,7 +21,7 @@ fn create_job(options: JobOptions, starts: Vec<CheckedStart>) -> Operation {
 
 fn create_start(objective: f64) -> CheckedStart {
     let blob = BlobHash::hash_bytes(&objective.to_le_bytes());
-    let solution = Incumbent { objective, column_count: 1, base_blob: None, difference: "".into() };
+    let solution = Incumbent { objective, column_count: 1, ..Incumbent::default() };
     let start = Start { blob, outcome: StartOutcome::Accepted, message: String::new() };
     CheckedStart { start, solution: Some(solution), level_model: None }
 }

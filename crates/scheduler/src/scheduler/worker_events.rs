@@ -1,11 +1,11 @@
 //! Routes the arrival, the messages and the departure of a worker to the parts of the scheduler.
 
 use shunter_ledger::{Action, Ledger};
-use shunter_protocol::{JobShare, Registration, RunId, ToCoordinator, ToWorker, WorkerDescription};
+use shunter_protocol::{JobShare, Registration, ToCoordinator, ToWorker, WorkerDescription};
 
 use super::Scheduler;
 use crate::{
-    ConnectionId, Departure,
+    ConnectionId, Departure, Output,
     failures::{FailureEvidence, FailureKind},
 };
 
@@ -121,9 +121,10 @@ impl Scheduler {
                 }
             }
             ToCoordinator::StartProcessed { run_id, .. } if ledger.has_switched_level(run_id) => {}
-            ToCoordinator::StartProcessed { run_id: RunId { job_id: job, .. }, blob, outcome } => {
-                let message = String::new();
-                self.outbox.propose_action(Action::ReportStart { job, blob, outcome, message });
+            ToCoordinator::StartProcessed { run_id, blob, outcome } => {
+                let (job, message) = (run_id.job_id, String::new());
+                let action = Action::ReportStart { job, blob, outcome, message };
+                self.outbox.push_output(Output::Propose(Some(run_id), action));
             }
             ToCoordinator::PresolveFailed { run_id: id, message } if Some(id) == run_id => {
                 self.handle_presolve_failure(connection, message, ledger);

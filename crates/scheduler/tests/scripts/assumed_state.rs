@@ -30,7 +30,7 @@ fn is_valid(assumed: &AssumedState, ledger: &Ledger) -> bool {
 
 fn create_incumbent(objective: f64) -> Incumbent {
     let difference = Default::default();
-    Incumbent { objective, column_count: 1, base_blob: None, difference }
+    Incumbent { objective, column_count: 1, difference, ..Incumbent::default() }
 }
 
 #[test]

@@ -148,8 +148,8 @@ impl Fixture {
                     let solution = (values == "feasible").then_some(shunter_ledger::Incumbent {
                         objective: suspicion.objective,
                         column_count: 1,
-                        base_blob: None,
                         difference: values,
+                        ..Default::default()
                     });
                     self.scheduler.handle_verification((run_id, suspicion, solution), &self.ledger);
                 }

@@ -21,6 +21,7 @@ def test_smaller_gap_replaces_feasible_plan_with_violation(directory, is_control
     if not is_control:
         require_success(run_shunter(*command, "--time-limit", 1))
     job = require_success(run_shunter(*command, timeout_seconds=600))
-    require(job["job_id"] == "2", f"the search did not restart: {job}")
+    has_restarted = stored["open_node_count"] == 0 and job["gap"] <= 0.002 < stored["gap"]
+    require(has_restarted, f"the search did not restart: {stored}, {job}")
     assert job["plan"]["violated_rows"] == []
     assert run_shunter("check", model_path, plan_path)["feasible"]

@@ -1,17 +1,17 @@
 //! The objective levels of a job: their status in the user's names and units, and the level of a new start.
 
 mod policy;
+mod setup;
 mod switching;
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shunter_client::{ApiError, LevelStatus, Upload};
-use shunter_ledger::{BlobHash, JobRecord, JobSpec, Level};
+use shunter_ledger::{BlobHash, JobRecord, JobSpec, Level, compare_level_values};
 use shunter_model::NamedSolution;
 use shunter_model::ObjectiveLevel;
 use shunter_reformulate::JobModel;
-use shunter_tree::is_bound_undercut;
 
 use super::{
     Service,
@@ -73,7 +73,7 @@ impl Service {
                 let objective = start.problem.compute_objective(values);
                 levels[index]
                     .get_objective()
-                    .is_some_and(|best| !is_bound_undercut(best, objective))
+                    .is_some_and(|best| compare_level_values(objective, best).is_ge())
             };
             match next_level.and_then(|level| level.model) {
                 Some(next) if start.feasible_values.as_ref().is_some_and(ties_level) => {
@@ -101,15 +101,24 @@ pub fn summarize_levels(model: &JobModel) -> Vec<LevelSummary> {
     (1..).zip(levels).map(summarize_level).collect()
 }
 
+/// A refutation withdraws the bounds and proofs of all levels, because the same workers have searched them.
+pub fn has_withdrawn_bounds(record: &JobRecord) -> bool {
+    record.get_retirement().is_some() || record.is_bound_refuted()
+}
+
 pub fn describe_levels(record: &JobRecord, summaries: &[LevelSummary]) -> Vec<LevelStatus> {
+    let plan_objectives = record.get_best_solution().map_or(&[][..], |plan| &plan.level_objectives);
+    let is_valid = !has_withdrawn_bounds(record);
     let describe_level = |(index, (level, summary)): (usize, (Level, &LevelSummary))| {
         let convert_value = |value: f64| value.is_finite().then(|| value / summary.scale + 0.0);
         LevelStatus {
             objective: level.get_objective().and_then(convert_value),
-            bound: convert_value(cap_bound(level.bound, level.get_objective())),
+            bound: convert_value(cap_bound(level.bound, level.get_objective()))
+                .filter(|_| is_valid),
+            plan_objective: plan_objectives.get(index).copied().and_then(convert_value),
             name: summary.name.clone(),
             is_maximization: summary.scale < 0.0,
-            is_proven: level.is_proven(),
+            is_proven: is_valid && level.is_proven(),
             is_current: index == record.levels.current_index,
             elapsed_seconds: level.running_seconds,
         }
@@ -119,7 +128,8 @@ pub fn describe_levels(record: &JobRecord, summaries: &[LevelSummary]) -> Vec<Le
 
 /// Returns a notice if the last level has a result that rests on an unproven one.
 pub fn describe_unproven_level(levels: &[LevelStatus]) -> Option<String> {
-    let (last, earlier) = levels.split_last().filter(|(last, _)| last.objective.is_some())?;
+    let (last, earlier) =
+        levels.split_last().filter(|(last, _)| last.objective.or(last.bound).is_some())?;
     let (level, last_name) = (earlier.iter().find(|level| !level.is_proven)?, &last.name);
     let (name, objective) = (&level.name, level.objective?);
     Some(format!(

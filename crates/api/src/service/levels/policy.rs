@@ -1,6 +1,6 @@
 //! Selects the objective level that a job searches. No proof depends on it (`journal/objective-levels.md`).
 
-use shunter_ledger::Level;
+use shunter_ledger::{JobStatus, Level};
 
 /// Unless it is proven or short of time, a level runs this long, plus [`MIN_SECONDS_PER_NONZERO`].
 const MIN_SECONDS: f64 = 10.0;
@@ -59,12 +59,33 @@ impl LevelPolicy<'_> {
     fn needs_time(&self, index: usize) -> bool {
         let (level, later_levels) = (&self.levels[index], &self.levels[index + 1..]);
         let Some(objective) = level.get_objective() else { return true };
-        if self.gap == 0.0 && later_levels.last().is_some_and(|last| last.outcome.is_some()) {
-            return !level.is_proven();
+        if level.outcome.is_none() && self.needs_start_time(level) {
+            return true;
         }
-        let factor = if index == self.current_index { 1.0 } else { RETURN_FACTOR };
+        let factor = match later_levels.last().and_then(|last| last.outcome) {
+            // Only a proof of this level can end the job.
+            Some(outcome) if self.gap == 0.0 || outcome == JobStatus::Cutoff => {
+                return !level.is_proven();
+            }
+            // The later levels need no time unless this one improves.
+            Some(_) => 0.0,
+            None if index == self.current_index => 1.0,
+            None => RETURN_FACTOR,
+        };
         let is_within_gap = objective - level.bound <= self.gap * objective.abs();
         level.outcome.is_none() && self.is_within_time(index, factor, is_within_gap)
+    }
+
+    /// Only a repair for its own objective shows whether a start improves `level`.
+    fn needs_start_time(&self, level: &Level) -> bool {
+        let max_seconds = self.remaining_seconds.min(self.compute_min_seconds());
+        level
+            .pending_start_seconds
+            .is_some_and(|seconds| level.running_seconds - seconds < max_seconds)
+    }
+
+    fn compute_min_seconds(&self) -> f64 {
+        MIN_SECONDS + MIN_SECONDS_PER_NONZERO * self.nonzero_count as f64
     }
 
     /// The time of the level counts `factor` times against its share.
@@ -72,15 +93,14 @@ impl LevelPolicy<'_> {
         let Level { running_seconds: seconds, progress_seconds, .. } = self.levels[index];
         let later_count = self.levels.len() - index - 1;
         let has_stalled = seconds >= STALL_FACTOR * progress_seconds;
-        let min_seconds = MIN_SECONDS + MIN_SECONDS_PER_NONZERO * self.nonzero_count as f64;
         factor * seconds * (later_count as f64) < self.remaining_seconds
-            && (seconds < min_seconds || !(is_within_gap || has_stalled))
+            && (seconds < self.compute_min_seconds() || !(is_within_gap || has_stalled))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use shunter_ledger::{Incumbent, JobStatus};
+    use shunter_ledger::Incumbent;
 
     use super::*;
 
@@ -148,6 +168,18 @@ mod tests {
         (levels[0].bound, levels[0].has_had_guide) = (100.0, true);
         let policy = LevelPolicy { nonzero_count: 100_000, ..create_policy(&levels) };
         assert!(!policy.is_guide_due() && !policy.needs_guide_time(0.5));
+    }
+
+    #[test]
+    fn stalled_level_gets_a_bounded_time_for_a_new_start() {
+        for (seconds, remaining_seconds, expected) in
+            [(40.0, 5.0, 0), (45.0, 5.0, 1), (45.0, 99.0, 0), (51.0, 99.0, 1)]
+        {
+            let mut levels = create_levels(seconds, 1.0);
+            levels[0].pending_start_seconds = Some(40.0);
+            let policy = LevelPolicy { remaining_seconds, ..create_policy(&levels) };
+            assert_eq!(policy.select_level(), expected, "{seconds}, {remaining_seconds}");
+        }
     }
 
     #[test]

@@ -1,0 +1,187 @@
+//! The model and the first incumbent of a level or a guide that begins.
+
+use std::{
+    cmp::Ordering,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::future::OptionFuture;
+use shunter_client::ApiError;
+use shunter_ledger::{BlobHash, Incumbent, JobRecord, Level, LevelSetup, compare_level_values};
+use shunter_model::{Array, Problem, decode_row_blocks, decode_solution, encode_solution};
+use shunter_reformulate::{JobModel, LevelSolution};
+use shunter_search::{complete_start, has_exact_completion};
+use shunter_transport::run_blocking;
+
+use crate::service::{Service, error::convert_error, start_checks::run_with_timeout};
+
+/// No search runs while a plan is completed, so that gets this fraction of the job's remaining time.
+const COMPLETION_TIME_FRACTION: f64 = 0.1;
+const MAX_COMPLETION_SECONDS: f64 = 10.0;
+
+/// The search that begins.
+struct NewSearch {
+    model: BlobHash,
+    problem: Problem,
+    /// The first of the levels that break ties of its objective.
+    next_index: usize,
+    completion_timeout: Duration,
+}
+
+impl NewSearch {
+    fn is_better(&self, plan: &Incumbent, other: &Incumbent) -> bool {
+        let order = compare_level_values(plan.objective, other.objective);
+        order.then_with(|| plan.compare_levels(other, self.next_index)) == Ordering::Less
+    }
+}
+
+impl Service {
+    /// Returns `None` for a level that has begun. A new search starts from the best of the job's starts and
+    /// the published plan, which is the incumbent of the level that its model derives from.
+    pub(super) async fn prepare_search(
+        &self,
+        record: &JobRecord,
+        index: usize,
+        is_guide: bool,
+    ) -> Result<Option<LevelSetup>, ApiError> {
+        let levels = record.list_levels();
+        let (base_model, incumbent) = match &levels[..=index] {
+            [.., Level { model: Some(model), incumbent, .. }] if is_guide => (*model, incumbent),
+            [
+                ..,
+                Level { model: Some(model), incumbent: incumbent @ Some(_), .. },
+                Level { model: None, .. },
+            ] => (*model, incumbent),
+            _ => return Ok(None),
+        };
+        let values =
+            OptionFuture::from(incumbent.as_ref().map(|solution| self.load_incumbent(solution)))
+                .await
+                .transpose()?;
+        let plan_blob = values.as_ref().map(|values| self.put_blob(encode_solution(values).into()));
+        let plan_blob = OptionFuture::from(plan_blob).await.transpose()?;
+        let objective = incumbent.as_ref().filter(|_| !is_guide).map(|solution| solution.objective);
+        let submitted = self.load_model_blob(record.spec.model).await?;
+        let derive_model = move |model: &JobModel| match objective.zip(values.as_deref()) {
+            Some((objective, values)) => {
+                let literal_sides = &submitted.literal_sides;
+                let solution =
+                    LevelSolution { objective, values, literal_sides, has_exact_completion };
+                model.build_next_level(index - 1, solution)
+            }
+            None => model.build_guide(index),
+        };
+        let (model, problem) = self.store_derived_model(base_model, derive_model).await?;
+        let previous_limit = match is_guide || !record.has_plan_order() {
+            true => None,
+            false => Some(self.read_level_limit(base_model, &problem, index - 1).await?),
+        };
+        let seconds = COMPLETION_TIME_FRACTION * self.read_job_time(record).1;
+        let completion_timeout =
+            Duration::from_secs_f64(seconds.clamp(0.0, MAX_COMPLETION_SECONDS));
+        let search = NewSearch { model, problem, next_index: index + 1, completion_timeout };
+        let (solution, unrepaired_starts) =
+            self.select_first_incumbent(&search, plan_blob, record).await?;
+        Ok(Some(LevelSetup {
+            model,
+            previous_objective: objective,
+            solution,
+            unrepaired_starts,
+            previous_limit,
+            candidate_key: record.has_plan_order().then(|| record.get_candidate_key()),
+        }))
+    }
+
+    async fn store_derived_model(
+        &self,
+        base_model: BlobHash,
+        derive_model: impl FnOnce(&JobModel) -> JobModel + Send + 'static,
+    ) -> Result<(BlobHash, Problem), ApiError> {
+        let blob = Array::from_owner(self.get_blob(base_model).await?);
+        let model = self.load_model_blob(base_model).await?;
+        let build_model = move || {
+            let (mut row_blocks, derived) =
+                (decode_row_blocks(blob).map_err(ApiError::failed)?, derive_model(&model));
+            if !row_blocks.is_empty() {
+                row_blocks.resize(derived.linear.problem.row_count(), None);
+            }
+            Ok::<_, ApiError>((
+                shunter_model::compress_blob(derived.encode_blob_with_blocks(&row_blocks)).to_vec(),
+                derived.linear.problem,
+            ))
+        };
+        let (blob, problem) = run_blocking(build_model).await?;
+        Ok((self.put_blob(blob.into()).await?, problem))
+    }
+
+    /// Returns the limit of the level with `index` as an objective. It is the last row of `next_problem`.
+    async fn read_level_limit(
+        &self,
+        model: BlobHash,
+        next_problem: &Problem,
+        index: usize,
+    ) -> Result<f64, ApiError> {
+        let model = self.load_model_blob(model).await?;
+        let level = &model.get_levels()[index];
+        Ok(level.scale.abs()
+            * (next_problem.row_upper[next_problem.row_count() - 1] + level.offset))
+    }
+
+    /// Returns the best of the published plan `plan_blob` and the starts of `record`, and those of them that a
+    /// worker has to complete or repair. The published plan stays a solution even without a completion.
+    async fn select_first_incumbent(
+        &self,
+        search: &NewSearch,
+        plan_blob: Option<BlobHash>,
+        record: &JobRecord,
+    ) -> Result<(Option<Incumbent>, Vec<BlobHash>), ApiError> {
+        let (mut best, mut unrepaired_starts) = (None::<Incumbent>, Vec::new());
+        let starts = record.starts.iter().map(|start| start.blob);
+        for blob in plan_blob.into_iter().chain(starts.filter(|&blob| Some(blob) != plan_blob)) {
+            let values =
+                decode_solution(&self.get_blob(blob).await?, search.problem.column_count());
+            let values = values.map_err(ApiError::failed)?;
+            let Some(given) = self.verify_plan(search, None, values.clone()).await? else {
+                unrepaired_starts.push(blob);
+                continue;
+            };
+            let is_better =
+                |plan: &Incumbent| best.as_ref().is_none_or(|best| search.is_better(plan, best));
+            if !is_better(&given) {
+                continue;
+            }
+            let completed = self.complete_plan(search, values).await?;
+            unrepaired_starts.extend(completed.is_none().then_some(blob));
+            let plan = completed.or((Some(blob) == plan_blob).then_some(given));
+            best = plan.filter(is_better).or(best);
+        }
+        Ok((best, unrepaired_starts))
+    }
+
+    /// Returns `None` if `values` are partial, or no solution of `search`.
+    async fn verify_plan(
+        &self,
+        search: &NewSearch,
+        objective: Option<f64>,
+        values: Vec<f64>,
+    ) -> Result<Option<Incumbent>, ApiError> {
+        let verdict = self.coordinator.build_incumbent(search.model, None, objective, values).await;
+        Ok(verdict.map_err(convert_error)?.ok())
+    }
+
+    /// Returns `values` if they owe nothing of their objective to rounding errors, and otherwise their completion.
+    async fn complete_plan(
+        &self,
+        search: &NewSearch,
+        values: Vec<f64>,
+    ) -> Result<Option<Incumbent>, ApiError> {
+        let problem = search.problem.clone();
+        let check =
+            move |stop: &AtomicBool| complete_start(&problem, values, None, &|| stop.load(Relaxed));
+        let Some(start) = run_with_timeout(search.completion_timeout, check).await else {
+            return Ok(None);
+        };
+        self.verify_plan(search, Some(start.objective), start.values).await
+    }
+}
