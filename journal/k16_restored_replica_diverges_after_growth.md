@@ -8,7 +8,11 @@ entries get the ids of the lost ones, and no check for a missing committed entry
 
 **Fix.** A rollback restarts every member that the disks know. When a poll finds that no member has passed the barrier, the vote skips a random
 number of terms (`terms.rs`). The members derive it from the sum of their boot ids, so they agree, and none deposes a new leader.
-The existing checks then refuse the diverged disk.
+The barrier then refuses the diverged disk.
+
+That alone missed a replica that keeps running. openraft takes every entry up to its commit index for equal to the leader's, and has only a debug
+assertion for it, so a release build would still have joined the logs. `check_committed_entries` now compares the ids before Raft sees an append.
+A replica also counts as healthy only once it has matched the leader's log.
 
 | Option | Why not |
 |---|---|

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, io, ops::Deref, sync::OnceLock};
 
 use serde::{Deserialize, Serialize};
 use shunter_encoding::{create_invalid_data_error, decode_stored, encode_stored, is_tagged};
-use shunter_ledger::{Command, Ledger, LedgerError, Reply};
+use shunter_ledger::{Action, Command, Ledger, LedgerError, Reply};
 use shunter_replication::{BlobId, Replica, StateMachine};
 
 pub type LedgerReplica = Replica<LedgerMachine>;
@@ -78,7 +78,8 @@ impl StateMachine for LedgerMachine {
     }
 
     fn releases_blobs(command: &Command) -> bool {
-        command.is_deletion()
+        // The state of an earlier format is smaller, and the space reserve follows the snapshot's size.
+        command.is_deletion() || matches!(command.action, Action::JudgeConvertedJob(..))
     }
 
     fn is_refusal(reply: &Self::Reply) -> bool {

@@ -95,7 +95,7 @@ impl Tokens {
 impl Ledger {
     /// Returns the name of `author`, who may apply `operation`. A token that was valid at the start of
     /// a long upload may have been revoked since.
-    pub(crate) fn authorize_operation(
+    pub fn authorize_operation(
         &self,
         author: Author,
         operation: &Operation,

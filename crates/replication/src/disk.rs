@@ -1,6 +1,7 @@
 //! The interface to a replica's directory, and its implementation on the file system.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
+use std::io::ErrorKind::{NotFound, PermissionDenied};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
@@ -89,6 +90,8 @@ struct LockedDirectory {
     displayed_path: PathBuf,
     handle: File,
     deferred_until: Mutex<Option<Instant>>,
+    /// Whether the files that the directory had at its opening are durable. Those of a copy may not be.
+    are_initial_files_synced: Mutex<bool>,
     reserve: Reserve,
 }
 
@@ -104,15 +107,36 @@ impl LockedDirectory {
             if Instant::now() < deadline {
                 return operation(false);
             }
-            for entry in retry_open(|| fs::read_dir(&self.path))? {
-                let path = entry?.path();
-                retry_open(|| File::open(&path))?.sync_all()?;
-            }
-            self.handle.sync_all()?;
+            self.sync_all_files()?;
             *deferred_until = None;
         }
         drop(deferred_until);
         operation(true)
+    }
+
+    /// Precedes each synced write, since whatever that acknowledges may rest on the earlier files.
+    fn sync_initial_files(&self) -> io::Result<()> {
+        let mut are_synced = self.are_initial_files_synced.lock();
+        if !*are_synced {
+            self.sync_all_files()?;
+            *are_synced = true;
+        }
+        Ok(())
+    }
+
+    fn sync_all_files(&self) -> io::Result<()> {
+        let entries = retry_open(|| fs::read_dir(&self.path))?.collect::<io::Result<Vec<_>>>()?;
+        let files = entries.iter().map(fs::DirEntry::path).filter(|path| path.is_file());
+        for path in files.chain([self.path.clone()]) {
+            match retry_open(|| File::open(&path)) {
+                // Nothing rests on a file that is gone, or that this process cannot read.
+                Err(error) if matches!(error.kind(), NotFound | PermissionDenied) => {}
+                file => file?.sync_all()?,
+            }
+        }
+        // The parent of a mount point may be on a file system that cannot sync.
+        File::open(self.path.join("..")).and_then(|parent| parent.sync_all()).ok();
+        Ok(())
     }
 }
 
@@ -130,8 +154,15 @@ impl FileDisk {
         let handle =
             lock_directory(&displayed_path).map_err(|error| name_path(&displayed_path, error))?;
         let path = PathBuf::from(format!("/proc/self/fd/{}", handle.as_raw_fd()));
-        let (deferred_until, reserve) = Default::default();
-        let directory = LockedDirectory { path, displayed_path, handle, deferred_until, reserve };
+        let (deferred_until, are_initial_files_synced, reserve) = Default::default();
+        let directory = LockedDirectory {
+            path,
+            displayed_path,
+            handle,
+            deferred_until,
+            are_initial_files_synced,
+            reserve,
+        };
         Ok(Self { directory: Arc::new(directory) })
     }
 
@@ -223,6 +254,9 @@ impl Disk for FileDisk {
     ) -> BoxFuture<'_, io::Result<()>> {
         let locked_directory = self.directory.clone();
         self.run_operation(name, move |path, directory| {
+            if mode.is_synced && directory.is_some() {
+                locked_directory.sync_initial_files()?;
+            }
             let open_file =
                 || OpenOptions::new().append(true).create_new(mode.is_new).mode(0o600).open(path);
             let mut file = locked_directory.run_write(|| retry_open(open_file))?;

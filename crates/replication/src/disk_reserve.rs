@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, fallocate, statvfs};
+use rustix::fs::{FallocateFlags, StatVfs, fallocate, statvfs};
 
 use crate::blob_store::SNAPSHOT_COPY_FILE_NAME;
 use crate::log_format::LOG_FILE_NAME;
@@ -25,10 +25,11 @@ const OPEN_STEP_BYTES: u64 = 32 << 10;
 /// Excludes a query of the free space while a resize has truncated the reserve.
 static RESIZE_LOCK: Mutex<()> = Mutex::new(());
 
-/// Returns the space for rewriting the log at a start, and for the next snapshot.
+/// Returns the space for rewriting the log at a start, and for the next snapshot. The record of a
+/// small job is larger than its entries, so the log counts twice.
 fn compute_required_bytes(directory: &Path) -> u64 {
     let get_length = |name| fs::metadata(directory.join(name)).map_or(0, |file| file.len());
-    (get_length(LOG_FILE_NAME) + get_length(SNAPSHOT_COPY_FILE_NAME) + MARGIN_BYTES)
+    (2 * get_length(LOG_FILE_NAME) + get_length(SNAPSHOT_COPY_FILE_NAME) + MARGIN_BYTES)
         .next_multiple_of(STEP_BYTES)
 }
 
@@ -36,19 +37,19 @@ pub(crate) fn get_reserved_bytes(directory: &Path) -> Option<u64> {
     Some(fs::metadata(directory.join(RESERVE_FILE_NAME)).ok()?.blocks() * 512)
 }
 
+/// Returns the space that every user can take. Root cannot tell how much more it has: ext4 counts the
+/// blocks for its own metadata among the free ones.
 pub(crate) fn get_free_bytes(directory: &Path) -> io::Result<u64> {
     let _guard = RESIZE_LOCK.lock();
-    query_free_bytes(directory)
+    query_usage(directory).map(|usage| usage.f_bavail.saturating_mul(usage.f_frsize))
 }
 
-fn query_free_bytes(directory: &Path) -> io::Result<u64> {
+fn query_usage(directory: &Path) -> io::Result<StatVfs> {
     let usage = statvfs(directory)?;
     if usage.f_blocks == 0 {
         return Err(io::Error::other("the file system reports no size"));
     }
-    let is_root = rustix::process::geteuid().is_root();
-    let block_count = if is_root { usage.f_bfree } else { usage.f_bavail };
-    Ok(block_count.saturating_mul(usage.f_frsize))
+    Ok(usage)
 }
 
 /// Returns whether the disk can hold the reserve, and as much again for the replica's own use.
@@ -75,10 +76,34 @@ fn resize_reserve(directory: &Path, byte_count: u64) -> io::Result<()> {
     Ok(())
 }
 
-/// Returns as much of the required size as the disk has, in whole steps. The caller holds [`RESIZE_LOCK`].
-fn compute_available_bytes(directory: &Path) -> io::Result<u64> {
-    let available_bytes = get_reserved_bytes(directory).unwrap_or(0) + query_free_bytes(directory)?;
-    Ok(compute_required_bytes(directory).min(available_bytes / OPEN_STEP_BYTES * OPEN_STEP_BYTES))
+/// Gives the reserve as much of the required size as the disk has, in whole steps. The caller holds
+/// [`RESIZE_LOCK`].
+fn fill_reserve(directory: &Path) -> io::Result<()> {
+    let usage = query_usage(directory)?;
+    let is_root = rustix::process::geteuid().is_root();
+    let block_count = if is_root { usage.f_bfree } else { usage.f_bavail };
+    let available_bytes =
+        get_reserved_bytes(directory).unwrap_or(0) + block_count.saturating_mul(usage.f_frsize);
+    let max_bytes = compute_required_bytes(directory).min(available_bytes);
+    // XFS needs some of the free blocks for the operation itself, and otherwise allocates nothing.
+    let mut omitted_bytes = 0;
+    loop {
+        let byte_count =
+            max_bytes.saturating_sub(omitted_bytes) / OPEN_STEP_BYTES * OPEN_STEP_BYTES;
+        match resize_reserve(directory, byte_count) {
+            Err(error) if is_lack_of_space(&error) && byte_count > 0 => {
+                omitted_bytes = OPEN_STEP_BYTES.max(2 * omitted_bytes);
+                if get_reserved_bytes(directory) >= Some(max_bytes.saturating_sub(omitted_bytes)) {
+                    return Ok(());
+                }
+            }
+            result => return result,
+        }
+    }
+}
+
+fn is_lack_of_space(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 #[derive(Default)]
@@ -100,8 +125,7 @@ impl Reserve {
             return Ok(());
         }
         let _guard = RESIZE_LOCK.lock();
-        let byte_count = if is_open { compute_available_bytes(directory)? } else { required_bytes };
-        resize_reserve(directory, byte_count)
+        if is_open { fill_reserve(directory) } else { resize_reserve(directory, required_bytes) }
     }
 
     /// Runs `write`, and repeats it with the space of an open reserve if the disk or the quota is full.
@@ -111,16 +135,12 @@ impl Reserve {
         mut write: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
         match write() {
-            Err(error)
-                if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
-                    && self.is_open.load(Relaxed) =>
-            {
+            Err(error) if is_lack_of_space(&error) && self.is_open.load(Relaxed) => {
                 let _guard = RESIZE_LOCK.lock();
                 resize_reserve(directory, 0)?;
                 let result = write();
                 // The next update repeats this.
-                _ = compute_available_bytes(directory)
-                    .and_then(|byte_count| resize_reserve(directory, byte_count));
+                _ = fill_reserve(directory);
                 result
             }
             result => result,

@@ -89,7 +89,11 @@ pub(crate) async fn watch_disk_space(node: &Arc<Node>, raft: &Raft) {
             node.open_reserve_if_full().await;
             // The log itself may have filled the disk.
             if !is_compacted && node.leadership.borrow().leader.is_some() {
-                is_compacted = raft.trigger().snapshot().await.is_ok();
+                // A snapshot that enlarges the directory must leave the space for the one after a `delete`.
+                let log_bytes = node.storage.log.get_bytes_since_snapshot();
+                let select_bytes = |bytes| if bytes <= log_bytes { bytes } else { 2 * bytes };
+                is_compacted = !has_space_for_snapshot(node, select_bytes).await
+                    || raft.trigger().snapshot().await.is_ok();
             }
         } else {
             is_compacted = false;
@@ -102,6 +106,19 @@ pub(crate) async fn watch_disk_space(node: &Arc<Node>, raft: &Raft) {
         poll_full_peers(node).await;
         sleep(CHECK_INTERVAL).await;
     }
+}
+
+/// Returns whether a full disk has `select_bytes` of the state's size. A snapshot that does not fit
+/// would stop this replica.
+pub(crate) async fn has_space_for_snapshot(node: &Node, select_bytes: impl Fn(u64) -> u64) -> bool {
+    if !node.is_disk_full() {
+        return true;
+    }
+    let (state, disk) = (node.storage.state.clone(), &node.disk);
+    let Ok((data, _)) = run_blocking(move || state.capture_state()()).await else { return false };
+    let available_bytes =
+        disk.get_free_bytes().await.unwrap_or(0) + disk.get_reserved_bytes().await;
+    select_bytes(data.len() as u64) + SNAPSHOT_MARGIN_BYTES <= available_bytes
 }
 
 /// Frees space whenever this replica lacks it for a blob, or its disk is full: it keeps only its state

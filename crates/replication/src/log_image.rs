@@ -115,6 +115,12 @@ impl LogImage {
         self.contains_log_id(log_id) || self.get_snapshot_log_id().is_some_and(is_later)
     }
 
+    /// Returns whether a log with the entry `log_id` lacks one that this log holds as committed.
+    pub fn contradicts_commit(&self, log_id: LogId) -> bool {
+        self.get_committed_log_id().is_some_and(|committed| log_id.index <= committed.index)
+            && !self.covers_log_id(log_id)
+    }
+
     pub fn list_blobs_mut(&mut self) -> impl Iterator<Item = &mut BlobReference> {
         let snapshot_blobs = self.snapshot.iter_mut().flat_map(Snapshot::list_blobs_mut);
         snapshot_blobs.chain(self.entries.iter_mut().flat_map(list_entry_blobs_mut))

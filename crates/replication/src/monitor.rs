@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::address_check::watch_own_address;
 use crate::api_tokens::watch_api_tokens;
 use crate::elections::{ELECTION_DELAY_MS, run_elections};
-use crate::full_disks::{reclaim_space_after_shortages, watch_disk_space};
+use crate::full_disks::{has_space_for_snapshot, reclaim_space_after_shortages, watch_disk_space};
 use crate::health::derive_leadership;
 use crate::identity::detect_duplicate;
 use crate::leader_health::{release_followers, watch_impairments, watch_sync_times};
@@ -188,7 +188,9 @@ async fn compact_storage(node: &Node, raft: &Raft, compaction_bytes: u64) -> io:
             raft.trigger().purge_log(index).await.map_err(io::Error::other)?;
             release = None;
         }
-        if is_release_unsaved || has_new_state && new_bytes > threshold_bytes {
+        if (is_release_unsaved || has_new_state && new_bytes > threshold_bytes)
+            && has_space_for_snapshot(node, |bytes| bytes).await
+        {
             raft.trigger().snapshot().await.map_err(io::Error::other)?;
         }
         storage.blobs.collect_garbage(|_| storage.log.flush_log()).await?;

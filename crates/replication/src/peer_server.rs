@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use openraft::raft::AppendEntriesRequest;
 use shunter_defects::{Defect, is_enabled};
 use shunter_transport::{Acceptor, Connection, ReplicaId, Role};
 use tokio::sync::mpsc;
@@ -25,7 +26,7 @@ use crate::peer_client::MAX_DATA_TIMEOUT;
 use crate::peer_link::{PeerLink, TRANSFER_STEP_TIMEOUT};
 use crate::replica::confirm_leadership;
 use crate::space_check::compute_missing_bytes;
-use crate::types::{LogId, Raft, list_entry_blobs_mut};
+use crate::types::{LogId, Raft, Types, list_entry_blobs_mut};
 
 /// Frees the connections of peers that vanished without closing them.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -63,6 +64,21 @@ pub(crate) async fn dispatch_connections(
             }
         }
     }
+}
+
+/// Fails if the current leader has other entries than the committed ones of this replica. openraft
+/// takes those for equal without a comparison.
+fn check_committed_entries(node: &Node, request: &AppendEntriesRequest<Types>) -> io::Result<()> {
+    let entry_ids = request.entries.iter().map(|entry| entry.log_id);
+    let mut log_ids = request.prev_log_id.into_iter().chain(entry_ids);
+    let conflict = node.storage.log.with_image(|image| {
+        let is_current = Some(request.vote) >= image.vote;
+        log_ids.find(|log_id| is_current && image.contradicts_commit(*log_id))
+    });
+    conflict.map_or(Ok(()), |LogId { index, .. }| {
+        let source_id = request.vote.leader_id().node_id;
+        Err(io::Error::other(Obstacle::LogConflict { source_id, index }))
+    })
 }
 
 struct PeerSession {
@@ -179,6 +195,9 @@ impl PeerSession {
     ) -> io::Result<Reply> {
         let reply = match request {
             RaftRequest::Append(mut request) => {
+                self.node
+                    .stop_signal
+                    .stop_on_error(check_committed_entries(&self.node, &request))?;
                 if !is_enabled(Defect::AcknowledgeWithoutBlob) {
                     let blobs = request.entries.iter_mut().flat_map(list_entry_blobs_mut);
                     self.obtain_blobs(blobs.collect()).await?;

@@ -166,6 +166,18 @@ pub(crate) struct Storage {
     pub release_index: Arc<AtomicU64>,
 }
 
+impl Storage {
+    /// `data` is the state of `snapshot`. The previous snapshot keeps its copy while the log names it.
+    async fn save_snapshot(&self, snapshot: Snapshot, data: bytes::Bytes) -> io::Result<()> {
+        let id = snapshot.state.id;
+        self.log.save_snapshot(snapshot).await?;
+        if self.log.with_image(|image| image.snapshot.as_ref().is_some_and(|s| s.state.id == id)) {
+            self.blobs.write_snapshot_copy(id, data).await;
+        }
+        Ok(())
+    }
+}
+
 pub(crate) struct Applier {
     storage: Storage,
     meta: SnapshotMeta,
@@ -238,13 +250,12 @@ impl RaftStateMachine<Types> for Applier {
 
     async fn install_snapshot(&mut self, _: &SnapshotMeta, snapshot: Snapshot) -> io::Result<()> {
         let data = self.storage.blobs.read_blob(snapshot.state.id).await?;
-        self.storage.blobs.write_snapshot_copy(snapshot.state.id, data.clone()).await;
-        let state = self.storage.state.clone();
-        run_blocking(move || state.restore_state(&data)).await?;
+        let (state, restored_data) = (self.storage.state.clone(), data.clone());
+        run_blocking(move || state.restore_state(&restored_data)).await?;
         self.storage.blobs.mark_blobs_committed(&snapshot.blobs);
         self.meta = snapshot.meta.clone();
         self.publish_applied_index();
-        self.storage.log.save_snapshot(snapshot).await
+        self.storage.save_snapshot(snapshot, data).await
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<RaftSnapshot>> {
@@ -274,9 +285,8 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
         blobs.retain_mut(|reference| self.storage.blobs.pin_blob(reference));
         let data = bytes::Bytes::from(data);
         let state = self.storage.blobs.write_blob(data.clone()).await?;
-        self.storage.blobs.write_snapshot_copy(state.id, data).await;
         let snapshot = Snapshot { meta: self.meta.clone(), state, blobs };
-        self.storage.log.save_snapshot(snapshot.clone()).await?;
+        self.storage.save_snapshot(snapshot.clone(), data).await?;
         Ok(snapshot.into_raft_snapshot())
     }
 }

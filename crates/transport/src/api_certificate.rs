@@ -61,18 +61,23 @@ impl Credentials {
         })?;
         self.attribute_error(AUTHORITY_KEY_FILE, || {
             let names = [hosts, &["localhost", "127.0.0.1", "::1"]].concat();
-            let issued = issue_cached_key(KeyPair::from_pem(&key_pem)?, &names, cache_path)?;
             let provider = get_crypto_provider();
-            verify_server_cert_signed_by_trust_anchor(
-                &ParsedCertificate::try_from(&issued.cert[0])?,
-                &roots,
-                &[],
-                UnixTime::now(),
-                provider.signature_verification_algorithms.all,
-            )
-            .map_err(|error| {
-                format!("this key does not belong to {AUTHORITY_CERTIFICATE_FILE}: {error}")
-            })?;
+            let load_key = |pem: &str| {
+                let key = parse_certified_key(pem)?;
+                verify_server_cert_signed_by_trust_anchor(
+                    &ParsedCertificate::try_from(&key.cert[0])?,
+                    &roots,
+                    &[],
+                    UnixTime::now(),
+                    provider.signature_verification_algorithms.all,
+                )
+                .map_err(|error| {
+                    format!("this key does not belong to {AUTHORITY_CERTIFICATE_FILE}: {error}")
+                })?;
+                Ok(key)
+            };
+            let issued =
+                issue_cached_key(KeyPair::from_pem(&key_pem)?, &names, cache_path, load_key)?;
             let issued_names = names.into_iter().map(String::from).collect();
             let resolver = CertificateResolver { issued, issued_names, dashboard };
             Ok(ServerConfig::builder_with_provider(provider)
@@ -88,14 +93,16 @@ fn parse_certified_key(pem: &str) -> Result<Arc<CertifiedKey>, AnyError> {
     Ok(Arc::new(CertifiedKey::from_der(chain, key, &get_crypto_provider())?))
 }
 
+/// Replaces a cached key that `load_key` refuses.
 fn issue_cached_key(
     authority_key: KeyPair,
     names: &[&str],
     cache_path: Option<&Path>,
+    load_key: impl Fn(&str) -> Result<Arc<CertifiedKey>, AnyError>,
 ) -> Result<Arc<CertifiedKey>, AnyError> {
     let header = format!("Issued for {names:?} by\n{}", authority_key.public_key_pem());
     if let Some(text) = cache_path.and_then(|path| std::fs::read_to_string(path).ok())
-        && let Some(Ok(key)) = text.strip_prefix(&header).map(parse_certified_key)
+        && let Some(Ok(key)) = text.strip_prefix(&header).map(&load_key)
     {
         return Ok(key);
     }
@@ -106,5 +113,5 @@ fn issue_cached_key(
     {
         tracing::warn!("the HTTPS certificate will change at the next start: {error}");
     }
-    parse_certified_key(&pem)
+    load_key(&pem)
 }

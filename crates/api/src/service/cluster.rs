@@ -210,7 +210,7 @@ fn describe_replica(peer: &PeerHealth, leader: &Health) -> ReplicaStatus {
         id: peer.member.id,
         address: peer.member.address.clone(),
         role: role.to_owned(),
-        is_healthy: peer.is_reachable,
+        is_healthy: peer.is_reachable && peer.matched_index.is_some(),
         version: peer.version.clone(),
         lag_entry_count: indices.map(|(last, matched)| last.saturating_sub(matched)),
     }

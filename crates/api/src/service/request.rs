@@ -176,16 +176,20 @@ impl Service {
     /// Returns whether the entry of `operation` would use the reserve that `delete` needs.
     fn lacks_space_for(&self, key: Option<RequestKey>, operation: &Operation) -> bool {
         let replica = self.coordinator.get_replica();
-        let is_active = |id: &JobId| {
-            replica.with_state(|state| Some(state.0.get_job(*id).ok()?.record.status.is_active()))
-        };
-        let may_free_space = || match operation {
-            Operation::Cancel(id) => is_active(id) == Some(true),
-            Operation::Delete(id) => is_active(id) == Some(false),
-            Operation::RevokeToken(_) => true,
-            // The result of a membership change, which can replace a full disk.
-            Operation::RecordResult(result) => matches!(result, Ok(Reply::Done)),
-            _ => false,
+        let may_free_space = |ledger: &Ledger| {
+            let is_active = |id: &JobId| Some(ledger.get_job(*id).ok()?.record.status.is_active());
+            let has_effect = match operation {
+                Operation::Cancel(id) => is_active(id) == Some(true),
+                Operation::Delete(id) => is_active(id) == Some(false),
+                Operation::RevokeToken(hash) => ledger.tokens.find_valid_token(*hash).is_some(),
+                // The result of a membership change, which can replace a full disk.
+                Operation::RecordResult(result) => matches!(result, Ok(Reply::Done)),
+                _ => false,
+            };
+            // The ledger gives a repeated request its first result, and applies nothing.
+            has_effect
+                && key.is_none_or(|key| ledger.find_request_result(key).is_none())
+                && ledger.authorize_operation(self.author, operation).is_ok()
         };
         let is_unrecorded =
             |key| replica.with_state(|state| state.0.find_request_result(key).is_none());
@@ -195,7 +199,7 @@ impl Service {
         };
         replica.is_out_of_space()
             && replica.get_health().log_bytes > max_log_bytes
-            && !may_free_space()
+            && !replica.with_state(|state| may_free_space(&state.0))
     }
 
     /// Returns the result of an earlier attempt with `key`, or the job that a submit without a `key` has matched.

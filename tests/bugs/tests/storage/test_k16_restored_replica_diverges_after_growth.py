@@ -7,6 +7,8 @@ With --control, no disk is rolled back.
 import shutil
 import signal
 
+import pytest
+
 from support.base import wait_until
 from support.cluster import Cluster
 from support.commands import require_success, run_shunter
@@ -48,10 +50,12 @@ def assert_refusal_or_equal_jobs(cluster, replica_ids):
         logs = "".join(cluster.get_log_path(index).read_text() for index in replica_ids)
         return any(refusal in logs for refusal in REFUSALS)
 
-    def are_all_ready():
-        return all(cluster.api.fetch_path(index, "/readyz")[0] == 200 for index in replica_ids)
+    def have_all_joined():
+        leader_count = sum(cluster.api.fetch_path(i, "/v1/leader")[0] == 204 for i in replica_ids)
+        is_ready = all(cluster.api.fetch_path(i, "/readyz")[0] == 200 for i in replica_ids)
+        return leader_count == 1 and is_ready
 
-    assert wait_until(lambda: is_any_refused() or are_all_ready(), 60)
+    assert wait_until(lambda: is_any_refused() or have_all_joined(), 60)
     stop_replicas(cluster)
     disks = [cluster.get_data_directory(replica_id) for replica_id in replica_ids]
     names = [run_shunter("recover", "--data-dir", disk)["jobs"][0]["name"] for disk in disks]
@@ -84,7 +88,10 @@ def test_recent_disk_joins_rolled_back_cluster(directory, is_control, monkeypatc
         assert_refusal_or_equal_jobs(cluster, cluster.replica_ids)
 
 
-def test_k16_restored_replica_diverges_after_growth(directory, is_control, monkeypatch):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_k16_restored_replica_diverges_after_growth(
+    directory, is_control, monkeypatch, is_restarted
+):
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()
         cluster.stop_node(1)
@@ -104,10 +111,12 @@ def test_k16_restored_replica_diverges_after_growth(directory, is_control, monke
             with monkeypatch.context() as patch:
                 patch.setattr(cluster, "config_path", old_config)
                 submit_as_new_user(cluster, monkeypatch, "scenario")
-            cluster.stop_node(1)
+            if is_restarted:
+                cluster.stop_node(1)
             for replica_id in [2, 3]:
                 cluster.send_signal(replica_id, signal.SIGCONT)
-        cluster.start_coordinator(1)
+        if 1 not in cluster.processes:
+            cluster.start_coordinator(1)
         assert_refusal_or_equal_jobs(cluster, [1, 2, 3])
         recovery = require_success(
             run_shunter("recover", "--data-dir", cluster.get_data_directory(2))
