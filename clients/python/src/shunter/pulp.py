@@ -131,7 +131,7 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
             if self.keepFiles:
                 model_file = Path(f"{problem.name}-pulp.mps")
             try:
-                variables = write_model(problem, model_file, self.mip)
+                variables = write_model(problem, model_file, self.mip, bool(options.get("count")))
                 # A relaxed row without a penalty gives objective levels, which have no duals.
                 has_levels = any(
                     not split_relaxation(item)[1] for item in list_relaxations(options)
@@ -143,10 +143,12 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
                 }
                 if self.optionsDict.get("warmStart") and start and not has_explicit_start(options):
                     options["start"] = start
-                self.result = solve_file(problem, variables, model_file, options)
+                result = solve_file(problem, variables, model_file, options)
             except ShunterError as error:
                 raise pulp.PulpSolverError(error.message) from error
-        job, values = self.result.job, self.result.values
+        # Threads may share this solver, so a solve never reads `self.result`.
+        self.result = result
+        job, values = result.job, result.values
         if job.status == "failed" and values is None:
             raise pulp.PulpSolverError(f"job {job.job_id} failed: {job.detail}")
         # Without a solution, the values of a warm start remain the start of the next solve.
@@ -155,11 +157,11 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
                 variable.varValue = None if values is None else values.get(variable.name, 0.0)
         for constraint in get_constraints(problem).values():
             constraint.slack = None if values is None else 0.0 - constraint.value()
-        assign_duals(problem, variables, get_exact_duals(self.result))
+        assign_duals(problem, variables, get_exact_duals(result))
         if self.keepFiles and values is not None:
             assignment = {encode_name(item.name): item.varValue for item in variables}
             model_file.with_suffix(".sol").write_bytes(encode_assignment(assignment))
-        return self.result
+        return result
 
 
 def assign_duals(

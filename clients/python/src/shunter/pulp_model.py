@@ -96,11 +96,17 @@ def get_side(name: str, row: pulp.LpConstraint) -> float:
     return resolve_integer_side(name, coefficients, relation, side, error_unit)
 
 
-def write_model(problem: pulp.LpProblem, model_file: Path, is_mip: bool) -> list[pulp.LpVariable]:
+def write_model(
+    problem: pulp.LpProblem, model_file: Path, is_mip: bool, is_counting: bool = False
+) -> list[pulp.LpVariable]:
     """Write `problem`, or its relaxation unless `is_mip`, and return its variables."""
     problem.checkDuplicateVars()
     sets = list_sets(problem) if is_mip else []
     used_variables = problem.exported_variables() if IS_PULP_4 else problem.variables()
+    if is_counting:
+        # A variable without a coefficient multiplies the count.
+        integers = [item for item in problem.variables() if item.cat in INTEGER_CATEGORIES]
+        used_variables = [*used_variables, *integers]
     set_variables = [variable for _, members in sets for variable, _ in members]
     variables = list({item.name: item for item in [*used_variables, *set_variables]}.values())
     with model_file.open("w", encoding="utf-8") as file:

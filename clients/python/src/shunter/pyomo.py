@@ -157,14 +157,16 @@ class Shunter:
             if warmstart and start and not has_explicit_start(solve_options):
                 solve_options["start"] = start
             with time_step("for solver", report_timing):
-                self.result = solve_with_row_names(path, solve_options, model_file.row_names)
-        if self.result.values is not None:
-            values = attach_names(self.result.values, variables)
-            self.result = Result(self.result.job, values, self.result.duals)
-        reason = get_stop_reason(self.result.job, solve_options)
+                result = solve_with_row_names(path, solve_options, model_file.row_names)
+        if result.values is not None:
+            values = attach_names(result.values, variables)
+            result = Result(result.job, values, result.duals)
+        # Threads may share this solver, so a solve never reads `self.result`.
+        self.result = result
+        reason = get_stop_reason(result.job, solve_options)
         free_labels = [label for label, item in variables.items() if not item.fixed]
-        results = create_results(self.result, reason, free_labels)
-        if duals := get_exact_duals(self.result):
+        results = create_results(result, reason, free_labels)
+        if duals := get_exact_duals(result):
             add_suffix_values(results.solution(0), duals, model_file)
         if isinstance(model, IBlock):
             for solution in results.solution:
@@ -174,7 +176,7 @@ class Shunter:
             model.solutions = ModelSolutions(model)
         # `load_from` finds the variables through this attribute.
         results._smap = model_file.symbol_map
-        if load_solutions and self.result.values is not None:
+        if load_solutions and result.values is not None:
             with time_step("for postsolve", report_timing):
                 if isinstance(model, IBlock):
                     model.load_solution(results.solution(0))

@@ -69,7 +69,8 @@ class ModelFile:
         self.symbol_map = output.symbol_map
         # The header has the model's name, which may contain a line break.
         text = HEADER + stream.getvalue().rpartition("*\\\n")[2]
-        text = self._declare_omitted_variables(model, ROW.sub(self._round_row_side, text))
+        text = ROW.sub(self._round_row_side, text)
+        text = self._declare_omitted_variables(model, text, bool(options.get("count")))
 
         labels = [f"x{index + 1}" for index in range(len(self._components))]
         # The lines of the option `variable_keys`.
@@ -133,12 +134,15 @@ class ModelFile:
         rounded = correct_side(self.symbol_map.getObject(symbol), coefficients, relation, side)
         return row[0] if rounded == side else row[0].removesuffix(side_text) + str(rounded)
 
-    def _declare_omitted_variables(self, model: Any, text: str) -> str:
-        """Add the columns that Pyomo omits: fixed variables, and set members in no row."""
+    def _declare_omitted_variables(self, model: Any, text: str, is_counting: bool) -> str:
+        """Add what Pyomo omits: fixed variables, set members, and the integers of a count."""
         objective, _, rest = text.partition("\ns.t.\n")
         rows, _, bounds = rest.partition("\nbounds")
         declared_symbols = set(re.findall(r"<= (\S+) <=", bounds))
         variables = [item for item in model.component_data_objects(Var) if item.fixed]
+        if is_counting:
+            declared_variables = model.component_data_objects(Var, active=True)
+            variables += [item for item in declared_variables if item.is_integer()]
         for constraint in model.component_data_objects(SOSConstraint, active=True):
             is_kernel = isinstance(constraint, ISOS)
             variables += constraint.variables if is_kernel else constraint.get_variables()

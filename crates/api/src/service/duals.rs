@@ -19,8 +19,6 @@ use crate::http::memory::{Demand, Reservation, measure_resident_bytes};
 static LARGE_SOLVER_PERMITS: Semaphore = Semaphore::const_new(1);
 static SMALL_SOLVER_PERMITS: Semaphore = Semaphore::const_new(1);
 const MAX_SMALL_NONZERO_COUNT: usize = 20_000;
-/// The wait for a permit and the time limit together, so that the reply comes before a follower gives up.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(280);
 
 /// The program and the solvers, without the fill of the factors.
 const NONZERO_BYTES: usize = 80;
@@ -112,13 +110,15 @@ impl Service {
             true => &SMALL_SOLVER_PERMITS,
             false => &LARGE_SOLVER_PERMITS,
         };
-        let permit =
-            tokio::time::timeout(REQUEST_TIMEOUT, permits.acquire()).await.map_err(|_| {
-                ApiError::new(
-                    ErrorCode::Conflict,
-                    "the leader computes the duals of other requests; try again later",
-                )
-            })?;
+        let time_limit = Duration::from_secs_f64(time_limit_seconds);
+        let permit = tokio::time::timeout(time_limit, permits.acquire()).await.map_err(|_| {
+            let message = format!(
+                "the leader computed the duals of other requests for all of time_limit \
+                 ({time_limit_seconds} s); try again later, or with a larger one"
+            );
+            ApiError::new(ErrorCode::Conflict, message)
+        })?;
+        let time_limit = time_limit.saturating_sub(request_start.elapsed());
         let model_bytes = self.estimate_demand(&record, JobPart::Names).await.required_bytes;
         // Building the program takes as much as the model, and the solvers then use that memory.
         self.reserve_memory(Demand::from_required_bytes(2 * model_bytes)).await?;
@@ -141,8 +141,6 @@ impl Service {
         let is_out_of_memory = Arc::new(create_memory_guard(self.memory.clone(), solver_bytes));
         let result = run_preparation(move |cancellation| {
             let (_permit, cancellation) = (permit, cancellation.clone());
-            let time_limit = Duration::from_secs_f64(time_limit_seconds)
-                .min(REQUEST_TIMEOUT.saturating_sub(request_start.elapsed()));
             let is_cancelled = Arc::new(move || cancellation.is_cancelled());
             compute_duals(&program.problem, time_limit, is_cancelled, is_out_of_memory)
                 .map(|solution| name_duals(&model.linear, &program, &solution))
