@@ -1,25 +1,29 @@
 """O23: a pool that does not fit into the coordinator's memory is refused, and a smaller one is returned."""
 
-from support.base import require
-from support.commands import require_success
+from support.base import wait_until
 from support.limited_cluster import LimitedCluster
+from support.models import create_market_split
 
-NAMES = [f"duty_{index}_".ljust(2000, "x") for index in range(4000)]
+# Each solution has these variables, and so 10 MB.
+NAMES = [f"duty_{index}_".ljust(2000, "x") for index in range(5000)]
 
 
 def test_pool_request_aborts_coordinators(directory):
+    bounds = "".join(f" {name} = 1\n" for name in NAMES)
+    text = create_market_split(8, 70, seed=1)[0].replace("Binaries", f"Bounds\n{bounds}Binaries")
+    text = text.replace("Subject To", "".join(f" + {name}\n" for name in NAMES) + "Subject To")
     with LimitedCluster(directory, 512) as cluster:
         cluster.bootstrap_cluster()
-        cluster.submit_plan(NAMES, 1)
-        job_id = cluster.submit_job(directory / "model.lp", "--pool-size", 100)
-        outcomes = []
-        # Each start is an improvement, and has 8 MB.
-        for index in range(30):
-            values = "".join(f"{name} 1\n" for name in NAMES[index:])
-            start = cluster.write_file("start.sol", f"=obj= 0\n{values}")
-            job = require_success(cluster.run_command("update", job_id, "--start", start))
-            require(job["objective"] == len(NAMES) - index, job)
-            if index in (1, 29):
-                result = cluster.try_command("pool", job_id)
-                outcomes.append(result.get("error") or len(result["solutions"]))
-        assert (outcomes, cluster.list_exited_replicas()) == ([2, "too_large"], [])
+        cluster.start_worker()
+        model = cluster.write_file("model.lp", text)
+
+        def read_pool(job_id):
+            result = cluster.try_command("pool", job_id)
+            assert not cluster.list_exited_replicas()
+            return result.get("error") or len(result["solutions"])
+
+        # The search of a market split passes many solutions.
+        for pool_size, expected in [(2, 2), (100, "too_large")]:
+            job_id = cluster.submit_job(model, "--pool-size", pool_size)
+            wait_until(lambda: read_pool(job_id) == expected, 120, f"the pool result {expected}", 1)
+            cluster.run_command("cancel", job_id)
