@@ -52,7 +52,7 @@ pub use problem::{Model, Problem, ProblemBuilder, Sense};
 pub use read::{
     Format, ModelSize, ParsedModel, ReadError, SizeCheck,
     decomposition::{RowBlocks, parse_decomposition},
-    get_repeated_label, parse_model, read_model, read_model_with_warnings,
+    decompress_stream, get_repeated_label, parse_model, read_model, read_model_with_warnings,
     solution::{parse_solution, read_solution},
 };
 pub use solution_encoding::{

@@ -1,11 +1,18 @@
 //! The objective of a solution, for the decimal numbers that the costs and the values stand for.
 
-use crate::{ObjectiveLevel, Problem, activity::DecimalSum};
+use crate::{
+    ObjectiveLevel, Problem,
+    activity::DecimalSum,
+    decimal::{convert_to_big_decimal, round_to_f64},
+};
 
 /// Continuous terms may exceed an objective limit by this fraction of their magnitude.
 const RELATIVE_LIMIT_TOLERANCE: f64 = 1e-9;
 /// Half of the least optimality tolerance.
 const MAX_LIMIT_TOLERANCE: f64 = 5e-7;
+/// If the terms cancel to less than this share of their magnitude, twice the working precision may miss
+/// the last digit of the objective.
+const MIN_ACCURATE_SHARE: f64 = 1e-10;
 
 impl ObjectiveLevel {
     /// Returns the solver's objective of this level at `values`.
@@ -37,10 +44,16 @@ impl Problem {
         let costs = self.objective.iter().copied().enumerate().take(values.len());
         let objective =
             DecimalSum::from_terms(costs.clone(), values).add_product(self.objective_offset, 1.0);
-        // Twice the working precision leaves this much of decimal terms that cancel exactly.
-        let value = objective.get_value().abs();
-        let terms = costs.map(|(column, cost)| (cost * values[column]).abs());
-        let is_noise = value > 0.0 && value < 1e-9 && value <= 1e-28 * terms.sum::<f64>();
-        if is_noise { DecimalSum::default() } else { objective }
+        let factors = costs.map(|(column, cost)| (cost, values[column]));
+        let magnitude: f64 = factors.clone().map(|(cost, value)| (cost * value).abs()).sum();
+        let result = objective.get_value().abs();
+        if !(result > 0.0 && result < MIN_ACCURATE_SHARE * magnitude && magnitude.is_finite()) {
+            return objective;
+        }
+        let terms = factors
+            .filter(|&(cost, value)| cost != 0.0 && value != 0.0)
+            .map(|(cost, value)| convert_to_big_decimal(cost) * convert_to_big_decimal(value));
+        let sum = terms.fold(convert_to_big_decimal(self.objective_offset), |sum, term| sum + term);
+        DecimalSum::default().add_product(round_to_f64(&sum), 1.0)
     }
 }

@@ -1,7 +1,8 @@
 //! Converts the working problem to the result.
 
-use shunter_model::{Problem, SparseMatrix};
+use shunter_model::{Problem, SparseMatrix, add_decimals};
 use shunter_parallel::update_elements;
+use shunter_tree::ObjectiveLattice;
 
 use crate::{
     CliqueTable, Implication, Literal, Mode, Postsolve, Presolved,
@@ -16,6 +17,13 @@ use crate::{
 
 /// A tenth of the absolute optimality tolerance.
 const MAX_OFFSET_ERROR: f64 = 1e-7;
+
+/// Returns [`find_integer_lattice`] with the decimal fraction of its offset. The binary value of a large
+/// offset would put each lattice point beside its objective.
+fn find_unit_lattice(problem: &Problem) -> Option<ObjectiveLattice> {
+    let ObjectiveLattice { step, offset } = find_integer_lattice(problem)?;
+    Some(ObjectiveLattice { step, offset: add_decimals(offset, -offset.trunc()) })
+}
 
 impl Presolved {
     /// Returns `original` with the bounds `lower` and `upper`, which are rounded for integer columns.
@@ -45,7 +53,7 @@ impl Presolved {
                 steps: Vec::new(),
                 has_cardinality_column: false,
             },
-            lattice: find_integer_lattice(original),
+            lattice: find_unit_lattice(original),
             cliques: CliqueTable::new(column_count, &[]),
             implications: Vec::new(),
             is_implied_integer: vec![false; column_count],
@@ -107,8 +115,7 @@ impl WorkingProblem<'_> {
             || self.get_offset_error() > MAX_OFFSET_ERROR,
             |lattice| lattice.offset.abs() > EXACT_LIMIT,
         );
-        let lattice =
-            is_offset_inexact.then(|| find_integer_lattice(original)).flatten().or(lattice);
+        let lattice = is_offset_inexact.then(|| find_unit_lattice(original)).flatten().or(lattice);
         let get_original_column =
             |column: usize| Some(self.original_columns[*columns.get(column)?] as usize);
         let floored_totals = match self.mode {

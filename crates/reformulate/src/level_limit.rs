@@ -38,9 +38,7 @@ impl JobModel {
     ) -> f64 {
         let (problem, row) = (&self.linear.problem, next.row_count() - 1);
         let activity = next.compute_activity_ceiling(row, solution.values);
-        let tolerance = level
-            .absolute_tolerance
-            .max(level.relative_tolerance * (activity + level.offset).abs());
+        let tolerance = level.compute_tolerance(activity + level.offset, solution.values);
         let (value, tie_margin) = if let Some(values) = round_to_bounds(problem, level, solution) {
             let has_fractional_cost = level.entries.iter().any(|entry| !is_integer(entry.1));
             // No continuous column can spend this margin.

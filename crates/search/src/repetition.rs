@@ -109,6 +109,18 @@ mod tests {
     use crate::{PrepareOptions, prepare};
 
     #[test]
+    fn region_admits_no_point_of_a_widened_row() {
+        let mut builder = ProblemBuilder::default();
+        (0..9).for_each(|column| _ = builder.add_column(0.0, (column == 8).into(), 1.0, true));
+        builder.add_row(2.0, f64::INFINITY, (0..9).map(|column| (column, 1.0 / 3.0)));
+        let (problem, stop) = (builder.build(), AtomicBool::new(false));
+        let prepared = prepare(&problem, &PrepareOptions { is_counting: true }, &stop);
+        // Six times 0.3333333333333333 is below 2, so a point has at least six of the eight free columns.
+        let result = prepared.repeat_region(&problem, (&[], None), Duration::MAX, &stop);
+        assert_eq!(result, RegionResult::Closed(28 + 8 + 1));
+    }
+
+    #[test]
     fn region_has_the_count_and_the_optimum_of_its_points() {
         let mut builder = ProblemBuilder::default();
         (1..=5).for_each(|cost| _ = builder.add_column(cost.into(), 0.0, 1.0, true));

@@ -22,6 +22,7 @@ End
 COST = "Minimize\n 5 own + 7 hired + 3 spare"
 PROFIT = "Maximize\n 20 - 5 own - 7 hired - 3 spare"
 PRIORITIES = "Maximize multi-objectives\n a: Priority=1 AbsTol=1\n hired + 4\n b:\n own + 0.5 spare"
+XPRESS_PRIORITIES = "\\FICO Xpress\n" + PRIORITIES.replace("AbsTol=1", "AbsTol=1 RelTol=0.25")
 
 
 def export_job(directory, objective, demand, *options):
@@ -57,6 +58,7 @@ def list_headers(records):
         (PROFIT, 8, "--gap 0.5", 2),
         (COST, 8, "--start start.sol --time-limit 0", 1),
         (PRIORITIES, 4, "", 3),
+        (XPRESS_PRIORITIES, 4, "", 3),
     ],
 )
 def test_each_level_is_confirmed(tmp_path, objective, demand, options, section_count):

@@ -13,7 +13,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use flate2::bufread::MultiGzDecoder;
 use rustix::process::{Resource, getrlimit};
 use shunter_client::{ApiError, ErrorCode};
 use shunter_transport::run_blocking;
@@ -206,13 +205,9 @@ impl Reservation {
 }
 
 fn estimate_solution_bytes(content: &[u8]) -> usize {
-    let decoder = MultiGzDecoder::new(content);
-    let mut text: Box<dyn BufRead> = match decoder.header() {
-        Some(_) => Box::new(BufReader::new(decoder.take(MAX_MEASURED_SOLUTION_BYTES))),
-        None => Box::new(content),
-    };
-    let mut estimate = 0;
     // The reader reports a damaged file.
+    let Ok(text) = shunter_model::decompress_stream(content) else { return 0 };
+    let (mut text, mut estimate) = (BufReader::new(text.take(MAX_MEASURED_SOLUTION_BYTES)), 0);
     while let Ok(chunk @ [_, ..]) = text.fill_buf()
         && estimate <= get_request_limit()
     {

@@ -44,6 +44,11 @@ impl<R: Read> Read for WindowErrorReader<R> {
     }
 }
 
+/// Returns the text that the readers get for `input`, which may be compressed.
+pub fn decompress_stream<'a>(input: impl Read + 'a) -> io::Result<Box<dyn Read + 'a>> {
+    Ok(create_decoder(input)?.output)
+}
+
 pub(super) fn create_decoder<'a>(mut input: impl Read + 'a) -> io::Result<Decoder<'a>> {
     let mut prefix = Vec::new();
     input.by_ref().take(MAX_MAGIC_BYTES).read_to_end(&mut prefix)?;

@@ -21,6 +21,7 @@ mod writer;
 
 use std::{io::Read, path::Path};
 
+pub use decompression::decompress_stream;
 pub use error::ReadError;
 pub use lp::row_names::get_repeated_label;
 pub use size::{ModelSize, SizeCheck};

@@ -1,0 +1,135 @@
+//! Recognizes the stored results of version 0.3.0 that a hidden rounding error may have made wrong.
+//!
+//! That version trusted presolved rows within their rounding error, a nested proof with an unrounded
+//! objective, and a greedy point without its completion (`docs/advisories.md`).
+
+use shunter_model::{Decimal, Problem};
+use shunter_tree::get_optimality_tolerance;
+
+use crate::{complete_start, completion::get_negligible_gap};
+
+/// A few roundings of a side, relative to the magnitude of its row.
+const RELATIVE_ROW_ERROR: f64 = 1e-15;
+/// A row with this many digits between its magnitude and its last decimal place can lose that place.
+const MIN_INEXACT_DIGIT_COUNT: i32 = 14;
+/// The last decimal place of an allowance. No margin of the canonical model is finer.
+const MAX_PLACE_COUNT: i32 = 9;
+/// Presolve capped the magnitude of a column here when it replaced a long coefficient by a fraction.
+const SCALING_MAGNITUDE_CAP: f64 = 1e9;
+const MIN_LONG_PLACE_COUNT: i32 = 13;
+const MIN_GREEDY_NONZERO_COUNT: usize = 1_000_000;
+
+fn get_finite_magnitude(value: f64) -> f64 {
+    if value.is_finite() { value.abs() } else { 0.0 }
+}
+
+fn count_places(value: f64) -> i32 {
+    if value.is_finite() { -Decimal::from_f64(value).exponent.min(0) } else { 0 }
+}
+
+fn compute_row_magnitude(problem: &Problem, row: usize, column_magnitudes: &[f64]) -> f64 {
+    let terms =
+        problem.get_row(row).iter().map(|(column, value)| value * column_magnitudes[column]);
+    let sides = [problem.row_lower[row], problem.row_upper[row]];
+    terms.chain(sides).map(get_finite_magnitude).fold(0.0, f64::max)
+}
+
+/// Returns the largest finite bound of each column. With an infinite bound, the rows of the column count too.
+fn estimate_column_magnitudes(problem: &Problem) -> Vec<f64> {
+    let get_bounds = |column: usize| [problem.column_lower[column], problem.column_upper[column]];
+    let mut magnitudes = Vec::from_iter((0..problem.column_count()).map(|column| {
+        get_bounds(column).map(get_finite_magnitude).into_iter().fold(0.0, f64::max)
+    }));
+    let row_magnitudes = Vec::from_iter(
+        (0..problem.row_count()).map(|row| compute_row_magnitude(problem, row, &magnitudes)),
+    );
+    for (column, magnitude) in magnitudes.iter_mut().enumerate() {
+        if get_bounds(column).iter().any(|bound| bound.is_infinite()) {
+            let quotients = problem
+                .get_column(column)
+                .iter()
+                .map(|(row, value)| row_magnitudes[row] / value.abs());
+            *magnitude = quotients.fold(*magnitude, f64::max);
+        }
+    }
+    magnitudes
+}
+
+/// Returns whether the status, bound or count that version 0.3.0 gave for `problem`, the stored model of a
+/// job or level, may be wrong. `solution` has the values of its incumbent. This takes as long as checking a start.
+pub fn may_have_hidden_rounding_error(
+    problem: &Problem,
+    is_counting: bool,
+    solution: Option<&[f64]>,
+) -> bool {
+    let objective = solution.map_or(0.0, |values| problem.compute_objective(values));
+    let largest_cost = problem.objective.iter().map(|cost| cost.abs()).fold(0.0, f64::max);
+    let magnitudes = estimate_column_magnitudes(problem);
+    let is_row_affected = |row: usize| {
+        let (entries, magnitude) =
+            (problem.get_row(row), compute_row_magnitude(problem, row, &magnitudes));
+        if magnitude < 10f64.powi(MIN_INEXACT_DIGIT_COUNT - MAX_PLACE_COUNT) {
+            return false;
+        }
+        let count_term_places = |(column, value): (usize, f64)| {
+            let bounds = [problem.column_lower[column], problem.column_upper[column]];
+            count_places(value) + bounds.map(count_places).into_iter().fold(0, i32::max)
+        };
+        let side_places = [problem.row_lower[row], problem.row_upper[row]].map(count_places);
+        let place_count =
+            entries.iter().map(count_term_places).chain(side_places).fold(0, i32::max);
+        let smallest_value =
+            entries.values.iter().map(|value| value.abs()).fold(f64::INFINITY, f64::min);
+        let error_cost = RELATIVE_ROW_ERROR * magnitude / smallest_value * largest_cost;
+        let is_scaled = |(column, value): (usize, f64)| {
+            magnitudes[column] > SCALING_MAGNITUDE_CAP
+                && count_places(value) >= MIN_LONG_PLACE_COUNT
+        };
+        magnitude >= 10f64.powi(MIN_INEXACT_DIGIT_COUNT - place_count.min(MAX_PLACE_COUNT))
+            && (is_counting
+                || solution.is_some() && error_cost > get_optimality_tolerance(objective))
+            || entries.iter().any(is_scaled)
+    };
+    (0..problem.row_count()).any(is_row_affected)
+        || solution
+            .is_some_and(|values| !is_counting && is_objective_affected(problem, values, objective))
+}
+
+/// Returns whether continuous terms cancel in `objective`, or `values` may be a greedy point with a gainful violation.
+fn is_objective_affected(problem: &Problem, values: &[f64], objective: f64) -> bool {
+    let continuous_columns = (0..values.len()).filter(|&column| !problem.is_integer[column]);
+    let magnitude: f64 =
+        continuous_columns.map(|column| (problem.objective[column] * values[column]).abs()).sum();
+    f64::EPSILON * magnitude > get_negligible_gap(objective)
+        || problem.nonzero_count() >= MIN_GREEDY_NONZERO_COUNT
+            && complete_start(problem, values.to_vec(), None, &|| false)
+                .is_none_or(|start| start.is_repaired)
+}
+
+#[cfg(test)]
+mod tests {
+    use shunter_model::parse_model;
+
+    use super::may_have_hidden_rounding_error;
+
+    fn is_affected(text: &str, is_counting: bool, solution: Option<&[f64]>) -> bool {
+        let problem = parse_model(text.as_bytes(), "model", None).unwrap().model.problem;
+        may_have_hidden_rounding_error(&problem, is_counting, solution)
+    }
+
+    #[test]
+    fn only_models_at_epoch_times_are_affected() {
+        for (time, expected) in [(1_700_000_000_000.0, true), (10_080.0, false)] {
+            let margin = format!(
+                "min - 2 x + 1e6 late\nst\n t2 - t1 - 16 x + late >= 0.0001\n t1 >= {time}\n t2 <= {time}\nend"
+            );
+            assert_eq!(is_affected(&margin, false, Some(&[0.0, 0.0001, time, time])), expected);
+            assert_eq!(is_affected(&margin, true, None), expected);
+            assert!(!is_affected(&margin.replace("0.0001", "1"), true, None));
+            let thirds = format!("min t\nst\n 0.3333333333333333 t <= {time}\ngen\n t\nend");
+            assert_eq!(is_affected(&thirds, false, None), expected);
+            let cancelling = format!("min 7 t - 7 u\nst\n t - u >= 0\nbounds\n u = {time}\nend");
+            assert_eq!(is_affected(&cancelling, false, Some(&[time, time])), expected);
+        }
+    }
+}
