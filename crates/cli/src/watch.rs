@@ -149,7 +149,7 @@ impl<'a> JobWatcher<'a> {
         else {
             return Ok(());
         };
-        if job.compute_solution_rank() <= saved.compute_solution_rank() {
+        if !job.has_worse_solution(saved) {
             return Ok(());
         }
         let saved = saved.objective.or_else(|| saved.levels[0].objective).unwrap_or_default();

@@ -57,7 +57,7 @@ impl JobStatus {
     }
 
     /// Returns a key that is lexicographically lower for better objectives of this job.
-    pub fn compute_solution_rank(&self) -> Vec<f64> {
+    fn compute_solution_rank(&self) -> Vec<f64> {
         let levels = self.levels.iter().map(|level| (level.objective, level.is_maximization));
         let convert_objective = |(objective, is_maximization): (Option<f64>, bool)| {
             objective.map_or(f64::INFINITY, |value| if is_maximization { -value } else { value })

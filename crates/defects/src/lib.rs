@@ -26,6 +26,7 @@ pub enum Defect {
     RepeatSharedCost,
     CommitClaimedBound,
     CloseOpenLeaves,
+    IgnoreLaterLevels,
 }
 
 /// Returns whether this process runs with `defect`.

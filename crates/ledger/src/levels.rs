@@ -17,6 +17,7 @@ mod plans;
 use std::mem::{replace, swap};
 
 use serde::{Deserialize, Serialize};
+use shunter_defects::{Defect, is_enabled};
 
 use self::guide::Guide;
 pub use self::plans::compare_level_values;
@@ -210,7 +211,17 @@ impl LevelSwitch {
 impl JobRecord {
     /// Returns whether the job has levels, and compares its plans over all of them.
     pub fn has_plan_order(&self) -> bool {
-        !self.levels.is_empty() && self.get_rules() >= Rules::Version5
+        !self.levels.is_empty()
+            && self.get_rules() >= Rules::Version5
+            && !is_enabled(Defect::IgnoreLaterLevels)
+    }
+
+    /// Returns whether the search of a running job has ended, so that only a [`LevelSwitch`] continues it.
+    pub fn is_waiting_for_switch(&self) -> bool {
+        let Levels { states, current_index, guide, .. } = &self.levels;
+        let has_level_ended =
+            states.get(*current_index).is_some_and(|level| level.outcome.is_some());
+        self.is_running() && guide.map_or(has_level_ended, |guide| guide.has_ended)
     }
 
     /// Returns the present state of each level. A job with one objective has none.

@@ -17,6 +17,7 @@ mod history_scenario;
 mod instance;
 mod jobs_workload;
 mod ledger_checker;
+mod levels_workload;
 mod log_workload;
 mod network;
 mod pipe;
@@ -41,6 +42,8 @@ pub enum Scenario {
     Groups,
     /// As `solve`, with up to nine jobs whose priorities and thread limits keep changing.
     Jobs,
+    /// Coordinators, and clients that add plans to a job with three objective levels and switch them.
+    Levels,
 }
 
 pub fn run_simulation(scenario: Scenario, seed: u64) -> Outcome {
@@ -49,6 +52,7 @@ pub fn run_simulation(scenario: Scenario, seed: u64) -> Outcome {
         Scenario::Solve => scenario::run_scenario::<solve_workload::SolveWorkload>(seed),
         Scenario::Groups => groups_scenario::run_scenario(seed),
         Scenario::Jobs => scenario::run_scenario::<jobs_workload::JobsWorkload>(seed),
+        Scenario::Levels => scenario::run_scenario::<levels_workload::LevelsWorkload>(seed),
         Scenario::History => history_scenario::run_scenario(seed),
     }
 }

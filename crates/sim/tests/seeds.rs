@@ -46,6 +46,14 @@ fn jobs_scenario_has_no_violation() {
 }
 
 #[test]
+fn levels_scenario_has_no_violation() {
+    let events = assert_no_violation(Scenario::Levels, 40);
+    for expected in ["start", "switch", "solution of a level", "solution of a guide"] {
+        assert!(events.contains(expected), "no seed has the event {expected:?}");
+    }
+}
+
+#[test]
 fn history_scenario_has_no_violation() {
     let events = assert_no_violation(Scenario::History, 60);
     let procedures = ["second bootstrap", "override", "restore", "cluster resized"];

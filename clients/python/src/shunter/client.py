@@ -5,7 +5,6 @@ import contextlib
 import copy
 import dataclasses
 import json
-import math
 import os
 import secrets
 import sys
@@ -18,6 +17,7 @@ from urllib.parse import quote, urlencode
 from .errors import NoQuorumError, OutcomeUnknownError, ShunterError
 from .failover import LeaderRouter, Request
 from .output_files import write_file
+from .solution_order import compute_solution_rank, may_have_better_solution
 from .types import (
     Duals,
     JobEvent,
@@ -233,14 +233,16 @@ class Client:
         return self._copy_client()._poll_incumbents(job_id)
 
     def _poll_incumbents(self, job_id: str) -> Iterator[Result]:
-        last_job = None
+        last_job, last_key = None, None
         for job in self._poll_job(job_id):
             # After a restore, the job may have a worse solution than one that was yielded.
-            if is_improvement(job, last_job):
+            if may_have_better_solution(job, last_job):
                 result = self._wait_for_solution(job_id)
-                if is_improvement(result.job, last_job):
-                    last_job = result.job
-                    yield result
+                if may_have_better_solution(result.job, last_job):
+                    last_job, key = result.job, (compute_solution_rank(result.job), result.values)
+                    if key != last_key:
+                        last_key = key[0], copy.copy(result.values)
+                        yield result
 
     def wait_for_job(self, job_id: str) -> Result:
         """Return the final status and the best solution when the job ends."""
@@ -319,22 +321,6 @@ def encode_json(fields: Mapping[str, Any]) -> bytes:
 
 def format_job_identity(job: JobStatus) -> str:
     return f"{job.job_id} {job.fields['submitted_at']} {job.fields['model']['hash']}"
-
-
-def is_improvement(job: JobStatus, last_job: JobStatus | None) -> bool:
-    if last_job is None:
-        return job.has_solution
-    return compute_solution_rank(job) < compute_solution_rank(last_job)
-
-
-def compute_solution_rank(job: JobStatus) -> list[float]:
-    """Return a key that is lower for a better solution of `job`."""
-    values = [(level["objective"], level["is_maximization"]) for level in job.levels]
-    values.append((job.objective, job.fields["model"]["is_maximization"]))
-    return [
-        math.inf if value is None else -value if is_maximization else value
-        for value, is_maximization in values
-    ]
 
 
 @contextlib.contextmanager

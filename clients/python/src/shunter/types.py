@@ -115,6 +115,7 @@ class LevelStatus(TypedDict):
     name: str
     is_maximization: bool
     objective: float | None
+    plan_objective: float | None
     bound: float | None
     is_proven: bool
     is_current: bool

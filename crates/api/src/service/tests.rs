@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use shunter_client::{JobOptions, StartOutcome};
 use shunter_coordinator::{Coordinator, CoordinatorConfig};
 use shunter_ledger::{
-    CheckedStart, History, HistoryPoint, Incumbent, JobId, JobSpec, JobStatus, NewJob, Operation,
+    Action, BlobHash, CheckedStart, Command, History, HistoryPoint, Incumbent, JobId, JobSpec,
+    JobStatus, Ledger, LevelSetup, LevelSwitch, NewJob, Operation, Rules,
 };
 use shunter_model::parse_model;
 use shunter_replication::{FileDisk, ReplicaOptions};
@@ -105,4 +106,50 @@ async fn refuted_bound_is_reported_nowhere() {
             assert_eq!(values.map(|value| value.is_some()), [is_reported; 3]);
         }
     }
+}
+
+#[test]
+fn refuted_leaf_withdraws_the_bounds_of_all_levels() {
+    let (job, blob, mut ledger) = (JobId(1), BlobHash([0; 32]), Ledger::default());
+    let level = serde_json::json!({"name": "level", "scale": 1.0});
+    let metadata = serde_json::json!({
+        "model": {
+            "name": "", "hash": "", "is_maximization": false, "row_count": 1, "column_count": 1,
+            "integer_count": 1, "nonzero_count": 1, "fixed_count": 0,
+        },
+        "options": {},
+        "warnings": [],
+        "levels": [level, level],
+    });
+    let ((request_id, name, options), metadata) = (Default::default(), metadata.to_string().into());
+    let spec = JobSpec { request_id, name, model: blob, options, metadata };
+    let create_solution = |objective| Incumbent { objective, ..Incumbent::default() };
+    let setup = LevelSetup {
+        model: BlobHash([1; 32]),
+        previous_objective: Some(5.0),
+        solution: Some(create_solution(100.0)),
+        unrepaired_starts: Vec::new(),
+        previous_limit: Some(5.0),
+        candidate_key: None,
+    };
+    let mut apply_actions = |actions: Vec<Action>| {
+        for action in actions {
+            ledger.apply(Command { unix_ms: 0, clocks: Vec::new(), run_id: None, action }).unwrap();
+        }
+        describe_job(&ledger.get_job(job).unwrap().record).unwrap()
+    };
+    let status = apply_actions(vec![
+        Action::AdoptRules(Rules::LATEST),
+        Operation::Submit(NewJob { level_bounds: vec![1.0, 100.0], ..NewJob::from_spec(spec) })
+            .into(),
+        Action::CommitSolution(job, create_solution(5.0)),
+        Action::SwitchLevel(job, LevelSwitch { index: 1, setup: Some(setup) }),
+        Action::SwitchLevel(job, LevelSwitch { index: 0, setup: None }),
+    ]);
+    assert_eq!((status.bound, status.levels[1].is_proven), (Some(100.0), true));
+    let status =
+        apply_actions(vec![Action::RefuteLeaf { job, solution: None, message: String::new() }]);
+    assert_eq!((status.objective, status.bound, status.gap), (Some(100.0), None, None));
+    assert!(status.levels.iter().all(|level| level.bound.is_none() && !level.is_proven));
+    assert_eq!(status.earlier_result.unwrap().bound, Some(100.0));
 }

@@ -3,10 +3,17 @@
 //! `Optimal` and `Cutoff` need a proof of every earlier level. Without one, the job goes on or stays resumable.
 
 use super::Level;
-use crate::{Job, JobStatus};
+use crate::{Job, JobRecord, JobStatus};
 
 const DISCARDED_LEVELS_MESSAGE: &str = "a start has improved an earlier level, which discards the \
     results of the later ones; `shunter resume` searches them again";
+
+impl JobRecord {
+    /// A rounded constant can put the bound past the incumbent of a job that has not failed.
+    pub fn has_failed_by_refutation(&self) -> bool {
+        self.status == JobStatus::Failed && self.is_bound_refuted()
+    }
+}
 
 impl Job {
     /// Records the state of the current level, and converts the final status of its search to that of the
@@ -103,7 +110,7 @@ impl Job {
     /// Call this after a start has discarded levels of a stopped job, whose status rested on them.
     pub(crate) fn withdraw_status(&mut self, unix_ms: u64) {
         self.record.last_gain = None;
-        if self.record.is_bound_refuted() {
+        if self.record.has_failed_by_refutation() {
             return;
         }
         let status = match self.record.status {

@@ -34,6 +34,8 @@ impl JobScheduler {
             self.sharing.estimate_useful_thread_count(),
             self.clock.reading.running_seconds,
         );
+        self.demand
+            .record_search_end(record.is_waiting_for_switch(), self.clock.reading.running_seconds);
         // A job that some worker could search waits for that worker, or for a retry.
         let shortage = self
             .view_workers(context.workers)
@@ -52,6 +54,11 @@ impl JobScheduler {
     /// Returns the threads that the job claims before later jobs get any.
     pub fn estimate_useful_threads(&self) -> u64 {
         self.demand.get_thread_count(self.clock.reading.running_seconds)
+    }
+
+    /// Such a job gets no worker, which also stops its running time.
+    pub fn is_switch_overdue(&self) -> bool {
+        self.demand.is_switch_overdue(self.clock.reading.running_seconds)
     }
 
     /// Ranks the workers by the uncommitted state that the job loses with them.

@@ -118,7 +118,10 @@ impl Scheduler {
                 .jobs
                 .get(&record.id)
                 .map_or(1, JobScheduler::estimate_useful_threads),
-            max_thread_count: options.max_thread_count.map_or(u64::MAX, u64::from),
+            max_thread_count: match self.jobs.get(&record.id) {
+                Some(job) if job.is_switch_overdue() => 0,
+                _ => options.max_thread_count.map_or(u64::MAX, u64::from),
+            },
         }
     }
 

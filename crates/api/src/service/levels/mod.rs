@@ -103,7 +103,7 @@ pub fn summarize_levels(model: &JobModel) -> Vec<LevelSummary> {
 
 /// A refutation withdraws the bounds and proofs of all levels, because the same workers have searched them.
 pub fn has_withdrawn_bounds(record: &JobRecord) -> bool {
-    record.get_retirement().is_some() || record.is_bound_refuted()
+    record.get_retirement().is_some() || record.has_failed_by_refutation()
 }
 
 pub fn describe_levels(record: &JobRecord, summaries: &[LevelSummary]) -> Vec<LevelStatus> {
