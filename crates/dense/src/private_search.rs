@@ -38,14 +38,20 @@ pub fn explore_privately(
     path: &[Decision],
     should_yield: impl Fn(u64, f64) -> bool,
 ) -> (Exploration, u64) {
-    let mut context = PrivateContext { parent, should_yield, poll_count: 0 };
+    let mut context =
+        PrivateContext { parent, should_yield, poll_count: 0, failed_submission_count: 0 };
     (explore_task(engine, &mut context, path, None), context.poll_count + 1)
 }
+
+/// The completion of a candidate can take as long as a million nodes, so a search yields after this many in vain.
+const MAX_FAILED_SUBMISSION_COUNT: u32 = 4;
 
 struct PrivateContext<'a, Condition> {
     parent: &'a mut dyn SearchContext,
     should_yield: Condition,
     poll_count: u64,
+    /// The candidates that have left the threshold unchanged.
+    failed_submission_count: u32,
 }
 
 impl<Condition: Fn(u64, f64) -> bool> SearchContext for PrivateContext<'_, Condition> {
@@ -59,7 +65,9 @@ impl<Condition: Fn(u64, f64) -> bool> SearchContext for PrivateContext<'_, Condi
             && self.parent.poll_request() == Request::Stop
         {
             Request::Stop
-        } else if (self.should_yield)(self.poll_count, self.parent.get_threshold()) {
+        } else if self.failed_submission_count >= MAX_FAILED_SUBMISSION_COUNT
+            || (self.should_yield)(self.poll_count, self.parent.get_threshold())
+        {
             Request::Yield
         } else {
             Request::Continue
@@ -67,7 +75,10 @@ impl<Condition: Fn(u64, f64) -> bool> SearchContext for PrivateContext<'_, Condi
     }
 
     fn submit_solution(&mut self, values: &[f64]) -> Submission {
-        self.parent.submit_solution(values)
+        let threshold = self.parent.get_threshold();
+        let submission = self.parent.submit_solution(values);
+        self.failed_submission_count += u32::from(self.parent.get_threshold() >= threshold);
+        submission
     }
 
     fn record_statistics(&mut self, _statistics: Statistics) {}

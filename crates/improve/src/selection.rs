@@ -50,12 +50,7 @@ impl Selector<'_> {
                 let shape = *Shape::ALL.choose(random).expect("there is a shape");
                 let region = Region { shape, classes, size };
                 let is_usable = |&(column, row): &(u32, Option<usize>)| {
-                    row.is_some()
-                        || structure.has_row_in_classes(
-                            point.get_problem(),
-                            column as usize,
-                            classes,
-                        )
+                    row.is_some() || structure.has_row_in_classes(column as usize, classes)
                 };
                 return match seed.filter(is_usable) {
                     Some(seed) => {

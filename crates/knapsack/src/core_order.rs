@@ -102,12 +102,12 @@ fn complete_states(
         let state = states.find_best_state(instance.residual - weight)?;
         Some((state, state.profit + profit))
     };
-    for flip in flips {
-        if let Some((state, profit)) = combine(flip.weight, flip.profit)
-            && profit >= target.profit
-        {
-            target.submit_flips(&[states.trace_flips(state), vec![flip.item]].concat(), profit)?;
-        }
+    // A submission takes a pass over all items, so only the best flip is submitted.
+    let singles = flips.iter().filter_map(|flip| Some((flip, combine(flip.weight, flip.profit)?)));
+    if let Some((flip, (state, profit))) = singles.min_by(|(_, a), (_, b)| b.1.total_cmp(&a.1))
+        && profit >= target.profit
+    {
+        target.submit_flips(&[states.trace_flips(state), vec![flip.item]].concat(), profit)?;
     }
     let pairs = others
         .get_states()

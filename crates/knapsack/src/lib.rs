@@ -17,4 +17,7 @@ mod target;
 mod weight_order;
 
 pub use instance::is_suitable;
-pub use solve::{DEFAULT_STATE_LIMIT, KnapsackResult, compute_state_limit, solve_knapsack};
+pub use solve::{
+    DEFAULT_STATE_LIMIT, KnapsackResult, compute_relaxation_bound, compute_state_limit,
+    solve_knapsack,
+};

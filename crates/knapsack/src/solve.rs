@@ -32,6 +32,13 @@ pub enum KnapsackResult {
     Open(CertifiedBound),
 }
 
+/// Returns the bound of the linear relaxation of `problem`, which passes [`is_suitable`].
+pub fn compute_relaxation_bound(problem: &Problem) -> CertifiedBound {
+    Instance::from_problem(problem).map_or(CertifiedBound::INFEASIBLE, |instance| {
+        instance.convert_to_bound(instance.get_profit_bound())
+    })
+}
+
 /// Submits improving solutions to `context` until the last one is proven optimal.
 ///
 /// # Panics

@@ -94,7 +94,7 @@ pub fn select_corridor(
 /// stock has only where it is counted or in use.
 fn is_free_stock(point: &WorkingPoint, structure: &RowStructure, column: usize) -> bool {
     let problem = &point.problem;
-    structure.is_stock(problem, column)
+    structure.is_stock(column)
         && (problem.objective[column] == 0.0
             || !problem.is_integer[column]
             || problem.get_column(column).len() > 2)

@@ -55,11 +55,14 @@ pub fn select_difference(
         }
     }
     let neighbours = open_rows.iter().flat_map(|&row| problem.get_row(row as usize).indices);
+    let mut tested_columns = FxHashSet::default();
     let is_enclosed = |&column: &u32| {
         let index = column as usize;
         let is_binary = problem.is_integer[index]
             && problem.column_upper[index] - problem.column_lower[index] <= 1.0;
-        !is_binary && list_short_rows(column).all(|row| open_rows.contains(&row))
+        !is_binary
+            && tested_columns.insert(column)
+            && list_short_rows(column).all(|row| open_rows.contains(&row))
     };
     columns.extend(neighbours.copied().filter(is_enclosed));
     structure.add_auxiliary_columns(point, columns)

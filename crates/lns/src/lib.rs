@@ -10,6 +10,7 @@
 //! - No move increases the violation of a row, so a feasible point stays feasible.
 //! - The cost of an operation follows the size of the neighbourhood, not that of the model.
 
+mod blocking;
 mod closure;
 mod corridor;
 mod cutoff_rows;

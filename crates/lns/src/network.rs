@@ -156,7 +156,7 @@ impl ResidualNetwork {
             arc.violation_count = violation_count;
             arc.cost = match violation_count {
                 0 => cost,
-                _ if structure.is_stock(problem, column) => cost,
+                _ if structure.is_stock(column) => cost,
                 _ if is_out_of_bounds => f64::INFINITY,
                 _ => cost.max(0.0),
             };

@@ -13,7 +13,7 @@ use rand::{
     seq::{IndexedRandom, IteratorRandom},
 };
 
-use crate::{ClassSet, Guide, RowStructure, WorkingPoint, point::TOLERANCE};
+use crate::{ClassSet, Guide, RowStructure, WorkingPoint, blocking::BlockingRows};
 
 /// For the first seed, and for each further one.
 const MAX_SAMPLE_COUNTS: (f64, f64) = (3000.0, 11.0);
@@ -25,6 +25,8 @@ const MAX_SURPLUS_SHARES: std::ops::Range<f64> = 0.2..0.7;
 const OWNED_DRAW_FACTOR: usize = 4;
 const FOCUS_PROBABILITY: f64 = 0.6;
 const MIN_COMPONENT_SIZE: usize = 2000;
+/// A growth takes no further seed once it has scanned this multiple of the entries of the problem and the region.
+const MAX_SCAN_FACTOR: usize = 16;
 
 /// The lengths of the columns in the shortest-path search.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -62,8 +64,11 @@ struct Growth<'a, R> {
     free_columns: FixedBitSet,
     crossed_columns: FixedBitSet,
     queue: BinaryHeap<Reverse<(OrderedFloat<f64>, u32)>>,
+    blocking_rows: BlockingRows<'a>,
     /// The number of entries of the free columns.
     size: usize,
+    /// The entries of the rows at which seeds have started.
+    seed_entry_count: usize,
 }
 
 /// Returns, in ascending order, the columns of a random `region`. If the point
@@ -130,7 +135,9 @@ fn grow_region(
         free_columns: FixedBitSet::with_capacity(point.values.len()),
         crossed_columns: FixedBitSet::with_capacity(point.values.len()),
         queue: BinaryHeap::new(),
+        blocking_rows: BlockingRows::new(point, structure, region.classes),
         size: 0,
+        seed_entry_count: 0,
     };
     // A search that runs out of columns, as in a model with small blocks, gets further seeds.
     for index in 0..(target_size / 16).min(point.values.len() / 2) + 1 {
@@ -150,6 +157,7 @@ fn grow_region(
         // Independent components of a useful size are easier one at a time.
         if growth.size >= target_size
             || seed.is_some()
+            || growth.seed_entry_count > MAX_SCAN_FACTOR * (structure.entry_count + target_size)
             || (!is_repairing
                 && growth.size - previous_size >= MIN_COMPONENT_SIZE.max(target_size / 64))
         {
@@ -256,6 +264,7 @@ impl<R: Rng> Growth<'_, R> {
     fn start_at_row(&mut self, row: usize) {
         self.open_rows.insert(row);
         let columns = self.point.problem.get_row(row).indices;
+        self.seed_entry_count += columns.len();
         let share = (self.structure.max_row_length as f64 / columns.len().max(1) as f64).min(1.0);
         for &column in columns {
             if self.random.random_bool(share) {
@@ -265,7 +274,7 @@ impl<R: Rng> Growth<'_, R> {
     }
 
     fn has_crossed_row(&self, column: usize) -> bool {
-        self.structure.has_row_in_classes(&self.point.problem, column, self.region.classes)
+        self.structure.has_row_in_classes(column, self.region.classes)
     }
 
     fn is_used(&self, column: usize) -> bool {
@@ -297,11 +306,15 @@ impl<R: Rng> Growth<'_, R> {
         let price = if is_used { 0.0 } else { guide.reduced_costs[column].max(0.0) };
         if price > self.price_limit
             || (!is_used
-                && (self.structure.is_penalty[column] || self.is_permanently_blocked(column)))
+                && (self.structure.is_penalty[column]
+                    || self.blocking_rows.is_permanently_blocked(column)))
         {
             return;
         }
-        if !is_used && !self.free_columns.contains(column) && self.is_unblocked(column) {
+        if !is_used
+            && !self.free_columns.contains(column)
+            && self.blocking_rows.is_unblocked(column, &self.open_rows)
+        {
             self.free_column(column);
         }
         let row_count = problem.get_column(column).len() as f64;
@@ -317,39 +330,6 @@ impl<R: Rng> Growth<'_, R> {
         };
         let length = length * self.random.random_range(0.3..1.7);
         self.queue.push(Reverse(((distance + length).into(), column as u32)));
-    }
-
-    /// Returns whether each row that a unit increase of `column` would violate is open, or is
-    /// one that the search does not cross.
-    fn is_unblocked(&self, column: usize) -> bool {
-        let (point, problem) = (self.point, &self.point.problem);
-        problem.get_column(column).iter().all(|(row, value)| {
-            self.open_rows.contains(row)
-                || point.measure_violation(row, point.activities[row] + value) <= TOLERANCE
-                || !self.structure.is_in_classes(row, self.region.classes)
-        })
-    }
-
-    /// Returns whether a unit increase of `column` violates a short row that no reachable column relieves.
-    fn is_permanently_blocked(&self, column: usize) -> bool {
-        let (point, problem) = (self.point, &self.point.problem);
-        self.region.classes != ClassSet::ALL
-            && problem.get_column(column).iter().any(|(row, value)| {
-                let can_relieve = |(other, coefficient): (usize, f64)| {
-                    let bounds = if value * coefficient > 0.0 {
-                        &problem.column_lower
-                    } else {
-                        &problem.column_upper
-                    };
-                    point.values[other] != bounds[other]
-                        && !self.structure.is_penalty[other]
-                        && (problem.get_column(other).len() == 1 || self.has_crossed_row(other))
-                };
-                !self.structure.is_in_classes(row, self.region.classes)
-                    && self.structure.is_in_classes(row, ClassSet::ALL)
-                    && point.measure_violation(row, point.activities[row] + value) > TOLERANCE
-                    && !problem.get_row(row).iter().any(can_relieve)
-            })
     }
 
     fn free_column(&mut self, column: usize) {

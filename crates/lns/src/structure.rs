@@ -34,6 +34,8 @@ impl ClassSet {
 pub struct RowStructure {
     /// The bit of each row's class, or 0 for a row so long that it links the whole model.
     class_bits: Vec<u8>,
+    /// By column, the union of the `class_bits` of its rows.
+    column_class_bits: Vec<u8>,
     /// By row, whether it is a flow row whose coefficients have one magnitude.
     is_node: Vec<bool>,
     /// The indices of those rows.
@@ -82,6 +84,7 @@ impl RowStructure {
         let node_rows = (0..problem.row_count()).filter(|&row| is_node[row]).collect();
         let auxiliary_columns = find_auxiliary_columns(problem, max_row_length);
         Self {
+            column_class_bits: unite_class_bits(problem, &class_bits),
             class_bits,
             is_node,
             node_rows,
@@ -94,9 +97,10 @@ impl RowStructure {
     }
 
     /// Treats `rows` as links of the whole model, however short they are.
-    pub fn without_rows(mut self, rows: impl Iterator<Item = usize>) -> Self {
+    pub fn without_rows(mut self, problem: &Problem, rows: impl Iterator<Item = usize>) -> Self {
         rows.for_each(|row| (self.class_bits[row], self.is_node[row]) = (0, false));
         self.node_rows.retain(|&row| self.is_node[row]);
+        self.column_class_bits = unite_class_bits(problem, &self.class_bits);
         self
     }
 
@@ -143,8 +147,8 @@ impl RowStructure {
     }
 
     /// Returns whether all short rows of `column` are flow rows, as for the vehicles that wait at a station.
-    pub(crate) fn is_stock(&self, problem: &Problem, column: usize) -> bool {
-        problem.get_column(column).iter().all(|(row, _)| self.class_bits[row] & !FLOW_ROWS == 0)
+    pub(crate) fn is_stock(&self, column: usize) -> bool {
+        self.column_class_bits[column] & !FLOW_ROWS == 0
     }
 
     pub fn has_common_links(&self) -> bool {
@@ -179,8 +183,8 @@ impl RowStructure {
         columns
     }
 
-    pub fn has_row_in_classes(&self, problem: &Problem, column: usize, classes: ClassSet) -> bool {
-        problem.get_column(column).iter().any(|(row, _)| self.is_in_classes(row, classes))
+    pub fn has_row_in_classes(&self, column: usize, classes: ClassSet) -> bool {
+        self.column_class_bits[column] & classes.0 != 0
     }
 
     fn is_common(&self, bit: u8) -> bool {
@@ -192,6 +196,12 @@ impl RowStructure {
     pub fn is_in_classes(&self, row: usize, classes: ClassSet) -> bool {
         self.class_bits[row] & classes.0 != 0
     }
+}
+
+fn unite_class_bits(problem: &Problem, class_bits: &[u8]) -> Vec<u8> {
+    let unite_rows =
+        |column| problem.get_column(column).iter().fold(0, |bits, (row, _)| bits | class_bits[row]);
+    (0..problem.column_count()).map(unite_rows).collect()
 }
 
 /// Returns the columns with one entry and a prohibitive cost, which make a row a soft constraint.

@@ -74,7 +74,7 @@ struct GraphBuilder<'a> {
 }
 
 impl FactorGraph {
-    /// Returns `None` if a table is too large, or the relaxation is not finite.
+    /// Returns `None` if a group or a table is too large, or the relaxation is not finite.
     pub async fn new(
         problem: &Problem,
         mut stocks: Stocks,
@@ -92,7 +92,7 @@ impl FactorGraph {
         stocks.declare_slacks(problem, |column, _| relaxation.values[column] > MAX_COUNTED_VALUE);
         let groups =
             Groups::new(problem, &stocks, relaxation, MAX_REDUCED_COST * cost_scale, threads).await;
-        let scopes = Scopes::new(problem, &groups, relaxation, threads).await;
+        let scopes = Scopes::new(problem, &groups, relaxation, threads).await?;
         let decoder = Decoder { stocks, groups, scopes };
         let Decoder { stocks, groups, scopes } = &decoder;
         let variables = Variables::new(problem, groups, scopes, relaxation, threads).await;

@@ -89,6 +89,25 @@ impl SourceState {
         sets.map(|set| set.portfolio.get_bound()).fold(f64::NEG_INFINITY, f64::max)
     }
 
+    /// The priced portfolio rounds costs more coarsely, so the plain one can close the gap that it leaves.
+    fn retire_exhausted_searchers(&mut self) {
+        let is_exhausted = |set: &SearcherSet| set.portfolio.is_exhausted();
+        let [plain, priced] = [PLAIN, PRICED]
+            .map(|index| self.accounts[index].searchers.as_ref().filter(|set| is_exhausted(set)));
+        let accounts = match (plain, priced) {
+            (None, None) => return,
+            (None, Some(set)) if set.portfolio.formula.has_rounded_costs() => {
+                &mut self.accounts[PRICED..=PRICED]
+            }
+            _ => &mut self.accounts[..],
+        };
+        accounts
+            .iter_mut()
+            .flat_map(|account| &mut account.searchers)
+            .for_each(SearcherSet::retire_searchers);
+        (self.pricer, self.relaxation) = (PricerSlot::Absent, None);
+    }
+
     /// Returns whether the relaxation proves enough more than all cores so far.
     fn is_relaxation_due(&self) -> bool {
         let bound = self.get_best_bound();
@@ -201,13 +220,9 @@ impl SatisfySource {
     }
 
     fn claim_threads(&self, state: &mut SourceState) {
-        let mut sets =
-            Vec::from_iter(state.accounts.iter_mut().flat_map(|account| &mut account.searchers));
-        let threshold = sets[PLAIN].portfolio.get_threshold();
-        if sets.iter().any(|set| set.portfolio.is_exhausted()) {
-            sets.iter_mut().for_each(|set| set.retire_searchers());
-            (state.pricer, state.relaxation) = (PricerSlot::Absent, None);
-        }
+        state.retire_exhausted_searchers();
+        let plain = state.accounts[PLAIN].searchers.as_ref().expect("the plain portfolio exists");
+        let threshold = plain.portfolio.get_threshold();
         let job_bound = self.job.get_bound().max(self.job.get_assignment().job_bound);
         let job_bound = job_bound.max(state.get_best_bound());
         let task_counts = [PLAIN, PRICED, LOCAL, PRICING].map(|index| state.count_tasks(index));

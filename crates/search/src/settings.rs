@@ -67,6 +67,9 @@ pub struct Settings {
     /// Whether the root looks for conflicting rows, improving rays and infeasibility without the objective.
     pub diagnoses_root: bool,
     pub logs_progress: bool,
+    /// Whether a panic of a heuristic or an optional task source only disables that method. It is off in a build
+    /// with assertions, so that they fail a test.
+    pub isolates_panics: bool,
     /// Whether the pool runs on a thread of another one. It then starts no thread, may end without a
     /// formulation, finishes the step that passes its work limit, and takes its objective limit as a threshold.
     #[serde(skip)]
@@ -113,6 +116,7 @@ impl Default for Settings {
             limits_engine_work: false,
             diagnoses_root: true,
             logs_progress: true,
+            isolates_panics: !cfg!(debug_assertions),
             has_parent: false,
             is_approximate: false,
             keeps_every_point: false,

@@ -1,8 +1,10 @@
 //! Which task sources a job has, and from when.
 
 use std::{
-    panic::{AssertUnwindSafe, catch_unwind},
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -125,7 +127,14 @@ pub(crate) fn create_sources(shared: &Shared, state: &State) -> Option<SourceTab
     let separation = Arc::new(OnceLock::new());
     let create_lazy_source = |kind| {
         let (problem, job, separation) = (problem.clone(), job.clone(), separation.clone());
-        Some(Arc::new(LazySource { kind, problem, job, separation, source: OnceLock::new() }) as _)
+        Some(Arc::new(LazySource {
+            kind,
+            problem,
+            job,
+            separation,
+            source: OnceLock::new(),
+            is_disabled: false.into(),
+        }) as _)
     };
     let sources = ByKind::from_fn(create_lazy_source);
     Some(SourceTable::new(job, sources, problem))
@@ -173,6 +182,8 @@ struct LazySource {
     /// The source of Separate, on which that of Relax builds.
     separation: Arc<OnceLock<Arc<SeparateSource>>>,
     source: OnceLock<Option<Arc<dyn TaskSource>>>,
+    /// Whether a task has panicked.
+    is_disabled: AtomicBool,
 }
 
 impl PoolSource for LazySource {
@@ -185,7 +196,12 @@ impl PoolSource for LazySource {
         };
         match self.source.get() {
             Some(None) => 0,
-            _ if !are_due(&self.problem, state) || is_left_to_tree() => 0,
+            _ if self.is_disabled.load(Relaxed)
+                || !are_due(&self.problem, state)
+                || is_left_to_tree() =>
+            {
+                0
+            }
             Some(Some(source)) => source.get_demand(),
             None => 1,
         }
@@ -194,17 +210,31 @@ impl PoolSource for LazySource {
     fn run_task(&self, context: &mut ThreadContext) {
         let shared = context.shared;
         match (self.source.get(), shared.prepared.get_presolved()) {
-            (Some(Some(source)), _) => source.run_task(context),
+            // The root of a large problem depends on these two.
+            (Some(Some(source)), _)
+                if matches!(self.kind, TaskKind::Relax | TaskKind::Separate) =>
+            {
+                source.run_task(context)
+            }
+            (Some(Some(source)), _) => {
+                let name = shunter_task::describe_method(self.kind);
+                if !shared.run_optional_method(name, || source.run_task(context)) {
+                    self.is_disabled.store(true, Relaxed);
+                }
+            }
             (None, Some(presolved)) => {
                 self.source.get_or_init(|| {
-                    let create =
-                        || create_source(self.kind, presolved, &self.job, shared, &self.separation);
-                    // A defect in the detection of a structure would end the job on every worker.
-                    // The panic is logged, and still fails a test.
-                    match cfg!(debug_assertions) {
-                        true => create(),
-                        false => catch_unwind(AssertUnwindSafe(create)).unwrap_or(None),
-                    }
+                    let (name, mut source) = (shunter_task::describe_method(self.kind), None);
+                    _ = shared.run_optional_method(name, || {
+                        source = create_source(
+                            self.kind,
+                            presolved,
+                            &self.job,
+                            shared,
+                            &self.separation,
+                        );
+                    });
+                    source
                 });
             }
             _ => {}

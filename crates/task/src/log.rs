@@ -1,6 +1,6 @@
 //! What a search tells the user in `shunter log`.
 
-use std::cell::Cell;
+use std::{cell::Cell, collections::VecDeque};
 
 use parking_lot::Mutex;
 use shunter_policy::TaskKind;
@@ -35,8 +35,9 @@ pub fn describe_method(kind: TaskKind) -> &'static str {
 #[derive(Default)]
 pub struct SolverLog {
     lines: Mutex<Vec<(String, Option<f64>)>>,
-    /// The objectives and the methods of the incumbents that the process has not taken yet.
-    solutions: Mutex<Vec<(f64, &'static str)>>,
+    /// The objectives and the methods of the incumbents that the process has not taken yet, in the
+    /// order of their descending objectives.
+    solutions: Mutex<VecDeque<(f64, &'static str)>>,
 }
 
 impl SolverLog {
@@ -54,12 +55,13 @@ impl SolverLog {
 
     pub fn record_solution(&self, objective: f64) {
         let method = METHOD.get().unwrap_or(describe_method(TaskKind::Tree));
-        self.solutions.lock().push((objective, method));
+        self.solutions.lock().push_back((objective, method));
     }
 
     /// Returns the method that found the solution with `objective`, and forgets the worse solutions.
     pub fn take_method(&self, objective: f64) -> Option<&'static str> {
         let mut solutions = self.solutions.lock();
-        solutions.extract_if(.., |(other, _)| *other >= objective).last().map(|(_, method)| method)
+        let count = solutions.partition_point(|(other, _)| *other >= objective);
+        solutions.drain(..count).next_back().map(|(_, method)| method)
     }
 }

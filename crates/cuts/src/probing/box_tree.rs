@@ -9,6 +9,9 @@ use crate::projection::compute_dot;
 
 /// Limits the recursion.
 const MAX_DEPTH: usize = 200;
+/// The matrix entries that the propagations of one tree may visit. A single branch can reach the whole model.
+const MAX_ENTRY_COUNT: u64 = 10_000_000;
+const NANOSECONDS_PER_ENTRY: usize = 4;
 
 #[derive(Clone, Copy)]
 enum Node {
@@ -30,6 +33,8 @@ pub struct BoxTree<'a> {
     /// The leading columns are the integer ones.
     integer_count: usize,
     node_limit: usize,
+    /// The limit on [`Domain::get_visited_entry_count`].
+    entry_limit: u64,
     nodes: Vec<Node>,
     /// By node: the lower bounds of the columns, and then the upper ones.
     boxes: Vec<f64>,
@@ -53,6 +58,7 @@ impl<'a> BoxTree<'a> {
         node_limit: usize,
     ) -> Self {
         let mut tree = Self {
+            entry_limit: domain.get_visited_entry_count() + MAX_ENTRY_COUNT,
             domain,
             columns,
             integer_count,
@@ -70,7 +76,9 @@ impl<'a> BoxTree<'a> {
     }
 
     fn is_at_limit(&self) -> bool {
-        self.nodes.len() >= self.node_limit || self.path.len() >= MAX_DEPTH
+        self.nodes.len() >= self.node_limit
+            || self.path.len() >= MAX_DEPTH
+            || self.domain.get_visited_entry_count() >= self.entry_limit
     }
 
     /// Returns the minimum of `weights` over the leaves with its point, if that is below `cutoff`. The
@@ -85,7 +93,10 @@ impl<'a> BoxTree<'a> {
         self.weights.extend(weights.iter().map(|weight| weight.max(0.0)));
         self.weights.extend(weights.iter().map(|weight| weight.min(0.0)));
         (self.best, self.sufficient_value) = ((cutoff, None), sufficient_value);
+        let start_count = self.domain.get_visited_entry_count();
         self.visit_node(0);
+        let entry_count = self.domain.get_visited_entry_count() - start_count;
+        shunter_clock::count_work(NANOSECONDS_PER_ENTRY * entry_count as usize);
         let (lower, upper) = self.get_box(self.best.1?).split_at(weights.len());
         let get_value =
             |index: usize| if weights[index] < 0.0 { upper[index] } else { lower[index] };

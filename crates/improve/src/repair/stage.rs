@@ -81,7 +81,7 @@ impl Stage {
         guide.objective = None;
         let budget_rows =
             rows.columns.iter().filter(|column| column.is_budget).map(|column| column.row);
-        let structure = RowStructure::new(&elastic).without_rows(budget_rows);
+        let structure = RowStructure::new(&elastic).without_rows(&elastic, budget_rows);
         let point = WorkingPoint::new(&elastic, rows.values.clone());
         let lineage = Lineage::new(point, StrategyTable::new(&structure));
         let attempt_counts = prices.iter().map(|_| 0.into()).collect();

@@ -53,7 +53,7 @@ impl Price {
     }
 
     pub fn estimate_work(&self) -> usize {
-        3 * self.activities.items.len()
+        3 * (self.activities.items.len() + self.cost.count_pieces())
     }
 
     /// Reads the marginals of the slots from the multipliers, and writes their costs to the marginals.

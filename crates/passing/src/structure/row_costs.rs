@@ -17,9 +17,26 @@ struct Piece {
     entry: Option<(usize, f64)>,
 }
 
+/// The total value and cost of some pieces.
+#[derive(Clone, Copy, Default)]
+struct PieceSum {
+    value: f64,
+    cost: f64,
+}
+
+impl PieceSum {
+    fn add_value(&mut self, piece: &Piece, value: f64) -> Self {
+        *self = Self { value: self.value + value, cost: self.cost + piece.slope * value };
+        *self
+    }
+}
+
 pub struct RowCost {
     /// By ascending slope.
     pieces: Vec<Piece>,
+    /// By index up to the piece count: the earlier pieces at their upper bounds, and the others at their lower
+    /// bounds. Separate sums keep the bound of one piece from costing the others their precision.
+    breakpoints: Vec<(PieceSum, PieceSum)>,
     /// The range of the activity.
     pub lower: f64,
     pub upper: f64,
@@ -58,30 +75,42 @@ impl RowCost {
         let (lower, upper) = (problem.row_lower[row] - base, problem.row_upper[row] - base);
         pieces.push(create_piece(0.0, lower, upper, None));
         pieces.sort_by(|first, second| first.slope.total_cmp(&second.slope));
-        let lower = pieces.iter().map(|piece| piece.lower).sum();
-        Self { lower, upper: pieces.iter().map(|piece| piece.upper).sum(), pieces }
+        let mut breakpoints = vec![(PieceSum::default(), PieceSum::default()); pieces.len() + 1];
+        let (mut prefix, mut suffix) = (PieceSum::default(), PieceSum::default());
+        for (index, piece) in pieces.iter().enumerate() {
+            breakpoints[index + 1].0 = prefix.add_value(piece, piece.upper);
+        }
+        for (index, piece) in pieces.iter().enumerate().rev() {
+            breakpoints[index].1 = suffix.add_value(piece, piece.lower);
+        }
+        Self { lower: suffix.value, upper: prefix.value, pieces, breakpoints }
     }
 
-    /// Returns the value of each piece in the cheapest sum that is nearest to `activity`.
-    fn split_activity(&self, activity: f64) -> impl Iterator<Item = (&Piece, f64)> {
-        self.pieces.iter().enumerate().map(move |(index, piece)| {
-            let cheaper = self.pieces[..index].iter().map(|other| other.upper);
-            let others = cheaper.chain(self.pieces[index + 1..].iter().map(|other| other.lower));
-            (piece, (activity - others.sum::<f64>()).clamp(piece.lower, piece.upper))
-        })
+    pub fn count_pieces(&self) -> usize {
+        self.pieces.len()
+    }
+
+    /// Returns the value of the piece `index` in the cheapest sum that is nearest to `activity`.
+    fn compute_value(&self, index: usize, activity: f64) -> f64 {
+        let others = self.breakpoints[index].0.value + self.breakpoints[index + 1].1.value;
+        (activity - others).clamp(self.pieces[index].lower, self.pieces[index].upper)
     }
 
     /// Returns `None` if `activity` is infeasible.
     pub fn compute_cost(&self, activity: f64) -> Option<f64> {
-        (self.lower - TOLERANCE..=self.upper + TOLERANCE)
-            .contains(&activity)
-            .then(|| self.split_activity(activity).map(|(piece, value)| piece.slope * value).sum())
+        (self.lower - TOLERANCE..=self.upper + TOLERANCE).contains(&activity).then(|| {
+            let index = self.breakpoints[1..self.pieces.len()]
+                .partition_point(|(prefix, suffix)| prefix.value + suffix.value < activity);
+            self.breakpoints[index].0.cost
+                + self.pieces[index].slope * self.compute_value(index, activity)
+                + self.breakpoints[index + 1].1.cost
+        })
     }
 
     pub fn set_slacks(&self, activity: f64, values: &mut [f64]) {
-        for (piece, value) in self.split_activity(activity) {
+        for (index, piece) in self.pieces.iter().enumerate() {
             if let Some((column, coefficient)) = piece.entry {
-                values[column] = -value / coefficient + 0.0;
+                values[column] = -self.compute_value(index, activity) / coefficient + 0.0;
             }
         }
     }
@@ -90,12 +119,10 @@ impl RowCost {
     /// activity with the marginal cost `new_price`.
     pub fn update_price(&self, price: f64, step: f64, activity: f64) -> f64 {
         let mut new_price = f64::INFINITY;
-        for index in (0..=self.pieces.len()).rev() {
-            let (cheaper, dearer) = self.pieces.split_at(index);
-            let target: f64 = (cheaper.iter().map(|piece| piece.upper))
-                .chain(dearer.iter().map(|piece| piece.lower))
-                .sum();
-            let min_price = cheaper.last().map_or(f64::NEG_INFINITY, |piece| piece.slope);
+        for (index, (prefix, suffix)) in self.breakpoints.iter().enumerate() {
+            let target = prefix.value + suffix.value;
+            let min_price =
+                self.pieces[..index].last().map_or(f64::NEG_INFINITY, |piece| piece.slope);
             new_price = new_price.min((price + step * (activity - target)).max(min_price));
         }
         new_price

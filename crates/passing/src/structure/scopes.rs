@@ -44,13 +44,13 @@ struct ChoiceRow {
 }
 
 impl Scopes {
-    /// Each group is in at least one scope.
+    /// Each group is in at least one scope. Returns `None` if a group has too many patterns for that.
     pub async fn new(
         problem: &Problem,
         groups: &Groups,
         relaxation: &Relaxation,
         threads: &mut Threads,
-    ) -> Self {
+    ) -> Option<Self> {
         let mut scopes = Self {
             list: Vec::new(),
             by_group: Lists::default(),
@@ -102,7 +102,8 @@ impl Scopes {
             })
             .await;
         scopes.add_scopes(groups, singletons);
-        scopes
+        let has_scope = |group| !scopes.by_group.get_list(group).is_empty();
+        (0..groups.count_groups()).all(has_scope).then_some(scopes)
     }
 
     fn add_scopes(&mut self, groups: &Groups, scopes: Vec<Option<Scope>>) {

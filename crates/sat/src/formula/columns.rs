@@ -144,13 +144,18 @@ impl ScaledSum {
 
     /// Returns a limit on the sum of `terms` that holds wherever the sum of columns is at most `limit`.
     pub fn scale_limit(&self, limit: f64) -> i64 {
+        self.scale_limit_with_error(limit, self.error)
+    }
+
+    /// As [`Self::scale_limit`], if `error` holds in place of [`Self::error`] near `limit`.
+    pub fn scale_limit_with_error(&self, limit: f64, error: f64) -> i64 {
         let scaled = limit * self.factor;
         if scaled.abs() >= INFINITE_LIMIT as f64 {
             return INFINITE_LIMIT * scaled.signum() as i64;
         }
         let is_exact =
             self.factor == 1.0 && self.error == 0.0 && get_representation_error(limit) == 0.0;
-        let error = if is_exact { 0.0 } else { self.error + 4.0 * f64::EPSILON * scaled.abs() };
+        let error = if is_exact { 0.0 } else { error + 4.0 * f64::EPSILON * scaled.abs() };
         ((scaled + error).floor() as i64).min(INFINITE_LIMIT) - self.constant
     }
 }

@@ -4,6 +4,7 @@ mod builder;
 mod columns;
 mod objective;
 mod prices;
+mod rounding;
 mod selections;
 
 use shunter_model::Problem;
@@ -99,8 +100,11 @@ impl Formula {
             builder.add_range(&sum.terms, sum.negate().scale_limit(-lower), sum.scale_limit(upper));
         }
         let costs = problem.objective.iter().copied().enumerate().filter(|entry| entry.1 != 0.0);
-        let mut sum = columns
-            .scale_sum(costs, if prices.is_some() { MAX_PRICED_ACTIVITY } else { MAX_ACTIVITY })?;
+        let mut sum = columns.scale_sum(
+            costs.clone(),
+            if prices.is_some() { MAX_PRICED_ACTIVITY } else { MAX_ACTIVITY },
+        )?;
+        let rounding = rounding::RoundingError::new(&columns, costs, &sum);
         let step = match &prices {
             Some(prices) => builder.price_objective((problem, &columns), prices, &mut sum)?,
             None => 1,
@@ -108,7 +112,7 @@ impl Formula {
         builder.substitute_selections();
         let (terms, constant) = builder.group_objective(std::mem::take(&mut sum.terms));
         sum.constant += constant;
-        let scale = ObjectiveScale::new(problem, sum, step, columns.objective_limit);
+        let scale = ObjectiveScale::new(problem, (sum, rounding), step, columns.objective_limit);
         Some(builder.build_formula(&terms, (problem, columns), scale, prices))
     }
 

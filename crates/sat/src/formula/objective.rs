@@ -6,13 +6,16 @@ use shunter_model::Problem;
 use shunter_propagate::get_representation_error;
 use shunter_relax::CertifiedBound;
 
-use super::{Builder, Definition, Formula, INFINITE_LIMIT, columns::ScaledSum};
+use super::{
+    Builder, Definition, Formula, INFINITE_LIMIT, columns::ScaledSum, rounding::RoundingError,
+};
 use crate::literal::{Term, View};
 
 const MAX_REVERSAL_COUNT: usize = 4;
 
 pub(super) struct ObjectiveScale {
     sum: ScaledSum,
+    rounding: RoundingError,
     offset: f64,
     limit: f64,
     /// The terms of `sum` and its constant add up to a multiple of this.
@@ -21,8 +24,13 @@ pub(super) struct ObjectiveScale {
 
 impl ObjectiveScale {
     /// `sum` has the cost as its terms. The formula has an optimal point, unless the optimum is at least `limit`.
-    pub fn new(problem: &Problem, sum: ScaledSum, step: i64, limit: f64) -> Self {
-        Self { sum, offset: problem.objective_offset, limit, step }
+    pub fn new(
+        problem: &Problem,
+        (sum, rounding): (ScaledSum, RoundingError),
+        step: i64,
+        limit: f64,
+    ) -> Self {
+        Self { sum, rounding, offset: problem.objective_offset, limit, step }
     }
 }
 
@@ -32,11 +40,19 @@ impl Formula {
         self.objective_scale.limit > f64::NEG_INFINITY
     }
 
+    /// Returns whether the weights of the cost are rounded, so that an exhausted search can leave a gap.
+    pub(crate) fn has_rounded_costs(&self) -> bool {
+        self.objective_scale.sum.error > 0.0
+    }
+
     /// Returns a limit on the cost of the points whose objective is at most `threshold`.
     pub(crate) fn convert_to_cost_limit(&self, threshold: f64) -> i64 {
-        let ObjectiveScale { sum, offset, .. } = &self.objective_scale;
+        let ObjectiveScale { sum, rounding, offset, .. } = &self.objective_scale;
         let error = 2.0 * f64::EPSILON * (threshold.abs() + offset.abs());
-        let limit = sum.scale_limit(threshold - offset + error);
+        let value = threshold - offset + error;
+        // With twice the error, the bound of the next cost exceeds `threshold`.
+        let limit =
+            sum.scale_limit_with_error(value, 2.0 * rounding.compute_limit(value) * sum.factor);
         if limit > INFINITE_LIMIT / 2 {
             INFINITE_LIMIT
         } else {
@@ -57,7 +73,7 @@ impl Formula {
 
     /// Returns the bound on the objective, given that no assignment costs less than `cost`.
     pub(crate) fn convert_to_bound(&self, cost: i64) -> CertifiedBound {
-        let ObjectiveScale { sum, offset, limit, step } = &self.objective_scale;
+        let ObjectiveScale { sum, rounding, offset, limit, step } = &self.objective_scale;
         let value = (self.round_cost_up(cost) + sum.constant) as f64 / sum.factor;
         let is_exact = sum.factor == *step as f64
             && [value, *offset, value + offset]
@@ -69,7 +85,7 @@ impl Formula {
             true => CertifiedBound::INFEASIBLE,
             false => CertifiedBound::from_value_and_error(
                 value + offset,
-                rounding_error + sum.error / sum.factor,
+                rounding_error + rounding.compute_limit(value),
             ),
         };
         bound.min(CertifiedBound::from_leaf_bound(*limit))

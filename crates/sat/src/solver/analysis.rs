@@ -2,6 +2,8 @@
 
 use std::collections::BinaryHeap;
 
+use rustc_hash::FxHashSet;
+
 use super::{
     Solver,
     trail::{Conflict, Reason},
@@ -11,6 +13,9 @@ use crate::{formula::Formula, literal::Literal};
 const MAX_MINIMIZATION_DEPTH: u32 = 100;
 /// Minimization explains no longer row, since that takes a pass over it.
 const MAX_MINIMIZATION_ROW_LENGTH: usize = 100;
+/// A row can imply all its terms, and each exact explanation takes a pass over it. So after this much work, an
+/// analysis explains each row only once.
+const MAX_EXACT_WORK: u64 = 10_000_000;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Mark {
@@ -35,6 +40,12 @@ pub(super) struct Analysis {
     view_stamps: Vec<u64>,
     stamp: u64,
     buffer: Vec<Literal>,
+    /// Replaces [`MAX_EXACT_WORK`] in a test.
+    max_exact_work: Option<u64>,
+    /// The solver's work up to which rows are explained exactly.
+    exact_work_limit: u64,
+    /// The rows of which the conflict has all entries that precede an open entry.
+    absorbed_rows: FxHashSet<u32>,
 }
 
 impl Analysis {
@@ -78,7 +89,9 @@ impl Solver {
         conflict: Conflict,
         core_level: u32,
     ) -> Resolution {
-        let Self { analysis, trail, .. } = self;
+        let Self { analysis, trail, work, .. } = self;
+        analysis.exact_work_limit = *work + analysis.max_exact_work.unwrap_or(MAX_EXACT_WORK);
+        analysis.absorbed_rows.clear();
         analysis.marks.resize(analysis.marks.len().max(trail.entries.len()), Mark::None);
         analysis
             .level_stamps
@@ -102,6 +115,25 @@ impl Solver {
         analysis.kept_indices.clear();
         analysis.buffer = buffer;
         resolution
+    }
+
+    /// Appends what the conflict needs in place of the open entry `index`. The calls have descending indices.
+    #[inline]
+    fn resolve_entry(&mut self, formula: &Formula, index: usize, buffer: &mut Vec<Literal>) {
+        match self.trail.entries[index].reason {
+            Reason::Row(row) if self.work > self.analysis.exact_work_limit => {
+                if self.analysis.absorbed_rows.insert(row) {
+                    let terms = formula.rows.get_list(row as usize);
+                    for term in terms {
+                        buffer.extend(self.trail.iterate_literals_before(term.view, index));
+                    }
+                    self.work += 3 * terms.len() as u64 + 8 * buffer.len() as u64;
+                }
+            }
+            _ => {
+                self.explain_entry(formula, index, self.analysis.get_required_bound(index), buffer)
+            }
+        }
     }
 
     /// Moves the explanation in `buffer` into the conflict. Entries from `open_level` on are to be resolved.
@@ -141,12 +173,7 @@ impl Solver {
             if reason == Reason::Decision && self.trail.entries[index as usize].level > 0 {
                 self.analysis.kept_indices.push(index);
             }
-            self.explain_entry(
-                formula,
-                index as usize,
-                self.analysis.get_required_bound(index as usize),
-                buffer,
-            );
+            self.resolve_entry(formula, index as usize, buffer);
             self.require_literals(reason, 0, buffer);
         }
         Resolution::Core(self.build_clause())
@@ -168,7 +195,7 @@ impl Solver {
                 break index;
             }
             reason = self.trail.entries[index].reason;
-            self.explain_entry(formula, index, self.analysis.get_required_bound(index), buffer);
+            self.resolve_entry(formula, index, buffer);
         };
         self.analysis.stamp += 1;
         self.work += 30 * self.analysis.marked_indices.len() as u64;
@@ -275,5 +302,60 @@ impl Solver {
             self.record_antecedent(entry.reason);
         }
         is_implied
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::{Rng, SeedableRng};
+    use rand_xoshiro::Xoshiro256PlusPlus;
+    use shunter_model::ProblemBuilder;
+
+    use super::*;
+    use crate::{proof::ProofLog, solver::Outcome};
+
+    fn generate_formula(seed: u64) -> Arc<Formula> {
+        let (mut random, mut builder) =
+            (Xoshiro256PlusPlus::seed_from_u64(seed), ProblemBuilder::default());
+        for _ in 0..12 {
+            let (cost, upper) = (random.random_range(-9..0), random.random_range(1..5));
+            builder.add_column(cost.into(), 0.0, upper.into(), true);
+        }
+        for _ in 0..8 {
+            let columns = rand::seq::index::sample(&mut random, 12, 6).into_iter();
+            let mut entries = Vec::from_iter(
+                columns.map(|column| (column, f64::from(random.random_range(-4..9)) + 0.5)),
+            );
+            entries.sort_by_key(|entry| entry.0);
+            builder.add_row(f64::NEG_INFINITY, random.random_range(5..25).into(), entries);
+        }
+        Formula::compile(&builder.build(), &[], None).unwrap().into()
+    }
+
+    /// Returns the optimal cost and the number of conflicts.
+    fn minimize_cost(formula: &Arc<Formula>, max_exact_work: Option<u64>) -> (Option<i64>, u64) {
+        let (mut solver, mut best_cost) = (Solver::new(formula, ProofLog::default()), None);
+        solver.analysis.max_exact_work = max_exact_work;
+        while let Outcome::Satisfied(values) = solver.run_search(u64::MAX) {
+            let cost = formula.compute_cost(&values);
+            best_cost = Some(cost);
+            solver.lower_cost_limit(cost - 1);
+        }
+        assert!(solver.is_infeasible());
+        (best_cost, solver.search.restarts.conflict_count)
+    }
+
+    #[test]
+    fn absorbed_rows_keep_the_optimum() {
+        let mut different_count = 0;
+        for seed in 0..300 {
+            let formula = generate_formula(seed);
+            let [expected, actual] = [None, Some(0)].map(|work| minimize_cost(&formula, work));
+            assert_eq!(actual.0, expected.0, "seed {seed}");
+            different_count += usize::from(actual.1 != expected.1);
+        }
+        assert!(different_count > 100, "only {different_count} searches have absorbed a row");
     }
 }

@@ -27,6 +27,15 @@ pub(super) struct RowState {
 impl Solver {
     /// Ends early if [`Self::is_trail_full`].
     pub(super) fn propagate(&mut self, formula: &Formula) -> Result<(), Conflict> {
+        self.propagate_until(formula, u64::MAX)
+    }
+
+    /// Also ends early once [`Self::work`] reaches `work_limit`. A further call continues.
+    pub(super) fn propagate_until(
+        &mut self,
+        formula: &Formula,
+        work_limit: u64,
+    ) -> Result<(), Conflict> {
         loop {
             while let Some(&Entry { literal, previous_bound, .. }) =
                 self.trail.entries.get(self.propagated_count)
@@ -44,7 +53,7 @@ impl Solver {
                     self.propagate_watches(formula, list, literal, previous_bound)?;
                 }
             }
-            if self.is_trail_full() {
+            if self.is_trail_full() || self.work >= work_limit {
                 return Ok(());
             }
             let Some(row) = self.row_queue.pop_front() else { return Ok(()) };

@@ -17,6 +17,8 @@ const MAX_SHARED_LENGTH: usize = 30;
 /// The conflicts between two reductions are this multiple of the square root of their count.
 const REDUCTION_INTERVAL: f64 = 1000.0;
 const VIVIFICATION_WORK_PERCENT: u64 = 15;
+/// A search ends before a decision. This far beyond its limit, it also ends within a propagation.
+const MAX_EXCESS_WORK: u64 = 10_000_000;
 const MIN_BISECTED_WIDTH: i32 = 5;
 const FOCUSED_DECAY: f32 = 0.9;
 const STABLE_DECAY: f32 = 0.95;
@@ -126,9 +128,14 @@ impl Solver {
     /// Searches under the assumptions until [`Self::work`] reaches `work_limit`.
     pub fn run_search(&mut self, work_limit: u64) -> Outcome {
         let formula = &*self.formula.clone();
+        let hard_limit = work_limit.saturating_add(MAX_EXCESS_WORK);
         while !self.is_infeasible {
-            if let Err(conflict) =
-                self.propagate(formula).and_then(|()| self.assume_literals(formula))
+            if self.work >= hard_limit {
+                return Outcome::Unknown;
+            }
+            if let Err(conflict) = self
+                .propagate_until(formula, hard_limit)
+                .and_then(|()| self.assume_literals(formula, hard_limit))
             {
                 if let Some(core) = self.resolve_conflict(formula, conflict) {
                     return Outcome::Refuted(core);
@@ -163,14 +170,15 @@ impl Solver {
         }
     }
 
-    fn assume_literals(&mut self, formula: &Formula) -> Result<(), Conflict> {
+    fn assume_literals(&mut self, formula: &Formula, work_limit: u64) -> Result<(), Conflict> {
         while self.trail.get_level() == 1
+            && self.work < work_limit
             && let Some(&literal) = self.search.assumptions.get(self.search.assumed_count)
         {
             self.search.assumed_count += 1;
             self.work += 4;
             self.trail.imply_literal(literal, Reason::Decision)?;
-            self.propagate(formula)?;
+            self.propagate_until(formula, work_limit)?;
         }
         Ok(())
     }

@@ -22,6 +22,10 @@ pub(super) struct Entry {
     pub literal: Literal,
     pub previous_bound: i32,
     previous_index: u32,
+    /// An earlier entry of the view, `2^(skip_rank + 1) - 1` entries back. These jump pointers (Myers's
+    /// random-access stack) make a search of the view's entries logarithmic.
+    skip_index: u32,
+    skip_rank: u8,
     pub level: u32,
     pub reason: Reason,
 }
@@ -109,7 +113,28 @@ impl Trail {
         let previous_bound = std::mem::replace(&mut self.lower[index], literal.bound);
         let previous_index =
             std::mem::replace(&mut self.latest_indices[index], self.entries.len() as u32);
-        self.entries.push(Entry { literal, previous_bound, previous_index, level, reason });
+        let (skip_index, skip_rank) = self.compute_skip(previous_index);
+        self.entries.push(Entry {
+            literal,
+            previous_bound,
+            previous_index,
+            skip_index,
+            skip_rank,
+            level,
+            reason,
+        });
+    }
+
+    /// Returns the jump pointer of the successor of the entry `previous_index`, and its rank.
+    #[inline]
+    fn compute_skip(&self, previous_index: u32) -> (u32, u8) {
+        if let Some(previous) = self.entries.get(previous_index as usize)
+            && let Some(target) = self.entries.get(previous.skip_index as usize)
+            && previous.skip_rank == target.skip_rank
+        {
+            return (target.skip_index, target.skip_rank + 1);
+        }
+        (previous_index, 0)
     }
 
     #[inline]
@@ -152,23 +177,72 @@ impl Trail {
     #[inline]
     pub fn find_entry(&self, literal: Literal) -> Option<usize> {
         debug_assert!(self.is_true(literal));
-        let mut index = self.latest_indices[literal.view.get_index()] as usize;
-        loop {
-            let entry = self.entries.get(index)?;
-            if entry.previous_bound < literal.bound {
-                return Some(index);
-            }
-            index = entry.previous_index as usize;
-        }
+        self.find_latest_entry(literal.view, |_, entry| entry.previous_bound < literal.bound)
     }
 
     /// Returns the index of the last entry of `view` before `end`.
     #[inline]
     pub fn find_entry_before(&self, view: View, end: usize) -> Option<usize> {
+        self.find_latest_entry(view, |index, _| index < end)
+    }
+
+    /// Iterates over the literals of the entries of `view` before `end`.
+    pub fn iterate_literals_before(&self, view: View, end: usize) -> impl Iterator<Item = Literal> {
+        let last = self.find_entry_before(view, end).map(|index| &self.entries[index]);
+        std::iter::successors(last, |entry| self.entries.get(entry.previous_index as usize))
+            .map(|entry| entry.literal)
+    }
+
+    /// If `is_match` holds for an entry and its index, it has to hold for all earlier entries of `view`.
+    #[inline]
+    fn find_latest_entry(
+        &self,
+        view: View,
+        is_match: impl Fn(usize, &Entry) -> bool,
+    ) -> Option<usize> {
         let mut index = self.latest_indices[view.get_index()] as usize;
-        while index >= end {
-            index = self.entries.get(index)?.previous_index as usize;
+        loop {
+            let entry = self.entries.get(index)?;
+            if is_match(index, entry) {
+                return Some(index);
+            }
+            let skip_index = entry.skip_index as usize;
+            index = match self.entries.get(skip_index) {
+                Some(target) if !is_match(skip_index, target) => skip_index,
+                _ => entry.previous_index as usize,
+            };
         }
-        Some(index)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn search_of_a_long_history_takes_logarithmic_steps() {
+        const LENGTH: i32 = 1 << 14;
+        let mut trail = Trail::default();
+        let views = [(); 2].map(|()| trail.add_variable(0, 2 * LENGTH));
+        trail.open_level();
+        for step in 1..=LENGTH {
+            for view in views {
+                trail.push_literal(Literal::at_least(view, 2 * step), Reason::Decision);
+            }
+        }
+        assert_eq!(trail.find_entry(Literal::at_least(views[1], 0)), None);
+        assert_eq!(trail.find_entry_before(views[1], 1), None);
+        for step in 1..=LENGTH {
+            let (expected, step_count) = (2 * step as usize - 1, Cell::new(0));
+            assert_eq!(trail.find_entry(Literal::at_least(views[1], 2 * step - 1)), Some(expected));
+            assert_eq!(trail.find_entry_before(views[1], expected + 2), Some(expected));
+            trail.find_latest_entry(views[1], |index, _| {
+                step_count.set(step_count.get() + 1);
+                index <= expected
+            });
+            assert!(step_count.get() <= 6 * LENGTH.ilog2(), "{step_count:?} steps for {step}");
+        }
     }
 }

@@ -66,3 +66,30 @@ fn source_prices_an_objective_that_needs_counting() {
     }
     assert_eq!(context.get_bound(), optimum);
 }
+
+#[test]
+fn rounded_costs_beside_penalties_give_a_bound_within_the_tolerance() {
+    const UNIT_COST: f64 = 1.14017;
+    // Each of the odd cycles needs two of its three columns, or a penalty column.
+    let (mut builder, cycle_count) = (shunter_model::ProblemBuilder::default(), 200);
+    for _ in 0..cycle_count {
+        let columns = [(); 3].map(|()| builder.add_column(UNIT_COST, 0.0, 1.0, true));
+        for (first, second) in [(0, 1), (1, 2), (0, 2)] {
+            let penalty = builder.add_column(1e7, 0.0, 1.0, true);
+            builder.add_row(
+                1.0,
+                f64::INFINITY,
+                [columns[first], columns[second], penalty].map(|column| (column, 1.0)),
+            );
+        }
+    }
+    let (problem, optimum) = (builder.build(), f64::from(2 * cycle_count) * UNIT_COST);
+    let result = crate::context::solve_problem(
+        &problem,
+        &[shunter_sat::StrategyKind::CoreGuided],
+        usize::MAX,
+    )
+    .unwrap();
+    assert!((result.objective - optimum).abs() < 1e-9, "{}", result.objective);
+    assert!((optimum - 1e-5..=optimum).contains(&result.get_bound()), "{}", result.get_bound());
+}

@@ -3,7 +3,7 @@
 //! Each neighbourhood is an order in which to fix the columns. The number left free adapts: it
 //! grows when a sub-MIP is exhausted and shrinks when one reaches its work limit.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, mem::replace, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rand::{Rng, seq::IndexedRandom};
@@ -67,7 +67,7 @@ struct Merger {
 impl Merger {
     /// Returns the incumbent plus the step from the previous solution to `values`, unless that is `values`.
     fn merge_step(&mut self, values: &[f64]) -> Option<Vec<f64>> {
-        let base = std::mem::replace(&mut self.base, values.to_vec());
+        let base = replace(&mut self.base, values.to_vec());
         let incumbent = self.columns.restrict_values(&self.shared.get_incumbent_values()?);
         let is_moved = incumbent
             .iter()
@@ -204,13 +204,12 @@ impl NeighbourhoodSearch {
         let max_row_length = 10 + 4 * problem.nonzero_count() / row_count.max(1);
         let mut row_ranks = vec![f64::INFINITY; row_count];
         let (mut queue, mut visited_count) = (VecDeque::new(), 0);
+        let (mut is_queued, mut is_expanded) =
+            (vec![false; row_count], vec![false; problem.column_count()]);
         let first_row = context.random.random_range(0..row_count.max(1));
         for seed_row in (first_row..row_count).chain(0..first_row) {
-            queue.push_back(seed_row);
+            queue.extend((!replace(&mut is_queued[seed_row], true)).then_some(seed_row));
             while let Some(row) = queue.pop_front() {
-                if row_ranks[row].is_finite() {
-                    continue;
-                }
                 row_ranks[row] = visited_count as f64 / row_count as f64;
                 visited_count += 1;
                 let columns = problem.get_row(row).indices;
@@ -221,8 +220,10 @@ impl NeighbourhoodSearch {
                 let used = columns.iter().filter(|&&column| reference[column as usize] != 0.0);
                 let sampled: Vec<_> = columns.choose_multiple(&mut context.random, 2).collect();
                 for &column in used.chain(sampled) {
-                    let rows = problem.get_column(column as usize).iter().map(|(row, _)| row);
-                    queue.extend(rows.filter(|&row| row_ranks[row].is_infinite()));
+                    if !replace(&mut is_expanded[column as usize], true) {
+                        let rows = problem.get_column(column as usize).iter().map(|(row, _)| row);
+                        queue.extend(rows.filter(|&row| !replace(&mut is_queued[row], true)));
+                    }
                 }
             }
         }

@@ -28,6 +28,9 @@ const MAX_SLICE_DURATION: Duration = Duration::from_millis(500);
 /// The same in estimated microseconds, for a search that has to be reproducible.
 const MAX_SLICE_WORK: f64 = 5e5;
 
+/// The estimated microseconds to restore, complete and verify a candidate, for each original nonzero.
+const COMPLETION_WORK_PER_NONZERO: f64 = 0.05;
+
 enum SliceEnd {
     Time(Instant),
     Work(f64),
@@ -243,16 +246,18 @@ impl<'a> ThreadContext<'a> {
         self.has_improved.store(false, Relaxed);
         self.is_preemptible = attempt.funding == Funding::IdleThread;
         let was_in_heuristic = std::mem::replace(&mut self.is_in_heuristic, true);
-        shunter_task::run_as_method(attempt.heuristic.get_name(), || {
-            attempt.heuristic.run_attempt(self, attempt.call_index)
-        });
+        let (shared, name) = (self.shared, attempt.heuristic.get_name());
+        if !shared
+            .run_optional_method(name, || attempt.heuristic.run_attempt(self, attempt.call_index))
+        {
+            shared.lock_state().heuristics.disable_heuristic(name);
+        }
         self.is_in_heuristic = was_in_heuristic;
         // The floor keeps an attempt that returns at once from being repeated without limit.
         self.work = self.work.max(start_work + 50.0);
         (self.columns, self.is_preemptible) = (columns, false);
         let (work, has_improved) = (self.work - start_work, self.has_improved.load(Relaxed));
         if self.shared.settings.logs_progress {
-            let name = attempt.heuristic.get_name();
             tracing::trace!(name, work, has_improved, elapsed = ?start.elapsed(), "heuristic");
         }
         self.shared.lock_state().heuristics.finish_attempt(&attempt, work, has_improved);
@@ -298,7 +303,15 @@ impl SearchContext for ThreadContext<'_> {
     }
 
     fn submit_solution(&mut self, values: &[f64]) -> Submission {
-        self.create_solution_sink()(values)
+        let threshold = self.shared.signals.improvement_threshold.load();
+        let submission = self.create_solution_sink()(values);
+        // An improvement is progress in itself. Any other candidate counts against the limits of its author.
+        if !matches!(submission, Submission::Feasible { objective } if objective <= threshold) {
+            self.add_work(
+                COMPLETION_WORK_PER_NONZERO * self.shared.original.nonzero_count() as f64,
+            );
+        }
+        submission
     }
 
     fn solve_leaf_exactly(&mut self, values: &[f64]) -> bool {

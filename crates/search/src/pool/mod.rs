@@ -3,6 +3,7 @@
 mod background;
 mod context;
 mod incumbent;
+mod optional;
 mod own_policy;
 mod pass;
 mod schedule;

@@ -51,6 +51,21 @@ pub(crate) trait Heuristic: Send + Sync {
     fn run_attempt(&self, context: &mut ThreadContext, call_index: u64);
 }
 
+/// Replaces the heuristic of this name after its panic.
+struct DisabledHeuristic(&'static str);
+
+impl Heuristic for DisabledHeuristic {
+    fn get_name(&self) -> &'static str {
+        self.0
+    }
+
+    fn is_applicable(&self, _has_solution: bool) -> bool {
+        false
+    }
+
+    fn run_attempt(&self, _context: &mut ThreadContext, _call_index: u64) {}
+}
+
 #[derive(Default)]
 struct Record {
     name: &'static str,
@@ -125,6 +140,11 @@ impl HeuristicSchedule {
             Some(entry) => entry.0 = heuristic,
             None => self.entries.push((heuristic, Record { name, ..Record::default() })),
         }
+    }
+
+    /// Lasts until a new root registers the heuristic `name` again.
+    pub fn disable_heuristic(&mut self, name: &'static str) {
+        self.register_heuristic(Arc::new(DisabledHeuristic(name)));
     }
 
     /// Returns the heuristic work that one unit of search work earns.

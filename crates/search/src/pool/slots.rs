@@ -1,12 +1,16 @@
 //! A pool thread in the service of a task source: it runs a task, or frees its core for one.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::atomic::Ordering::Relaxed,
+    time::Duration,
+};
 
 use rand::SeedableRng;
 use shunter_clock::Instant;
 use shunter_policy::{Slot, TaskKind};
 
-use super::{Activity, State, ThreadContext};
+use super::{Activity, State, ThreadContext, thread::report_panic};
 
 /// A running task checks this often whether it is preempted, and a reserved or parked thread whether
 /// it is free.
@@ -159,7 +163,11 @@ impl ThreadContext<'_> {
                 .for_each(|table| table.allocator.record_interrupted_job(index));
             drop(state);
             match slot {
-                Slot::Task(kind) => context.run_source_task(kind),
+                // The interrupted job may be within an optional method, which must not absorb this panic.
+                Slot::Task(kind) => {
+                    catch_unwind(AssertUnwindSafe(|| context.run_source_task(kind)))
+                        .unwrap_or_else(|payload| report_panic(shared, &*payload));
+                }
                 Slot::Reserved(kind) => context.wait_while_reserved(kind, true),
             }
             state = shared.lock_state();

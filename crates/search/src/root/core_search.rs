@@ -88,11 +88,11 @@ struct CoreHeuristic {
 impl CoreHeuristic {
     fn run_step(&self, context: &mut ThreadContext) -> CoreStep {
         context.columns = Some(self.columns.clone());
-        let threshold = context.get_threshold();
+        let (threshold, start_work) = (context.get_threshold(), context.get_work());
         let step = self.search.run_step(context);
         if let CoreStep::Searched { node_count } = step {
-            let work = (node_count as f64 * self.node_work).max(MIN_STEP_WORK);
-            context.add_work(work);
+            context.add_work((node_count as f64 * self.node_work).max(MIN_STEP_WORK));
+            let work = context.get_work() - start_work;
             let total = self.work.fetch_add(work as u64, Relaxed) + work as u64;
             if context.get_threshold() < threshold {
                 self.improvement_work.store(total, Relaxed);

@@ -3,7 +3,9 @@
 //! Each of the two solves knapsacks on which the other takes hours (journal/knapsack.md).
 
 use shunter_engine::{Request, SearchContext, Submission};
-use shunter_knapsack::{KnapsackResult, compute_state_limit, is_suitable, solve_knapsack};
+use shunter_knapsack::{
+    KnapsackResult, compute_relaxation_bound, compute_state_limit, is_suitable, solve_knapsack,
+};
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::CertifiedBound;
 use shunter_tree::{Exploration, Statistics};
@@ -36,6 +38,10 @@ pub(super) fn select_engine(context: &mut ThreadContext, input: &RootInput) -> O
     let job = move |context: &mut ThreadContext| {
         context.columns = Some(columns);
         let shared = context.shared;
+        // On one thread, the tree has no bound until this job ends.
+        if !is_limited {
+            shared.raise_root_bound(compute_relaxation_bound(&knapsack));
+        }
         let mut knapsack_context = KnapsackContext { parent: context, has_cardinality_column };
         let result = solve_knapsack(&knapsack, &mut knapsack_context, state_limit);
         context.flush_statistics();

@@ -388,6 +388,10 @@ impl<S: Search> JobState<S> {
         }
     }
 
+    pub fn count_search_events(&self) -> usize {
+        self.events.len()
+    }
+
     pub fn try_receive_search_event(&mut self) -> Option<SearchEvent> {
         self.session.as_ref().and_then(|_| self.events.try_recv().ok())
     }

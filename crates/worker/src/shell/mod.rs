@@ -205,8 +205,11 @@ impl<B: SearchBackend> Shell<B> {
     /// Does what is due, and returns the time of the next deadline, or `None` to exit.
     fn advance(&mut self, now: Instant) -> Option<Instant> {
         self.enforce_memory_limit(now);
-        // A solution event has to be seen before the frontier that depends on it.
-        while let Some(event) = self.job.as_mut().and_then(JobState::try_receive_search_event) {
+        // A solution event has to be seen before the frontier that depends on it. The events that arrive
+        // meanwhile wait for the next call, so that the search threads cannot hold this loop.
+        for _ in 0..self.job.as_ref().map_or(0, JobState::count_search_events) {
+            let event = self.job.as_mut().and_then(JobState::try_receive_search_event);
+            let Some(event) = event else { break };
             self.handle_job_event(JobEvent::Search(event));
         }
         self.finish_handover(now);
