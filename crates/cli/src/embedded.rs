@@ -12,7 +12,7 @@ use std::{
 };
 
 use shunter_api::{Service, Submission};
-use shunter_client::{ApiError, ErrorCode, JobState, JobStatus, JobUpdate};
+use shunter_client::{ApiError, ErrorCode, JobOptions, JobState, JobStatus};
 use shunter_coordinator::{Coordinator, CoordinatorConfig};
 use shunter_replication::{
     Disk, FileDisk, OverlayDisk, ReplicaOptions, has_earlier_format, list_replica_files,
@@ -170,7 +170,7 @@ async fn end_sync_deferral(disk: &FileDisk) -> Result<(), ApiError> {
     disk.list_files().await.map(drop).map_err(ApiError::failed)
 }
 
-/// Opens the data directory of an earlier solve for reading, without a worker.
+/// Opens the data directory of an earlier solve without a worker. It writes nothing there.
 pub async fn open_solve(path: &Path) -> Result<Service, ApiError> {
     if !path.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
         let message =
@@ -181,11 +181,7 @@ pub async fn open_solve(path: &Path) -> Result<Service, ApiError> {
     list_replica_files(&*disk).await.map_err(|error| {
         ApiError::bad_input(format!("{}: {error}; give the --data-dir of a solve", path.display()))
     })?;
-    let disk: Arc<dyn Disk> = match has_earlier_format(&*disk).await {
-        true => Arc::new(OverlayDisk::new(disk)),
-        false => disk,
-    };
-    Ok(start_coordinator(path, disk, Arc::default()).await?.1)
+    Ok(start_coordinator(path, Arc::new(OverlayDisk::new(disk)), Arc::default()).await?.1)
 }
 
 /// The state of a solve. Dropping it removes the directory if `is_removable`.
@@ -286,27 +282,20 @@ async fn submit_or_resume(
     let has_search_left = job.is_resumable || !job.status.is_finished();
     let is_gap_too_large = job.status == JobState::GapLimit && job.gap > Some(options.gap);
     let reason = if has_search_left || !(is_gap_too_large || job.status == JobState::Failed) {
-        let update = JobUpdate {
-            gap: Some(options.gap),
-            // The ledger refuses a limit that has expired.
-            time_limit: options.time_limit.map(|limit| job.elapsed_seconds + limit.max(1e-3)),
-            deadline: options.deadline,
-            remove_time_limit: options.time_limit.is_none(),
-            remove_deadline: options.deadline.is_none(),
-            stall_time: options.stall_time,
-            remove_stall_time: options.stall_time.is_none(),
-            max_threads: options.max_threads,
-            remove_max_threads: options.max_threads.is_none(),
-            ..JobUpdate::default()
-        };
-        let update = update.with_start_file(submission.start.as_ref().map(|start| &*start.content));
-        match service.restart_job(&job.job_id, update).await {
-            Err(error) if error.code == ErrorCode::Conflict => "pruned with a larger gap",
+        match service.restart_job(&job.job_id, options, submission.start.clone()).await {
+            Err(error) if error.code == ErrorCode::Conflict => {
+                let has_lost_blob = service.has_lost_blob(&job.job_id)?;
+                if has_lost_blob {
+                    "has lost a part of its state"
+                } else {
+                    "pruned with a larger gap"
+                }
+            }
             result => {
                 if has_search_left {
                     output.print_progress(&format!("Resuming after {:.1} s", job.elapsed_seconds));
                 }
-                return result;
+                return result.map(|job| warn_about_pool(job, options));
             }
         }
     } else if is_gap_too_large {
@@ -318,7 +307,21 @@ async fn submit_or_resume(
     submission.options.audit = job.options.audit;
     submission.options.seed = job.options.seed;
     submission.options.name = job.options.name;
+    if submission.options.pool_size.is_none() {
+        submission.options.pool_size = job.options.pool_size;
+        submission.options.min_distance = job.options.min_distance;
+    }
     service.replace_job_keeping_solution(&job.job_id, submission).await
+}
+
+/// A job that cannot resume does not take the pool options of `options`.
+fn warn_about_pool(mut job: JobStatus, options: &JobOptions) -> JobStatus {
+    let get_pool = |options: &JobOptions| (options.pool_size, options.min_distance.unwrap_or(1));
+    if options.pool_size.is_some() && get_pool(options) != get_pool(&job.options) {
+        let warning = "the search has ended, so --pool-size and --min-distance have no effect; pass another --data-dir";
+        job.warnings.push(warning.to_owned());
+    }
+    job
 }
 
 /// Runs the worker until the job ends. After `stop`, it commits the frontier and cancels the job.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use shunter_api::Service;
 use shunter_client::{
     ApiError, Client, ErrorCode, JobConflict, JobSolution, JobStatus, JobViolations,
+    generate_request_id,
 };
 
 use crate::{
@@ -24,7 +25,11 @@ pub trait JobSource {
     async fn fetch_solution(&self, job_id: &str) -> Result<JobSolution, ApiError>;
     async fn fetch_conflict(&self, job_id: &str) -> Result<JobConflict, ApiError>;
     async fn fetch_violations(&self, job_id: &str) -> Result<JobViolations, ApiError>;
-    async fn request_cancellation(&self, job_id: &str) -> Result<JobStatus, ApiError>;
+    async fn request_cancellation(
+        &self,
+        job_id: &str,
+        request_id: &str,
+    ) -> Result<JobStatus, ApiError>;
 }
 
 impl JobSource for Client {
@@ -44,8 +49,12 @@ impl JobSource for Client {
         self.get_violations(job_id).await
     }
 
-    async fn request_cancellation(&self, job_id: &str) -> Result<JobStatus, ApiError> {
-        self.cancel_job(job_id, None).await
+    async fn request_cancellation(
+        &self,
+        job_id: &str,
+        request_id: &str,
+    ) -> Result<JobStatus, ApiError> {
+        self.cancel_job(job_id, Some(request_id)).await
     }
 }
 
@@ -66,8 +75,12 @@ impl JobSource for Service {
         self.get_violations(job_id).await
     }
 
-    async fn request_cancellation(&self, job_id: &str) -> Result<JobStatus, ApiError> {
-        self.cancel_job(job_id, None).await
+    async fn request_cancellation(
+        &self,
+        job_id: &str,
+        request_id: &str,
+    ) -> Result<JobStatus, ApiError> {
+        self.cancel_job(job_id, Some(request_id)).await
     }
 }
 
@@ -79,12 +92,22 @@ pub struct JobWatcher<'a> {
     /// The latest status. The solution file holds the solution with its objective.
     pub last_status: Option<JobStatus>,
     has_reported_outage: bool,
+    /// It changes only after a reply, so that a delayed attempt does not cancel the job again.
+    cancel_request_id: String,
 }
 
 impl<'a> JobWatcher<'a> {
     pub fn new(job_id: &str, result: &'a ResultArguments, output: Output) -> Self {
         let job_id = job_id.to_owned();
-        Self { job_id, result, output, log: None, last_status: None, has_reported_outage: false }
+        Self {
+            job_id,
+            result,
+            output,
+            log: None,
+            last_status: None,
+            has_reported_outage: false,
+            cancel_request_id: generate_request_id(),
+        }
     }
 
     /// Returns the final status. Cancel safe.
@@ -121,7 +144,8 @@ impl<'a> JobWatcher<'a> {
             && (objective - bound).abs() <= limit
             && !job.status.is_finished()
         {
-            job = source.request_cancellation(&self.job_id).await?;
+            job = source.request_cancellation(&self.job_id, &self.cancel_request_id).await?;
+            self.cancel_request_id = generate_request_id();
         }
         if let Some(path) = &self.result.solution
             && job.has_solution()

@@ -25,6 +25,7 @@ mod vectors;
 
 pub use commit_marks::{MarkKey, derive_mark_key};
 pub use coordinator::{Coordinator, CoordinatorConfig, CoordinatorError, WallClock};
+pub use lost_blobs::describe_lost_blob;
 pub use machine::{LedgerMachine, LedgerReplica, StoredLedger};
 pub use shunter_protocol::Heaviness;
 pub use shunter_scheduler::{

@@ -93,6 +93,14 @@ impl Tokens {
 }
 
 impl Ledger {
+    /// Returns the name of `author`, also after the revocation of its token.
+    pub fn find_user(&self, author: Author) -> Option<&str> {
+        match author {
+            Author::ClusterToken => Some(CLUSTER_USER),
+            Author::UserToken(hash) => self.tokens.0.get(&hash).map(|token| &*token.user),
+        }
+    }
+
     /// Returns the name of `author`, who may apply `operation`. A token that was valid at the start of
     /// a long upload may have been revoked since.
     pub fn authorize_operation(
@@ -105,7 +113,7 @@ impl Ledger {
             self.tokens.find_valid_token(hash).ok_or(LedgerError::InvalidToken)?;
         let (required_role, changed_id) = match operation {
             Operation::CreateToken { .. } | Operation::RevokeToken(_) => (Role::Admin, None),
-            Operation::Submit(job) => (Role::Submitter, job.replaced_job),
+            Operation::Submit(job) => (Role::Submitter, job.resumed_job.or(job.replaced_job)),
             Operation::Change { job, .. }
             | Operation::Resubmit { job, .. }
             | Operation::Cancel(job)

@@ -90,6 +90,8 @@ pub enum Action {
     StartJob(JobId),
     /// Ends the wait of a job for its predecessor, and gives it the present solution of its start source.
     ReleaseJob(JobId, Option<Box<CheckedStart>>),
+    /// As `ReleaseJob`, and replaces the metadata of the job with one that describes that start, or its absence.
+    ReleaseJobWithMetadata(JobId, Option<Box<CheckedStart>>, bytes::Bytes),
     AppendLog(JobId, Vec<LogLine>),
     AddPooledSolution(JobId, Incumbent),
     /// A worker has closed a leaf wrongly. The job keeps the better solution, fails and claims nothing.
@@ -115,6 +117,30 @@ pub struct JobChange {
     pub max_thread_count: LimitChange<u32>,
     #[serde(default)]
     pub stall_limit_seconds: LimitChange<f64>,
+    /// `None` keeps the present value.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pool: Option<crate::PoolOptions>,
+}
+
+impl JobChange {
+    pub fn update_options(self, options: &mut crate::JobOptions) {
+        let Self {
+            gap,
+            time_limit_seconds,
+            deadline_unix_ms,
+            priority,
+            max_thread_count,
+            stall_limit_seconds,
+            pool,
+        } = self;
+        options.gap = gap.filter(|&gap| gap != options.gap).unwrap_or(options.gap);
+        time_limit_seconds.update_limit(&mut options.time_limit_seconds);
+        deadline_unix_ms.update_limit(&mut options.deadline_unix_ms);
+        max_thread_count.update_limit(&mut options.max_thread_count);
+        stall_limit_seconds.update_limit(&mut options.stall_limit_seconds);
+        options.priority = priority.unwrap_or(options.priority);
+        options.pool = pool.or(options.pool);
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -126,7 +152,7 @@ pub enum LimitChange<T> {
 }
 
 impl<T> LimitChange<T> {
-    pub(crate) fn update_limit(self, limit: &mut Option<T>) {
+    fn update_limit(self, limit: &mut Option<T>) {
         if let Self::Set(new_limit) = self {
             *limit = new_limit;
         }
@@ -260,7 +286,8 @@ impl Command {
             | Action::AddPooledSolution(_, solution)
             | Action::RefuteLeaf { solution: Some(solution), .. } => solution.list_blobs(),
             Action::SwitchLevel(_, switch) => switch.list_blobs(),
-            Action::ReleaseJob(_, Some(start)) => start.list_blobs(),
+            Action::ReleaseJob(_, Some(start))
+            | Action::ReleaseJobWithMetadata(_, Some(start), _) => start.list_blobs(),
             Action::ReplicateBlob(hash) => vec![*hash],
             _ => Vec::new(),
         }

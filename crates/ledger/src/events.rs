@@ -59,16 +59,22 @@ impl Ledger {
     }
 
     /// Returns the events of `operation`, if it is applied next and succeeds.
-    pub(crate) fn predict_events(&self, operation: &Operation) -> Vec<(JobId, EventKind)> {
+    pub(crate) fn predict_events(
+        &self,
+        user: &str,
+        operation: &Operation,
+    ) -> Vec<(JobId, EventKind)> {
         let is_active = |id| self.get_job(id).is_ok_and(|job| job.record.status.is_active());
         match *operation {
-            Operation::Submit(ref job)
-                if self.find_repeated_job(&job.spec.request_id).is_none() =>
-            {
+            Operation::Submit(ref job) if self.find_repeated_job(user, job).is_none() => {
                 let id = JobId(self.submitted_count + 1);
-                let replacement =
-                    job.replaced_job.map(|replaced_id| (replaced_id, EventKind::Replaced(id)));
-                replacement.into_iter().chain([(id, EventKind::Submitted)]).collect()
+                let retired_id =
+                    self.find_retired_id(user, job).filter(|&id| Some(id) != job.replaced_job);
+                let replaced_ids = job.replaced_job.into_iter().chain(retired_id);
+                replaced_ids
+                    .map(|replaced_id| (replaced_id, EventKind::Replaced(id)))
+                    .chain([(id, EventKind::Submitted)])
+                    .collect()
             }
             Operation::Change { job, kind, change, ref start } => {
                 let is_resumed = kind != ChangeKind::Update && !is_active(job);

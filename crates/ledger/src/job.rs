@@ -87,10 +87,13 @@ impl Job {
         Some(LeafId::derive_root(&bytes))
     }
 
-    /// Returns [`Self::list_blobs`], and the audit archives of every level.
+    /// Returns [`Self::list_blobs`], the audit archives of every level, and a retained plan.
     pub fn list_stored_blobs(&self) -> Vec<BlobHash> {
         let searches = self.suspended_levels.values().chain([self]);
-        searches.flat_map(|search| search.audit_log.iter_blobs()).chain(self.list_blobs()).collect()
+        let plan_blobs =
+            self.record.relations.retained_plan.iter().flat_map(|plan| plan.list_blobs());
+        let audit_blobs = searches.flat_map(|search| search.audit_log.iter_blobs());
+        audit_blobs.chain(plan_blobs).chain(self.list_blobs()).collect()
     }
 
     /// Returns the blobs that the job needs to run.
@@ -152,19 +155,19 @@ impl Job {
             if has_pruned && !self.record.has_plan_order() {
                 return Err(LedgerError::GapAlreadyPruned { job: self.record.id, gap });
             }
-            self.record.spec.options.gap = gap;
             self.record.epoch += 1;
             if is_tightened && self.record.has_plan_order() {
                 self.reopen_last_level(has_pruned);
             }
         }
-        let options = &mut self.record.spec.options;
-        change.time_limit_seconds.update_limit(&mut options.time_limit_seconds);
-        change.deadline_unix_ms.update_limit(&mut options.deadline_unix_ms);
-        change.max_thread_count.update_limit(&mut options.max_thread_count);
-        change.stall_limit_seconds.update_limit(&mut options.stall_limit_seconds);
-        options.priority = change.priority.unwrap_or(options.priority);
+        change.update_options(&mut self.record.spec.options);
         Ok(())
+    }
+
+    /// A resumed job retries its quarantined leaves, and counts its stall from the start.
+    pub(crate) fn reset_run_state(&mut self) {
+        self.quarantined_leaves.clear();
+        (self.record.quarantined_leaf_count, self.record.last_gain) = (0, None);
     }
 
     /// Extends `change` to remove each expired limit that it does not replace.

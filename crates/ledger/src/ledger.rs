@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, BlobHash, ChangeKind, CheckedStart, Command, CommitLog, Job, JobChange, JobEvent,
-    JobId, JobRecord, JobRelations, JobStatus, LedgerError, Levels, NewJob, Operation, Reply,
-    Request, RunId, Tokens, events::EventLog, request_log::RequestLog,
+    Action, BlobHash, CLUSTER_USER, ChangeKind, CheckedStart, Command, CommitLog, Job, JobChange,
+    JobEvent, JobId, JobRecord, JobRelations, JobStatus, LedgerError, Levels, NewJob, Operation,
+    Reply, Request, Rules, RunId, Tokens, events::EventLog, request_log::RequestLog,
 };
 
 /// The replicated state.
@@ -20,7 +20,11 @@ pub struct Ledger {
     /// The running jobs other than the first of `queue`.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) concurrent_ids: BTreeSet<JobId>,
-    jobs_by_request_id: BTreeMap<String, JobId>,
+    /// The request ids from before [`Rules::Version5`].
+    pub(crate) jobs_by_request_id: BTreeMap<String, JobId>,
+    /// By the user and the request id.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) jobs_by_user: BTreeMap<(String, String), JobId>,
     pub(crate) submitted_count: u64,
     #[serde(default)]
     pub tokens: Tokens,
@@ -56,10 +60,6 @@ impl Ledger {
     /// blobs and the values of its solution are gone.
     pub fn find_deleted_record(&self, id: JobId) -> Option<JobRecord> {
         self.requests.find_deleted_record(id)
-    }
-
-    pub fn find_job_by_request_id(&self, request_id: &str) -> Option<&Job> {
-        self.jobs_by_request_id.get(request_id).map(|id| &self.jobs[id])
     }
 
     /// Returns whether the job of `run_id` has switched its objective level since that run began.
@@ -141,6 +141,13 @@ impl Ledger {
             Action::ReleaseJob(id, start) => {
                 self.get_job_mut(id, JobStatus::is_active)?.release_job(start, unix_ms)
             }
+            Action::ReleaseJobWithMetadata(id, start, metadata) => {
+                let job = self.get_job_mut(id, JobStatus::is_active)?;
+                if job.record.relations.start_source.is_some() {
+                    job.record.spec.metadata = metadata;
+                }
+                job.release_job(start, unix_ms)
+            }
             Action::AppendLog(id, lines) => self.get_job_mut(id, |_| true)?.log.append_lines(lines),
             Action::StartJob(id) => self.start_job(id)?,
             Action::BeginTerm(term_id) => self.commits.begin_term(term_id),
@@ -170,17 +177,22 @@ impl Ledger {
 
     fn apply_request(&mut self, request: Request, unix_ms: u64) -> Result<Reply, LedgerError> {
         let Request { key, operation, author } = request;
-        if let Some(result) = key.and_then(|key| self.requests.find_result(key)) {
+        if let Some(result) = key.and_then(|key| self.find_request_result(key, author)) {
             return result;
         }
-        let user = author.map(|author| self.authorize_operation(author, &operation)).transpose();
-        if user.is_ok()
-            && matches!(&operation, Operation::Submit(job) if self.is_replacement_outdated(job))
+        // A result that the leader has found changes nothing, and must not become a refusal.
+        let is_exempt =
+            self.get_rules() >= Rules::Version5 && matches!(operation, Operation::RecordResult(_));
+        let user = (author.filter(|_| !is_exempt))
+            .map(|author| self.authorize_operation(author, &operation))
+            .transpose();
+        if let (Ok(user), Operation::Submit(job)) = (&user, &operation)
+            && self.is_submit_outdated(user.as_deref().unwrap_or(CLUSTER_USER), job)
         {
             return Ok(Reply::Ignored);
         }
         let result = user.and_then(|user| {
-            let events = self.predict_events(&operation);
+            let events = self.predict_events(user.as_deref().unwrap_or(CLUSTER_USER), &operation);
             let reply = self.apply_operation(operation, user.clone(), unix_ms)?;
             for ((id, kind), user) in events.into_iter().zip(user.into_iter().cycle()) {
                 self.events.record_event(id, JobEvent { unix_ms, user, kind });
@@ -188,7 +200,7 @@ impl Ledger {
             Ok(reply)
         });
         if let Some(key) = key {
-            self.requests.record_result(key, result.clone(), unix_ms);
+            self.record_request_result((key, author), result.clone(), unix_ms);
         }
         result
     }
@@ -233,14 +245,12 @@ impl Ledger {
         }
     }
 
-    /// A submit with the request id of a retired job is no repetition. It creates the successor.
-    pub(crate) fn find_repeated_job(&self, request_id: &str) -> Option<&Job> {
-        self.find_job_by_request_id(request_id).filter(|job| job.record.get_retirement().is_none())
-    }
-
-    fn is_replacement_outdated(&self, job: &NewJob) -> bool {
+    fn is_submit_outdated(&self, user: &str, job: &NewJob) -> bool {
+        if let Some(retired) = job.resumed_job.and_then(|id| self.jobs.get(&id)) {
+            return self.find_successor(&retired.record).is_some();
+        }
         let replaced_job = job.replaced_job.and_then(|id| self.jobs.get(&id));
-        self.find_repeated_job(&job.spec.request_id).is_none()
+        self.find_repeated_job(user, job).is_none()
             && replaced_job.is_some_and(|replaced| {
                 replaced.record.get_best_objective() != job.replaced_objective
                     || job
@@ -252,9 +262,25 @@ impl Ledger {
     fn submit_job(
         &mut self,
         job: NewJob,
-        owner: Option<String>,
+        mut owner: Option<String>,
         unix_ms: u64,
     ) -> Result<JobId, LedgerError> {
+        let user = owner.as_deref().unwrap_or(CLUSTER_USER);
+        if let Some(repeated) = self.find_repeated_job(user, &job) {
+            return repeated.match_submission(&job.spec, job.submission_hash);
+        }
+        let retired_id = self.find_retired_id(user, &job);
+        let mut retained_plan = None;
+        if let Some(id) = job.resumed_job {
+            let retired = &self.get_job(id)?.record;
+            owner = Some(retired.get_user().to_owned());
+            retained_plan.clone_from(&retired.relations.retained_plan);
+        } else if let Some(source) = job.start_source.filter(|_| job.predecessor.is_some())
+            && self.get_rules() >= Rules::Version5
+        {
+            // Its final plan is lost if it was deleted during the submit.
+            self.get_job(source.job)?;
+        }
         let NewJob {
             spec,
             tolerances,
@@ -264,11 +290,9 @@ impl Ledger {
             level_bounds,
             predecessor,
             start_source,
+            pool_source,
             ..
         } = job;
-        if let Some(job) = self.find_repeated_job(&spec.request_id) {
-            return job.match_submission(&spec, submission_hash);
-        }
         let replaced_index = replaced_job.and_then(|id| self.find_queue_index(id));
         if let Some(replaced_job) = replaced_job {
             self.cancel_job(replaced_job, unix_ms)?;
@@ -277,11 +301,21 @@ impl Ledger {
         }
         self.submitted_count += 1;
         let id = JobId(self.submitted_count);
-        self.jobs_by_request_id.insert(spec.request_id.clone(), id);
         let mut job = Job::new(JobRecord::new(id, spec, tolerances, unix_ms));
         job.record.rules = self.get_rules();
         job.submission_hash = submission_hash;
-        job.record.relations = JobRelations { owner, replaced_by: None, predecessor, start_source };
+        job.record.relations = JobRelations {
+            owner,
+            predecessor,
+            start_source,
+            retained_plan,
+            ..JobRelations::default()
+        };
+        self.assign_request_id(&job.record, retired_id);
+        if let Some(retired) = retired_id.and_then(|id| self.jobs.get_mut(&id)) {
+            retired.record.relations.successor = Some(id);
+        }
+        pool_source.into_iter().for_each(|source_id| self.copy_pool(source_id, &mut job));
         job.record.levels = Levels::new(job.record.spec.model, level_bounds);
         starts.into_iter().for_each(|start| job.add_checked_start(start, unix_ms));
         self.jobs.insert(id, job);
@@ -318,7 +352,12 @@ impl Ledger {
         }
         let was_stopped = !job.record.status.is_active();
         self.resume_job(id, change)?;
+        // The job of a process that was killed is still active.
+        let is_new_run = kind == ChangeKind::Restart && self.get_rules() >= Rules::Version5;
         let job = self.get_job_mut(id, |_| true)?;
+        if is_new_run {
+            job.reset_run_state();
+        }
         start.into_iter().for_each(|start| job.add_checked_start(start, unix_ms));
         if was_stopped && job.record.status.is_active() {
             job.resume_levels(unix_ms);
@@ -328,8 +367,9 @@ impl Ledger {
 
     fn delete_job(&mut self, id: JobId) -> Result<JobRecord, LedgerError> {
         let record = self.get_job_mut(id, |status| !status.is_active())?.record.clone();
-        if self.jobs_by_request_id.get(&record.spec.request_id) == Some(&id) {
-            self.jobs_by_request_id.remove(&record.spec.request_id);
+        self.release_request_id(id);
+        if self.get_rules() >= Rules::Version5 {
+            self.retain_plan(id);
         }
         self.jobs.remove(&id);
         Ok(record)
@@ -361,9 +401,8 @@ impl Ledger {
             return Err(LedgerError::NothingToResume(id));
         }
         job.change_options(change)?;
-        job.quarantined_leaves.clear();
-        job.record.quarantined_leaf_count = 0;
-        (job.record.relations.replaced_by, job.record.last_gain) = (None, None);
+        job.reset_run_state();
+        job.record.relations.replaced_by = None;
         (job.record.status, job.record.finished_unix_ms) = (JobStatus::Queued, None);
         (job.record.message, job.record.conflict_rows) = (None, Vec::new());
         self.enqueue_job(id);

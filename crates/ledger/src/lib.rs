@@ -27,7 +27,9 @@ mod levels;
 mod open_tree;
 mod queue;
 mod record;
+mod relations;
 mod request;
+mod request_ids;
 mod request_log;
 mod root_state;
 mod solution_pool;
@@ -55,6 +57,7 @@ pub use record::{
     Incumbent, JobOptions, JobRecord, JobRelations, JobSpec, JobStatus, Start, StartOutcome,
     StartSource,
 };
+pub use relations::RetainedPlan;
 pub use request::{ChangeKind, NewJob, Operation, Request, RequestKey};
 pub use root_state::{ConfirmedBound, RootPart, RootState};
 pub use solution_pool::PoolOptions;

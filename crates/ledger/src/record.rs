@@ -106,6 +106,12 @@ pub struct JobRelations {
     /// The job stays queued until [`crate::Action::ReleaseJob`], which follows the end of this one.
     pub predecessor: Option<JobId>,
     pub start_source: Option<StartSource>,
+    /// Set if `start_source` was deleted before this job had read it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retained_plan: Option<crate::RetainedPlan>,
+    /// The latest job that repeats the search of this retired one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub successor: Option<JobId>,
 }
 
 /// The job whose solution the leader reads again before [`crate::Action::ReleaseJob`].

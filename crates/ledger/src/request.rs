@@ -8,7 +8,7 @@ use crate::{Author, BlobHash, CheckedStart, JobChange, JobId, JobSpec, LedgerErr
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Request {
-    /// Of the requests with one key, only the first is applied, and the others get its result.
+    /// Of the requests of one user with one key, only the first is applied, and the others get its result.
     pub key: Option<RequestKey>,
     pub operation: Operation,
     /// Without one, the request is not authorized by the ledger, and has no event.
@@ -81,6 +81,13 @@ pub struct NewJob {
     pub predecessor: Option<JobId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub start_source: Option<crate::StartSource>,
+    /// The retired job whose `resume` creates this one, which gets its owner. If that job has a successor by now,
+    /// the reply is [`Reply::Ignored`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resumed_job: Option<JobId>,
+    /// The job whose pool this one continues.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pool_source: Option<JobId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +114,8 @@ impl NewJob {
             level_bounds: Vec::new(),
             predecessor: None,
             start_source: None,
+            resumed_job: None,
+            pool_source: None,
         }
     }
 }

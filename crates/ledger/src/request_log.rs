@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobHash, JobId, JobRecord, Ledger, LedgerError, Reply, RequestKey};
+use crate::{Author, BlobHash, JobId, JobRecord, Ledger, LedgerError, Reply, RequestKey, Rules};
 
 /// A result is forgotten when it is this old, and this many later ones exist. The count protects
 /// against a clock that jumps.
@@ -30,9 +30,42 @@ struct DeletedJob {
 }
 
 impl Ledger {
-    /// Returns the result of the first attempt of the request `key`.
-    pub fn find_request_result(&self, key: RequestKey) -> Option<Result<Reply, LedgerError>> {
-        self.requests.find_result(key)
+    /// Returns the result of the first attempt of the request `key` by the user of `author`.
+    pub fn find_request_result(
+        &self,
+        key: RequestKey,
+        author: Option<Author>,
+    ) -> Option<Result<Reply, LedgerError>> {
+        let Some((user, user_key)) = self.create_user_key(key, author) else {
+            return self.requests.find_result(key);
+        };
+        // The first attempt may be from before the rules changed. Its user is known only from a refusal.
+        let is_foreign = |result: &Result<_, _>| matches!(result, Err(LedgerError::NotOwner { user: other, .. }) if other != user);
+        let find_earlier = || self.requests.find_result(key).filter(|result| !is_foreign(result));
+        self.requests.find_result(user_key).or_else(find_earlier)
+    }
+
+    pub(crate) fn record_request_result(
+        &mut self,
+        (key, author): (RequestKey, Option<Author>),
+        result: Result<Reply, LedgerError>,
+        unix_ms: u64,
+    ) {
+        let key = self.create_user_key(key, author).map_or(key, |(_, user_key)| user_key);
+        self.requests.record_result(key, result, unix_ms);
+    }
+
+    /// Returns `None` while all users share the request ids.
+    fn create_user_key(
+        &self,
+        key: RequestKey,
+        author: Option<Author>,
+    ) -> Option<(&str, RequestKey)> {
+        let user = self.find_user(author.filter(|_| self.get_rules() >= Rules::Version5)?)?;
+        // No request id has this prefix, which is not UTF-8.
+        let id_hash =
+            BlobHash::hash_bytes(&[&[0xff][..], &key.id_hash.0, user.as_bytes()].concat());
+        Some((user, RequestKey { id_hash, ..key }))
     }
 }
 
@@ -71,6 +104,7 @@ impl RequestLog {
         let deleted_unix_ms =
             self.order.iter().map(|&(recorded_ms, _)| recorded_ms).fold(unix_ms, u64::max);
         let solutions = record.incumbent.iter_mut().chain(record.levels.iter_incumbents_mut());
+        record.relations.retained_plan = None;
         solutions.for_each(|solution| solution.difference = Default::default());
         self.deleted_jobs.push_back(DeletedJob { deleted_unix_ms, record });
     }

@@ -73,7 +73,7 @@ impl Job {
     }
 
     pub(crate) fn release_job(&mut self, start: Option<Box<CheckedStart>>, unix_ms: u64) {
-        self.record.relations.predecessor = None;
+        (self.record.relations.predecessor, self.record.relations.retained_plan) = (None, None);
         if let Some(start) = self.record.relations.start_source.take().and(start) {
             self.add_checked_start(*start, unix_ms);
         }
@@ -111,7 +111,13 @@ impl Job {
         } else if is_worse {
             start.message += WORSE_START_NOTE;
         } else {
-            self.commit_solution(solution, unix_ms);
+            let replaced =
+                record.incumbent.clone().filter(|_| record.get_rules() >= crate::Rules::Version5);
+            if self.commit_solution(solution, unix_ms) == crate::Reply::Done
+                && let Some(replaced) = replaced.filter(|replaced| !self.pool.contains(replaced))
+            {
+                self.add_pooled_solution(replaced);
+            }
         }
     }
 

@@ -62,10 +62,17 @@ def read_credentials(directory: Path) -> Credentials:
     return Credentials(context, (directory / "api.token").read_text().strip())
 
 
+def qualify_request_id(user: str | None, request_id: str) -> str:
+    """Returns an id that is unique in a history, since each user has request ids of their own."""
+    return request_id if user in (None, "admin") else f"{user}/{request_id}"
+
+
 def summarize_status(status: JsonObject) -> JsonObject:
     summary = {name: status[name] for name in STATUS_FIELDS}
     summary |= {name: status.get(name, 0) for name in WORKER_FIELDS}
-    summary["request_id"] = status["options"]["request_id"]
+    summary["owner"] = status.get("owner")
+    summary["request_id"] = qualify_request_id(summary["owner"], status["options"]["request_id"])
+    summary["start"] = status["start"] and status["start"]["outcome"]
     summary["time_limit"] = status["options"]["time_limit"]
     summary["options"] = status["options"]
     summary["search_seconds"] = round(status["thread_seconds"]["search"], 3)

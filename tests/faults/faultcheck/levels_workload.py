@@ -1,13 +1,12 @@
 """The clients of the scenario `levels`: those of `jobs`, with two owners of jobs that have two
 objective levels, and two users whose roles do not permit their writes."""
 
-import json
 import random
 from contextlib import closing
 from dataclasses import replace
 from functools import partial
 
-from .client import Credentials, HttpClient
+from .client import HttpClient
 from .client_pool import WRITER_TIMEOUT_SECONDS
 from .jobs_workload import JobsWorkload
 from .models import ModelSpec
@@ -22,19 +21,11 @@ class LevelsWorkload(JobsWorkload):
     def _choose_families(self, generator: random.Random) -> list[str]:
         return ["count", "levels", "levels_with_tolerance"]
 
-    def _create_credentials(self, role: str) -> Credentials | None:
-        assert self._options.command_client
-        arguments = ["token", "create", "--user", f"other-{role}", "--role", role]
-        result = self._options.command_client.run(*arguments)
-        if result.returncode != 0:
-            return None
-        return Credentials(self._credentials.context, json.loads(result.stdout)["token"])
-
     def _send_forbidden_writes(self, role: str, generator: random.Random, _: HttpClient) -> None:
         """Creates a new token whenever an override has ended the previous one."""
         kinds = ["update", "cancel", "resume", "delete", *(["submit"] if role == "viewer" else [])]
         while not self._is_draining.wait(0.2):
-            if not (credentials := self._create_credentials(role)):
+            if not (credentials := self._create_credentials(f"other-{role}", role)):
                 continue
             with closing(HttpClient(credentials, WRITER_TIMEOUT_SECONDS)) as client:
                 outcome = None

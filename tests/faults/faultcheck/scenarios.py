@@ -11,6 +11,7 @@ from .maintenance_run import record_maintenance_run
 from .progress_run import record_progress_run
 from .request_workload import RequestWorkload
 from .restore_run import record_restore_run
+from .users_workload import UsersWorkload
 
 SCENARIOS: dict[str, Callable[[RunOptions], None]] = {
     "mixed": record_local_run,
@@ -19,5 +20,6 @@ SCENARIOS: dict[str, Callable[[RunOptions], None]] = {
     "jobs": partial(record_local_run, workload_type=JobsWorkload),
     "levels": partial(record_local_run, workload_type=LevelsWorkload),
     "requests": partial(record_local_run, workload_type=RequestWorkload),
+    "users": partial(record_local_run, workload_type=UsersWorkload),
     **{f"progress-{engine}": partial(record_progress_run, engine=engine) for engine in ENGINES},
 }

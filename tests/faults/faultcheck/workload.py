@@ -7,6 +7,7 @@ read, update, cancel, resume, submit and delete.
 """
 
 import itertools
+import json
 import math
 import random
 import threading
@@ -136,6 +137,13 @@ class Workload(ClientPool):
     def _choose_families(self, generator: random.Random) -> list[str]:
         count_family = generator.choice(["count", "count", "count_cutoff"])
         return [count_family, generator.choice(["blocks", "mixed", "sparse"])]
+
+    def _create_credentials(self, user: str, role: str) -> Credentials | None:
+        assert self._options.command_client
+        result = self._options.command_client.run("token", "create", "--user", user, "--role", role)
+        if result.returncode != 0:
+            return None
+        return Credentials(self._credentials.context, json.loads(result.stdout)["token"])
 
     def _choose_long_job(self, generator: random.Random) -> str | None:
         job_ids = list(self._long_job_ids.values())

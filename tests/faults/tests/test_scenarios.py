@@ -21,6 +21,7 @@ SCHEDULES["restores"] = ()
 SCHEDULES["requests"] = ("kill_minority", "isolate_minority", "kill_all", "pause_minority")
 SCHEDULES["jobs"] = ("kill_minority", "isolate_minority", "kill_all")
 SCHEDULES["levels"] = ("kill_minority", "isolate_minority", "kill_all")
+SCHEDULES["users"] = ("kill_minority", "isolate_minority", "kill_all")
 SCHEDULES["maintenance"] = ()
 
 
@@ -97,3 +98,8 @@ def test_promises_hold_for_jobs_that_preempt_each_other(runs):
 def test_promises_hold_for_each_level_and_forbidden_writes_change_nothing(runs):
     counts = check_scenario(runs, "levels")
     assert counts["jobs optimal"] and counts["outcome forbidden"]
+
+
+def test_users_have_their_own_request_ids_and_scenarios_get_their_starts(runs):
+    counts = check_scenario(runs, "users")
+    assert counts["jobs optimal"] and counts["jobs time_limit"]

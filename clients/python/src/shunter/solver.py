@@ -8,9 +8,10 @@ import signal
 import subprocess
 import sys
 import tempfile
+import uuid
 import warnings
-from collections.abc import Callable, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from datetime import datetime
 from importlib.metadata import distributions
 from pathlib import Path
@@ -18,6 +19,7 @@ from typing import Any, Literal, Unpack
 
 from .client import Client
 from .errors import NoQuorumError, OutcomeUnknownError, ShunterError, create_error
+from .failover import run_in_background
 from .output_files import check_output_paths
 from .progress import SolverLog, open_log
 from .types import (
@@ -34,6 +36,8 @@ from .types import (
     parse_solution,
     validate_option_names,
 )
+
+SOLUTION_FILE_NAME = "best.sol"
 
 StopReason = JobState | Literal["larger_gap_limit"]
 
@@ -119,12 +123,14 @@ def check_solve_paths(model: StrPath, options: Mapping[str, Any]) -> None:
 
 
 def follow_job(client: Client, job_id: str, absolute_gap: float | None, log: SolverLog) -> Result:
+    request_id = uuid.uuid4().hex
     for job in client.watch_job(job_id):
         log.record_status(job)
         if not job.is_finished and is_within_gap(job, absolute_gap):
-            # After a loss of quorum, the next status repeats the request.
+            # After a loss of quorum, the next status repeats the request with the same id.
             with suppress(NoQuorumError, OutcomeUnknownError):
-                client.cancel_job(job_id)
+                client.cancel_job(job_id, request_id=request_id)
+                request_id = uuid.uuid4().hex
     return client.wait_for_job(job_id)
 
 
@@ -169,6 +175,27 @@ def find_wheel_binary() -> str | None:
     return None
 
 
+@contextmanager
+def create_solve_directory(has_data_dir: bool) -> Iterator[str]:
+    """Yield a temporary directory, which an exception keeps if it has the only solution."""
+    directory = tempfile.mkdtemp(prefix="shunter-")
+    solution_file, is_kept = Path(directory, SOLUTION_FILE_NAME), False
+    try:
+        yield directory
+    except BaseException as error:
+        if is_kept := not has_data_dir and solution_file.exists():
+            data_dir = Path(directory, "data")
+            note = f"{solution_file} keeps the best solution, and data_dir={data_dir} resumes"
+            if isinstance(error, ShunterError):
+                error.message += f"; {note}"
+            else:
+                error.add_note(note)
+        raise
+    finally:
+        if not is_kept:
+            shutil.rmtree(directory, ignore_errors=True)
+
+
 def solve_locally(
     model: StrPath,
     executable: StrPath | None,
@@ -182,8 +209,8 @@ def solve_locally(
             f"executable is {executable}" if executable else "add it to PATH, or set SHUNTER_BINARY"
         )
         raise ShunterError("bad_input", f"cannot find the shunter binary; {hint}")
-    with tempfile.TemporaryDirectory(prefix="shunter-") as directory:
-        solution_file = Path(directory, "best.sol")
+    with create_solve_directory(has_data_dir=bool(options["data_dir"])) as directory:
+        solution_file = Path(directory, SOLUTION_FILE_NAME)
         options["data_dir"] = options["data_dir"] or Path(directory, "data")
         arguments = [binary, "solve", "--json", f"--solution={solution_file}"]
         arguments += [] if log.streams else ["--quiet"]
@@ -227,10 +254,12 @@ def run_command(arguments: list[str], log: SolverLog) -> dict[str, Any]:
     """Run a `shunter --json` command, and return the object that it prints."""
     # With the inherited stderr, a terminal gets the live line.
     stderr = None if log.streams in ([], [sys.__stderr__]) else subprocess.PIPE
-    with (
-        tempfile.TemporaryFile() as output_file,
-        subprocess.Popen(arguments, stdout=output_file, stderr=stderr, encoding="utf-8") as process,
-    ):
+    # A file for the output could lose the error of a full disk.
+    with subprocess.Popen(
+        arguments, stdout=subprocess.PIPE, stderr=stderr, encoding="utf-8"
+    ) as process:
+        assert process.stdout is not None
+        output_future = run_in_background(process.stdout.read)
         try:
             for line in process.stderr or []:
                 log.write_line(line.rstrip("\n"))
@@ -238,10 +267,11 @@ def run_command(arguments: list[str], log: SolverLog) -> dict[str, Any]:
         except BaseException:
             # The solver commits its open nodes before it exits.
             process.send_signal(signal.SIGTERM)
-            process.communicate()
+            if process.stderr:
+                process.stderr.read()
+            process.wait()
             raise
-        output_file.seek(0)
-        output = output_file.read()
+        output = output_future.result()
     if not output:
         raise ShunterError("failed", f"{arguments[0]} exited with code {process.returncode}")
     body: dict[str, Any] = json.loads(output)

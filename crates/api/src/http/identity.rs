@@ -18,18 +18,39 @@ use crate::Service;
 
 /// Refuses a request for a job whose id now belongs to another one. The handler answers for a job
 /// that does not exist, because the request may repeat the one that deleted it.
+///
+/// Within one history a job keeps its id, so only an unknown id can pass to another job during the request.
 pub async fn check_job_identity(
     State(service): State<Service>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, ErrorResponse> {
     let values = [JOB_IDENTITY_HEADER, OTHER_JOB_IDENTITIES_HEADER]
         .map(|name| request.headers().get(name).map_or(&[][..], HeaderValue::as_bytes));
     let text = String::from_utf8_lossy(&values.join(&b',')).into_owned();
-    for expected in
-        BTreeSet::from_iter(text.split(',').map(str::trim).filter(|item| !item.is_empty()))
-    {
-        let job_id = expected.split(' ').next().unwrap_or_default();
+    let unknown_ids = check_identities(&service, &text).await?;
+    if unknown_ids.is_empty() {
+        return Ok(next.run(request).await);
+    }
+    if let Some(service) = request.extensions_mut().get_mut::<Service>() {
+        *service = service.clone().with_unknown_ids(&unknown_ids);
+    }
+    let is_read = request.method().is_safe();
+    let response = next.run(request).await;
+    if is_read {
+        check_identities(&service, &text).await?;
+    }
+    Ok(response)
+}
+
+/// Returns the ids in `identities` that no job has.
+async fn check_identities<'a>(
+    service: &Service,
+    identities: &'a str,
+) -> Result<Vec<&'a str>, ApiError> {
+    let mut unknown_ids = Vec::new();
+    for expected in BTreeSet::from_iter(identities.split(',').map(str::trim)) {
+        let Some(job_id) = expected.split_whitespace().next() else { continue };
         match service.describe_committed_job(job_id).await {
             Ok(job) if format_job_identity(&job) != expected => {
                 let message = format!(
@@ -38,13 +59,14 @@ pub async fn check_job_identity(
                      their ids again",
                     job.submitted_at
                 );
-                return Err(ApiError::new(ErrorCode::UnknownJob, message).into());
+                return Err(ApiError::new(ErrorCode::UnknownJob, message));
             }
-            Err(error) if error.code != ErrorCode::UnknownJob => return Err(error.into()),
-            _ => {}
+            Ok(_) => {}
+            Err(error) if error.code == ErrorCode::UnknownJob => unknown_ids.push(job_id),
+            Err(error) => return Err(error),
         }
     }
-    Ok(next.run(request).await)
+    Ok(unknown_ids)
 }
 
 /// Refuses a request that shows a rollback. A successful reply gets a mark that covers its content.

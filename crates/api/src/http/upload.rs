@@ -22,7 +22,7 @@ use futures::{
 };
 use serde::de::DeserializeOwned;
 use shunter_client::{
-    ApiError, JobOptions, JobUpdate, MAX_UPLOAD_BYTES, REQUEST_ID_HEADER, Upload,
+    ApiError, ErrorCode, JobOptions, JobUpdate, MAX_UPLOAD_BYTES, REQUEST_ID_HEADER, Upload,
     format_error_chain,
 };
 use shunter_model::{Format, ParsedModel};
@@ -218,9 +218,11 @@ async fn receive_fields(
 
 async fn spool_field(mut field: Field<'_>) -> Result<SpooledTempFile, ApiError> {
     let describe = |error| {
-        ApiError::failed(format!(
+        let message = format!(
             "cannot store the model in TMPDIR: {error}; send the field `options` before `model`"
-        ))
+        );
+        // Only this attempt has changed nothing.
+        ApiError { is_out_of_space: true, ..ApiError::new(ErrorCode::NoQuorum, message) }
     };
     let mut file = SpooledTempFile::new(MAX_BUFFERED_MODEL_BYTES);
     while let Some(chunk) = field.chunk().await.map_err(convert_form_error)? {
@@ -257,12 +259,12 @@ fn convert_body_error(
     error: &(dyn Error + 'static),
     limit_bytes: usize,
 ) -> ApiError {
+    let message = format!("cannot read the request body: {}", format_error_chain(error));
     match status {
         StatusCode::PAYLOAD_TOO_LARGE => ApiError::too_large(limit_bytes),
-        _ => ApiError::bad_input(format!(
-            "cannot read the request body: {}",
-            format_error_chain(error)
-        )),
+        StatusCode::BAD_REQUEST => ApiError::bad_input(message),
+        // A stalled or broken transfer says nothing about the request, and another attempt may have committed.
+        _ => ApiError::new(ErrorCode::NoQuorum, message),
     }
 }
 
@@ -281,7 +283,8 @@ async fn receive_json<T: DeserializeOwned>(
 ) -> Result<T, ApiError> {
     reject_declared_length(&request, MAX_JSON_BYTES)?;
     let (mut chunks, mut body) = (request.into_body().into_data_stream(), Vec::new());
-    let convert_error = |error| convert_body_error(StatusCode::BAD_REQUEST, &error, MAX_JSON_BYTES);
+    let convert_error =
+        |error| convert_body_error(StatusCode::REQUEST_TIMEOUT, &error, MAX_JSON_BYTES);
     while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
         if body.len() + chunk.len() > MAX_JSON_BYTES {
             return Err(ApiError::too_large(MAX_JSON_BYTES));

@@ -1,11 +1,17 @@
 //! The operations that change and remove jobs.
 
-use jiff::Timestamp;
-use shunter_client::{ApiError, JobStatus, JobUpdate, StartMatch, Upload};
-use shunter_ledger::{BlobHash, ChangeKind, JobChange, JobId, LimitChange, Operation, Reply};
+use shunter_client::{ApiError, ErrorCode, JobOptions, JobStatus, JobUpdate, StartMatch, Upload};
+use shunter_coordinator::describe_lost_blob;
+use shunter_ledger::{
+    BlobHash, ChangeKind, CheckedStart, JobChange, JobId, JobRecord, Ledger, Operation, Reply,
+    RequestKey,
+};
 
 use super::{
-    Service, parse_job_id,
+    Service,
+    error::convert_error,
+    options::{convert_update, create_restart_change, validate_pool_levels},
+    parse_job_id,
     request::{convert_error_after_commit, create_key},
     start::PreparedStart,
     status::describe_start,
@@ -33,14 +39,15 @@ impl Service {
     ) -> Result<JobStatus, ApiError> {
         let id = parse_job_id(job_id)?;
         let key = create_key(request_id, &[b"cancel", job_id.as_bytes()])?;
-        let (_, _guard) = self.commit_request(key, Ok(Operation::Cancel(id))).await?;
+        let (_, _guard) =
+            self.commit_request(key, self.check_job_id(id).map(Operation::Cancel)).await?;
         Ok(self.read_written_job(id).await.map_err(convert_error_after_commit)?.1)
     }
 
     pub async fn delete_job(&self, job_id: &str, request_id: Option<&str>) -> Result<(), ApiError> {
         let id = parse_job_id(job_id)?;
         let key = create_key(request_id, &[b"delete", job_id.as_bytes()])?;
-        self.commit_request(key, Ok(Operation::Delete(id))).await.map(drop)
+        self.commit_request(key, self.check_job_id(id).map(Operation::Delete)).await.map(drop)
     }
 
     pub async fn update_job(
@@ -54,7 +61,7 @@ impl Service {
                 "nothing to update; give a gap, a limit, a priority or a start",
             ));
         }
-        self.change_job(job_id, ChangeKind::Update, update, request_id).await
+        self.apply_update(job_id, ChangeKind::Update, update, request_id).await
     }
 
     /// Continues a stopped job. An expired limit that `update` does not replace is removed.
@@ -64,66 +71,108 @@ impl Service {
         update: JobUpdate,
         request_id: Option<&str>,
     ) -> Result<JobStatus, ApiError> {
-        self.change_job(job_id, ChangeKind::Resume, update, request_id).await
+        self.apply_update(job_id, ChangeKind::Resume, update, request_id).await
     }
 
-    /// As [`Self::resume_job`], with `update` applied as given. A job that cannot resume takes the start.
+    /// Continues a job with the `options` and the start of a new run. A job that cannot resume takes only the start.
     pub async fn restart_job(
         &self,
         job_id: &str,
-        update: JobUpdate,
+        options: &JobOptions,
+        start_file: Option<Upload>,
     ) -> Result<JobStatus, ApiError> {
-        self.change_job(job_id, ChangeKind::Restart, update, None).await
+        let record = self.read_record(parse_job_id(job_id)?).await?;
+        validate_pool_levels(options, !record.levels.is_empty())?;
+        let change = create_restart_change(options, record.running_seconds);
+        self.change_job(record.id, ChangeKind::Restart, change, start_file, None).await
     }
 
-    async fn change_job(
+    async fn apply_update(
         &self,
         job_id: &str,
         kind: ChangeKind,
         mut update: JobUpdate,
         request_id: Option<&str>,
     ) -> Result<JobStatus, ApiError> {
-        let mut id = parse_job_id(job_id)?;
-        validate_limits(update.gap, [update.time_limit, update.stall_time], update.max_threads)?;
-        let change = JobChange {
-            gap: update.gap,
-            stall_limit_seconds: merge_limit(update.stall_time, update.remove_stall_time)?,
-            priority: update.priority,
-            max_thread_count: merge_limit(update.max_threads, update.remove_max_threads)?,
-            time_limit_seconds: merge_limit(update.time_limit, update.remove_time_limit)?,
-            deadline_unix_ms: merge_limit(
-                update.deadline.map(convert_deadline),
-                update.remove_deadline,
-            )?,
-        };
+        let (id, change) = (parse_job_id(job_id)?, convert_update(&update)?);
         let start_file = update.take_start_file()?;
         let fields = serde_json::to_vec(&(kind, id, &update)).map_err(ApiError::failed)?;
         let key = create_key(request_id, &[&fields, start_file.as_deref().unwrap_or_default()])?;
-        let mut findings = None;
-        let prepare_operation = async {
-            let upload = start_file
-                .map(|content| Upload { file_name: "start".to_owned(), content: content.into() });
-            let mut record = self.read_record(id).await?;
-            if kind == ChangeKind::Resume && record.get_retirement().is_some() {
-                record = self.follow_successor(record).await?;
-                if record.id == id {
-                    return self.prepare_resumed_successor(&record, &update, upload).await;
+        let upload = start_file
+            .map(|content| Upload { file_name: "start".to_owned(), content: content.into() });
+        self.change_job(id, kind, change, upload, key).await
+    }
+
+    async fn change_job(
+        &self,
+        id: JobId,
+        kind: ChangeKind,
+        change: JobChange,
+        start_file: Option<Upload>,
+        key: Option<RequestKey>,
+    ) -> Result<JobStatus, ApiError> {
+        loop {
+            let (mut changed_id, mut findings) = (id, None);
+            let prepare_operation = async {
+                let mut record = self.read_record(id).await?;
+                if kind == ChangeKind::Resume && record.get_retirement().is_some() {
+                    record = self.follow_successors(record).await?;
+                    changed_id = record.id;
                 }
-                id = record.id;
+                // The ledger repeats this check, but for a successor only under the latest rules.
+                let operation = Operation::create_change(changed_id, kind, change);
+                let authorize =
+                    |ledger: &Ledger| ledger.authorize_operation(self.author, &operation);
+                let verdict =
+                    self.coordinator.get_replica().with_state(|state| authorize(&state.0));
+                verdict.map_err(convert_error)?;
+                if kind == ChangeKind::Resume && record.get_retirement().is_some() {
+                    let job = self.build_resumed_successor(
+                        &record,
+                        change,
+                        start_file.clone(),
+                        &mut findings,
+                    );
+                    return job.await.map(Operation::Submit);
+                }
+                self.check_blobs_for_resume(&record, kind)?;
+                let mut start = None;
+                if let Some(upload) = start_file.clone() {
+                    start = Some(self.check_start_file(&record, upload, &mut findings).await?);
+                }
+                Ok(Operation::Change { job: changed_id, kind, change, start })
+            };
+            let (reply, _guard) = self.commit_request(key, prepare_operation.await).await?;
+            match reply {
+                // A concurrent request has created the successor.
+                Reply::Ignored => continue,
+                Reply::Submitted(successor_id) => changed_id = successor_id,
+                _ => {}
             }
-            let mut start = None;
-            if let Some(upload) = upload {
-                let (spec, prepared) = self.prepare_start_file(&record, upload).await?;
-                findings = Some(StartFindings::new(&prepared));
-                start = Some(self.check_start(&spec, prepared).await?);
-            }
-            Ok(Operation::Change { job: id, kind, change, start })
-        };
-        let (reply, _guard) = self.commit_request(key, prepare_operation.await).await?;
-        if let Reply::Submitted(successor_id) = reply {
-            id = successor_id;
+            let status = self.read_changed_status(changed_id, findings).await;
+            return status.map_err(convert_error_after_commit);
         }
-        self.read_changed_status(id, findings).await.map_err(convert_error_after_commit)
+    }
+
+    /// Refuses to run a job that would fail for a lost blob.
+    fn check_blobs_for_resume(&self, record: &JobRecord, kind: ChangeKind) -> Result<(), ApiError> {
+        let is_new_run =
+            record.is_resumable() || kind == ChangeKind::Restart && record.status.is_active();
+        match self.find_lost_blob(record.id).filter(|_| is_new_run && kind != ChangeKind::Update) {
+            Some(hash) => Err(ApiError::new(ErrorCode::Conflict, describe_lost_blob(record, hash))),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) async fn check_start_file(
+        &self,
+        record: &JobRecord,
+        upload: Upload,
+        findings: &mut Option<StartFindings>,
+    ) -> Result<CheckedStart, ApiError> {
+        let (spec, prepared) = self.prepare_start_file(record, upload).await?;
+        *findings = Some(StartFindings::new(&prepared));
+        self.check_start(&spec, prepared).await
     }
 
     /// The status describes the start of the change, which after a retry may not be the latest.
@@ -142,32 +191,4 @@ impl Service {
         }
         Ok(job)
     }
-}
-
-pub fn convert_deadline(deadline: Timestamp) -> u64 {
-    deadline.as_millisecond().max(0) as u64
-}
-
-fn merge_limit<T>(new_limit: Option<T>, is_removed: bool) -> Result<LimitChange<T>, ApiError> {
-    match (new_limit, is_removed) {
-        (Some(_), true) => Err(ApiError::bad_input("an update cannot both set and remove a limit")),
-        (None, false) => Ok(LimitChange::Keep),
-        (new_limit, _) => Ok(LimitChange::Set(new_limit)),
-    }
-}
-
-pub fn validate_limits(
-    gap: Option<f64>,
-    [time_limit, stall_time]: [Option<f64>; 2],
-    max_threads: Option<u32>,
-) -> Result<(), ApiError> {
-    if max_threads == Some(0) {
-        return Err(ApiError::bad_input("max_threads is 0; expected at least 1"));
-    }
-    for (option, value) in [("gap", gap), ("time_limit", time_limit), ("stall_time", stall_time)] {
-        if let Some(value) = value.filter(|value| !(0.0..=1e15).contains(value)) {
-            return Err(ApiError::bad_input(format!("{option} is {value}; expected 0 to 1e15")));
-        }
-    }
-    Ok(())
 }

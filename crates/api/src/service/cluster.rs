@@ -167,7 +167,9 @@ impl Service {
         let replica = self.coordinator.get_replica();
         let mut applied_index = replica.watch_applied_index();
         let wait_for_result = async {
-            while replica.with_state(|state| state.0.find_request_result(key).is_none()) {
+            while replica
+                .with_state(|state| state.0.find_request_result(key, Some(self.author)).is_none())
+            {
                 applied_index.changed().await.ok();
             }
         };

@@ -27,6 +27,9 @@ fn describe_change(change: JobChange, has_start: bool) -> Option<String> {
         describe_limit("stall_time", change.stall_limit_seconds, f64::from),
         change.priority.map(|priority| format!("priority {priority}")),
         describe_limit("max_threads", change.max_thread_count, u32::from),
+        change
+            .pool
+            .map(|pool| format!("pool_size {}, min_distance {}", pool.size, pool.min_distance)),
         has_start.then(|| "a start".to_owned()),
     ];
     parts.into_iter().flatten().reduce(|text, part| format!("{text}, {part}"))

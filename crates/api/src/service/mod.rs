@@ -18,6 +18,7 @@ mod levels;
 mod memory_estimates;
 mod metrics;
 mod model_cache;
+mod options;
 mod plan;
 mod pool;
 mod request;
@@ -67,6 +68,8 @@ const FULL_DISKS_MESSAGE: &str = "the disks of the coordinators are full; free s
 pub struct Service {
     coordinator: Coordinator,
     author: Author,
+    /// The ids that no job had when the request arrived. Its client means no job that gets one of them later.
+    unknown_ids: Arc<[JobId]>,
     /// That of the HTTP request, if this clone serves one.
     memory: Option<Reservation>,
     /// The replicas that a bootstrap starts the cluster with.
@@ -75,6 +78,7 @@ pub struct Service {
     blob_sizes: Arc<tokio::sync::Mutex<memory_estimates::BlobSizes>>,
     cached_plans: Arc<Mutex<plan::PlanCache>>,
     start_checks: Arc<start_checks::StartChecks>,
+    release_failures: Arc<dependencies::ReleaseFailures>,
     /// Held from the proposal of a client's change until its reply has been read.
     change_lock: Arc<tokio::sync::Mutex<()>>,
     /// The lock of each membership request in progress, by the hash of its id.
@@ -93,12 +97,14 @@ impl Service {
         let service = Self {
             coordinator,
             author: Author::ClusterToken,
+            unknown_ids: Arc::default(),
             initial_members: initial_members.into(),
             cached_model: Arc::default(),
             memory: None,
             blob_sizes: Arc::default(),
             cached_plans: Arc::default(),
             start_checks: Arc::default(),
+            release_failures: Arc::default(),
             change_lock: Arc::default(),
             membership_locks: Arc::default(),
             conversion_lock: Arc::default(),
@@ -111,6 +117,17 @@ impl Service {
 
     pub async fn get_job(&self, job_id: &str) -> Result<JobStatus, ApiError> {
         self.read_status(parse_job_id(job_id)?).await
+    }
+
+    pub(crate) fn with_unknown_ids(self, job_ids: &[&str]) -> Self {
+        Self { unknown_ids: job_ids.iter().filter_map(|id| id.parse().ok()).collect(), ..self }
+    }
+
+    fn check_job_id(&self, id: JobId) -> Result<JobId, ApiError> {
+        match self.unknown_ids.contains(&id) {
+            true => Err(ApiError::unknown_job(&id.to_string())),
+            false => Ok(id),
+        }
     }
 
     /// Returns the status without the plan and the leader's soft state.
@@ -234,6 +251,7 @@ impl Service {
 
     /// Checks a job of an earlier version first, so that no reply has an unchecked result.
     async fn read_job<T>(&self, id: JobId, select: impl Fn(&Job) -> T) -> Result<T, ApiError> {
+        self.check_job_id(id)?;
         let select_checked = |ledger: &Ledger| {
             ledger.get_job(id).map(|job| (!job.record.is_unchecked()).then(|| select(job)))
         };
@@ -271,6 +289,10 @@ impl Service {
             job.waiting_reason = (self.coordinator.get_replica())
                 .with_state(|state| status::explain_lack_of_workers(record, &state.0, summary));
         }
+        self.release_failures.describe_failure(record, &mut job);
+        if job.is_resumable && record.get_retirement().is_none() {
+            job.is_resumable = self.find_lost_blob(record.id).is_none();
+        }
         if job.status == JobState::Running && job.worker_count == 0 {
             let reason = match self.coordinator.get_replica().is_out_of_space() {
                 true => FULL_DISKS_MESSAGE,
@@ -291,6 +313,22 @@ impl Service {
     /// A blob of a job is missing only if an override has found it on no replica.
     fn contains_blob(&self, hash: BlobHash) -> bool {
         self.coordinator.get_replica().contains_blob(&hash.0)
+    }
+
+    pub fn has_lost_blob(&self, job_id: &str) -> Result<bool, ApiError> {
+        Ok(self.find_lost_blob(parse_job_id(job_id)?).is_some())
+    }
+
+    /// Returns a missing blob that job `id` needs to run.
+    fn find_lost_blob(&self, id: JobId) -> Option<BlobHash> {
+        self.coordinator.get_replica().with_state(|state| {
+            let blobs = state.0.get_job(id).ok()?.list_blobs();
+            blobs.into_iter().find(|&hash| !self.contains_blob(hash))
+        })
+    }
+
+    fn get_rules(&self) -> shunter_ledger::Rules {
+        self.coordinator.get_replica().with_state(|state| state.0.get_rules())
     }
 
     async fn get_blob(&self, hash: BlobHash) -> Result<Bytes, ApiError> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shunter_client::{ApiError, ErrorCode, JobStatus};
 use shunter_ledger::{
     Action, BlobHash, ConversionVerdict, JobId, JobRecord, Ledger, LedgerError, Operation, Reply,
-    Request, RequestKey,
+    Request, RequestKey, Rules,
 };
 use tokio::{
     sync::MutexGuard,
@@ -152,8 +152,10 @@ impl Service {
         if self.lacks_space_for(key, &operation) {
             return Ok((self.find_committed_reply(key, &operation).await?, guard));
         }
-        // A result that the leader has found changes nothing, and must not become a refusal.
-        let author = (!matches!(operation, Operation::RecordResult(_))).then_some(self.author);
+        // Under the earlier rules, an author could turn a result that the leader has found into a refusal.
+        let has_author =
+            !matches!(operation, Operation::RecordResult(_)) || self.get_rules() >= Rules::Version5;
+        let author = has_author.then_some(self.author);
         let action = Action::Request(Box::new(Request { key, operation, author }));
         Ok((self.coordinator.propose(action).await.map_err(convert_error)?, guard))
     }
@@ -162,9 +164,9 @@ impl Service {
     async fn wait_for_compaction(&self, key: Option<RequestKey>, operation: &Operation) {
         let is_recorded = || {
             key.is_none_or(|key| {
-                self.coordinator
-                    .get_replica()
-                    .with_state(|state| state.0.find_request_result(key).is_some())
+                self.coordinator.get_replica().with_state(|state| {
+                    state.0.find_request_result(key, Some(self.author)).is_some()
+                })
             })
         };
         let deadline = Instant::now() + COMPACTION_TIMEOUT;
@@ -188,11 +190,14 @@ impl Service {
             };
             // The ledger gives a repeated request its first result, and applies nothing.
             has_effect
-                && key.is_none_or(|key| ledger.find_request_result(key).is_none())
+                && key
+                    .is_none_or(|key| ledger.find_request_result(key, Some(self.author)).is_none())
                 && ledger.authorize_operation(self.author, operation).is_ok()
         };
-        let is_unrecorded =
-            |key| replica.with_state(|state| state.0.find_request_result(key).is_none());
+        let is_unrecorded = |key| {
+            replica
+                .with_state(|state| state.0.find_request_result(key, Some(self.author)).is_none())
+        };
         let max_log_bytes = match get_matched_job(operation) {
             Some(_) if key.is_some_and(is_unrecorded) => MAX_FULL_DISK_RESUBMIT_LOG_BYTES,
             _ => MAX_FULL_DISK_LOG_BYTES,
@@ -209,7 +214,7 @@ impl Service {
         key: Option<RequestKey>,
         operation: &Operation,
     ) -> Result<Reply, ApiError> {
-        let find_result = |ledger: &Ledger| ledger.find_request_result(key?);
+        let find_result = |ledger: &Ledger| ledger.find_request_result(key?, Some(self.author));
         let existing_job =
             get_matched_job(operation).filter(|_| key.is_none()).map(|id| Ok(Reply::Submitted(id)));
         match self.coordinator.read(find_result).await.map_err(convert_error)?.or(existing_job) {

@@ -4,7 +4,8 @@ use shunter_client::{ApiError, JobOptions};
 use shunter_ledger::{
     Action, BlobHash, CheckedStart, JobId, JobRecord, LedgerError, Operation, Reply,
 };
-use shunter_model::{Array, Model, decode_row_blocks, expand_blob, read_compression_header};
+use shunter_model::{Array, decode_row_blocks, expand_blob, read_compression_header};
+use shunter_reformulate::JobModel;
 use shunter_transport::run_blocking;
 
 use super::{
@@ -95,8 +96,13 @@ impl Service {
         // An earlier version stored other optional lists with the same model.
         if hash != record.spec.model && self.contains_blob(record.spec.model) {
             let blobs = [blob, self.get_blob(record.spec.model).await?].map(Array::from_owner);
-            let decode =
-                |blob: Array<u8>| (Model::decode_blob(blob.clone()), decode_row_blocks(blob));
+            let decode = |blob: Array<u8>| {
+                let model = JobModel::decode_blob(blob.clone());
+                (
+                    model.map(|model| (model.get_levels().to_vec(), model.linear)),
+                    decode_row_blocks(blob),
+                )
+            };
             let [model, stored_model] = run_blocking(move || blobs.map(decode)).await;
             return Ok(if model == stored_model { record.spec.model } else { hash });
         }

@@ -14,6 +14,7 @@ use super::{
     detail::build_detail,
     estimate::estimate_completion,
     levels::{LevelSummary, describe_levels, describe_unproven_level, has_withdrawn_bounds},
+    options::merge_options,
     request::hash_parts,
 };
 
@@ -32,7 +33,7 @@ pub struct JobMetadata {
     /// The options as submitted. The ledger has the current limits.
     pub options: JobOptions,
     pub start_match: Option<StartMatch>,
-    /// The start that `start_match` describes. Older jobs have only `start_index`.
+    /// The start that `start_match` describes, and that the report compares with. Older jobs have only `start_index`.
     pub start_blob: Option<ledger::BlobHash>,
     /// Its index at the submit. A start that is given again moves to the end.
     #[serde(default)]
@@ -108,15 +109,7 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         !record.conflict_rows.is_empty(),
         &metadata,
     );
-    let options = JobOptions {
-        gap: record.spec.options.gap,
-        time_limit: record.spec.options.time_limit_seconds,
-        deadline: record.spec.options.deadline_unix_ms.map(convert_time),
-        priority: record.spec.options.priority,
-        max_threads: record.spec.options.max_thread_count,
-        stall_time: record.spec.options.stall_limit_seconds,
-        ..metadata.options
-    };
+    let options = merge_options(metadata.options, record.spec.options);
     let earlier_result = record.get_retirement().map(|earlier| EarlierResult {
         status: convert_state(earlier.status),
         bound: find_earlier_bound(record).and_then(|bound| convert_finite(sense, bound)),
@@ -165,7 +158,8 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         options,
         model: metadata.model,
         start: record.starts.last().map(|start| {
-            let is_submitted_start = record.starts.len() == metadata.start_index + 1;
+            let is_submitted_start = (metadata.start_blob)
+                .map_or(record.starts.len() == metadata.start_index + 1, |blob| blob == start.blob);
             describe_start(record, start, metadata.start_match.filter(|_| is_submitted_start))
         }),
         plan: None,

@@ -5,7 +5,7 @@ use shunter_ledger::{BlobHash, JobId};
 use shunter_model::{MAX_FEASIBILITY_TOLERANCE, ParsedModel};
 
 use super::{
-    change::validate_limits,
+    options::validate_limits,
     parse_job_id,
     request::{combine_hashes, hash_parts, validate_label, validate_request_id},
 };

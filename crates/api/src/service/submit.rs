@@ -1,19 +1,19 @@
 //! The operations that create jobs.
 
-use shunter_client::{ApiError, ErrorCode, JobOptions, JobStatus, generate_request_id};
+use shunter_client::{ApiError, ErrorCode, JobStatus, generate_request_id};
 use shunter_ledger::{
-    self as ledger, BlobHash, JobId, JobRecord, JobSpec, Ledger, NewJob, Operation, Reply,
-    StartSource,
+    BlobHash, JobId, JobRecord, JobSpec, Ledger, NewJob, Operation, Reply, Rules, StartSource,
 };
 use shunter_model::{Array, VariableKeys, decode_variable_keys, read_compression_header};
 use shunter_transport::run_blocking;
 
 use super::{
     Service,
-    change::{StartFindings, convert_deadline},
+    change::StartFindings,
     error::convert_error,
     job_builder::{BuiltJob, build_job},
     levels::{LevelSummary, build_level_spec},
+    options::{convert_options, list_ignored_options, validate_pool_levels},
     parse_job_id,
     request::{convert_error_after_commit, create_key},
     start::{POSITIONAL_NAMES_WARNING, run_preparation},
@@ -40,10 +40,6 @@ fn retain_expansion(model_blob: bytes::Bytes) {
             drop(model_blob);
         });
     }
-}
-
-fn get_limits(options: &JobOptions) -> (f64, Option<f64>, Option<u64>) {
-    (options.gap, options.time_limit, options.deadline.map(convert_deadline))
 }
 
 impl Service {
@@ -141,10 +137,11 @@ impl Service {
             let (coordinator, id) = (self.coordinator.clone(), super::parse_job_id(&job.job_id)?);
             tokio::spawn(async move { coordinator.try_trivial_solution(id).await });
         }
-        if get_limits(&job.options) != get_limits(&options) {
+        let ignored_names = list_ignored_options(&options, &job.options).join(", ");
+        if !ignored_names.is_empty() {
             job.warnings.push(format!(
-                "the request id belongs to job {}, which keeps its own gap, time limit and deadline; \
-                 `shunter update` or `shunter resume` changes them",
+                "the request id belongs to job {}, which keeps its own gap and options, and differs in: \
+                 {ignored_names}; `shunter update` or `shunter resume` changes the gap, the limits and the priority",
                 job.job_id
             ));
         }
@@ -160,7 +157,9 @@ impl Service {
         findings: &mut Option<StartFindings>,
     ) -> Result<Operation, ApiError> {
         let request_id = submission.options.request_id.as_deref().unwrap_or_default();
-        let find_id = |ledger: &Ledger| Some(ledger.find_job_by_request_id(request_id)?.record.id);
+        let find_id = |ledger: &Ledger| {
+            Some(ledger.find_user_job(ledger.find_user(self.author)?, request_id)?.record.id)
+        };
         let mut retired = None;
         if let Some(id) = self.coordinator.read(find_id).await.map_err(convert_error)? {
             let record = self.read_record(id).await?;
@@ -198,9 +197,7 @@ impl Service {
         let kept_job = kept_job.filter(|_| job_solution.is_some());
         let BuiltJob { model_blob, mut summary, mut starts, mut warnings, levels } =
             run_preparation(|_| build_job(submission, job_solution)).await?;
-        if options.pool_size.is_some() && !levels.is_empty() {
-            return Err(ApiError::bad_input("pool_size needs a model with one objective level"));
-        }
+        validate_pool_levels(&options, !levels.is_empty())?;
         if kept_job.is_some() {
             // That job has the same model files, so its names denote the same columns.
             starts[0].warnings.retain(|warning| !warning.ends_with(POSITIONAL_NAMES_WARNING));
@@ -219,14 +216,14 @@ impl Service {
             warnings,
             levels,
         };
-        let mut job = NewJob::from_spec(build_spec(model, &metadata)?);
+        let mut job = build_new_job(model, &metadata)?;
         (job.submission_hash, job.replaced_job) =
             (Some(submission_hash), start_job.filter(|_| options.replace));
         job.predecessor = predecessor;
         job.start_source = (start_job
             .filter(|_| !options.replace && options.change_penalty.is_none()))
         .map(|job| StartSource { job, objective: start_objective });
-        job.level_bounds = metadata.levels.iter().map(LevelSummary::get_trivial_bound).collect();
+        job.pool_source = kept_job.filter(|&id| self.can_copy_pool(id));
         let spec = build_level_spec(&job.spec, model, metadata.levels.is_empty());
         let mut starts = starts.into_iter();
         if let Some(id) = kept_job
@@ -246,11 +243,25 @@ impl Service {
         Ok(NewJob { replaced_objective: start_objective, replaced_plan_key, ..job })
     }
 
+    pub(super) fn can_copy_pool(&self, id: JobId) -> bool {
+        let list_blobs = |ledger: &Ledger| {
+            let pool = ledger.get_job(id).map_or(&[][..], |job| &job.pool);
+            Vec::from_iter(pool.iter().flat_map(|solution| solution.list_blobs()))
+        };
+        let blobs = self.coordinator.get_replica().with_state(|state| list_blobs(&state.0));
+        self.get_rules() >= Rules::Version5
+            && blobs.into_iter().all(|hash| self.contains_blob(hash))
+    }
+
     pub(super) async fn load_variable_keys(
         &self,
         record: &JobRecord,
     ) -> Result<VariableKeys, ApiError> {
-        let blob = Array::from_owner(self.get_blob(record.spec.model).await?);
+        self.load_model_keys(record.spec.model).await
+    }
+
+    async fn load_model_keys(&self, model: BlobHash) -> Result<VariableKeys, ApiError> {
+        let blob = Array::from_owner(self.get_blob(model).await?);
         run_blocking(move || decode_variable_keys(blob)).await.map_err(ApiError::failed)
     }
 
@@ -260,11 +271,22 @@ impl Service {
         needs_keys: bool,
     ) -> Result<(JobRecord, KeyedSolution), ApiError> {
         let (record, model, values) = self.load_solution(id).await?;
-        let keys = if needs_keys { self.load_variable_keys(&record).await? } else { Vec::new() };
+        let solution = self.name_values((record.spec.model, model), values, needs_keys).await?;
+        Ok((record, solution))
+    }
+
+    /// `values` is a solution of the model with `hash`.
+    pub(super) async fn name_values(
+        &self,
+        (hash, model): (BlobHash, std::sync::Arc<shunter_reformulate::JobModel>),
+        values: Vec<f64>,
+        needs_keys: bool,
+    ) -> Result<KeyedSolution, ApiError> {
+        let keys = if needs_keys { self.load_model_keys(hash).await? } else { Vec::new() };
         let name_solution = move || {
             KeyedSolution::new(model.name_solution(&values), &model.linear.column_names, &keys)
         };
-        Ok((record, run_blocking(name_solution).await))
+        Ok(run_blocking(name_solution).await)
     }
 
     /// Returns the record and the solution of job `id`. A replacement must run even without one.
@@ -292,28 +314,19 @@ impl Service {
     }
 }
 
+/// Derives every field of a job that follows from its model and its options. It has no starts and no relations.
+pub(super) fn build_new_job(model: BlobHash, metadata: &JobMetadata) -> Result<NewJob, ApiError> {
+    let level_bounds = metadata.levels.iter().map(LevelSummary::get_trivial_bound).collect();
+    Ok(NewJob { level_bounds, ..NewJob::from_spec(build_spec(model, metadata)?) })
+}
+
 pub(super) fn build_spec(model: BlobHash, metadata: &JobMetadata) -> Result<JobSpec, ApiError> {
     let (options, sense) = (&metadata.options, get_sense(&metadata.model));
     Ok(JobSpec {
         request_id: options.request_id.clone().unwrap_or_default(),
         name: options.name.clone().unwrap_or_default(),
         model,
-        options: ledger::JobOptions {
-            gap: options.gap,
-            time_limit_seconds: options.time_limit,
-            deadline_unix_ms: options.deadline.map(convert_deadline),
-            objective_limit: options.cutoff.map(|cutoff| sense.convert_objective(cutoff)),
-            is_counting: options.count,
-            is_audited: options.audit,
-            seed: options.seed,
-            pool: options.pool_size.map(|size| ledger::PoolOptions {
-                size,
-                min_distance: options.min_distance.unwrap_or(1),
-            }),
-            stall_limit_seconds: options.stall_time,
-            priority: options.priority,
-            max_thread_count: options.max_threads,
-        },
+        options: convert_options(options, sense),
         metadata: serde_json::to_vec(metadata).map_err(ApiError::failed)?.into(),
     })
 }

@@ -1,7 +1,10 @@
 //! The successor of a retired job: a new job that takes over its request id, and starts from its solution.
 
-use shunter_client::{ApiError, ErrorCode, JobUpdate, ModelSummary, Upload};
-use shunter_ledger::{BlobHash, JobRecord, Ledger, LedgerError, NewJob, Operation};
+use shunter_client::{ApiError, ErrorCode, ModelSummary, Upload};
+use shunter_ledger::{
+    BlobHash, CheckedStart, JobChange, JobId, JobRecord, JobRelations, Ledger, LedgerError, NewJob,
+    Operation, Rules, Start, StartOutcome,
+};
 use shunter_model::{
     Array, DecodeError, add_optional_lists, decode_row_blocks, decode_variable_keys,
 };
@@ -9,11 +12,14 @@ use shunter_reformulate::{JobModel, canonicalize_model, restore_fractional_bound
 
 use super::{
     Service,
+    change::StartFindings,
+    detail::list_allowance_names,
     error::convert_error,
     levels::build_level_spec,
-    start::{prepare_start, run_preparation},
+    options::merge_options,
+    start::{parse_upload, prepare_start, run_preparation},
     status::JobMetadata,
-    submit::build_spec,
+    submit::{build_new_job, build_spec},
 };
 
 /// Returns what every version derives from the same files and options, whatever numbers it stores.
@@ -26,6 +32,22 @@ fn get_identity(metadata: &JobMetadata) -> impl PartialEq + use<> {
         (is_maximization, row_count, column_count, integer_count, fixed_count),
         (options.cutoff, options.count, options.relax_rows.clone(), options.change_penalty),
     )
+}
+
+/// Returns whether the job of `record` is from storage formats 2 to 4, which stored no allowances, and no owner.
+fn has_literal_model(record: &JobRecord) -> bool {
+    record.relations.owner.is_none()
+}
+
+fn format_successor_note(retired_id: JobId) -> String {
+    format!("this job repeats the search of job {retired_id}")
+}
+
+/// Recognizes a successor from before [`Rules::Version5`], which only its warning connects to `retired_id`.
+fn is_successor(record: &JobRecord, retired_id: JobId) -> bool {
+    let prefix = format_successor_note(retired_id) + ",";
+    JobMetadata::decode(record)
+        .is_ok_and(|metadata| metadata.warnings.iter().any(|warning| warning.starts_with(&prefix)))
 }
 
 fn canonicalize_blob(blob: Array<u8>) -> Result<Vec<u8>, DecodeError> {
@@ -61,50 +83,103 @@ impl Service {
                 job,
             })));
         }
+        self.complete_successor(retired, &mut metadata, &mut job).await?;
+        Ok(Operation::Submit(job))
+    }
+
+    /// Builds the successor from the stored model and the current options of `retired`, with `change` applied.
+    /// It has a time limit and a deadline only if `change` sets them. `findings` describes `start_file`.
+    pub(super) async fn build_resumed_successor(
+        &self,
+        retired: &JobRecord,
+        change: JobChange,
+        start_file: Option<Upload>,
+        findings: &mut Option<StartFindings>,
+    ) -> Result<NewJob, ApiError> {
+        let model = self.store_successor_model(retired).await?;
+        let is_same_model = model == retired.spec.model;
+        let mut metadata = JobMetadata::decode(retired)?;
+        let mut options = retired.spec.options;
+        (options.time_limit_seconds, options.deadline_unix_ms) = (None, None);
+        change.update_options(&mut options);
+        metadata.options = merge_options(metadata.options, options);
+        metadata.start_blob = metadata.get_start_blob(retired).filter(|_| is_same_model);
+        metadata.start_match.take_if(|_| metadata.start_blob.is_none());
+        let summary = &mut metadata.model;
+        summary.hash = model.to_string();
+        (summary.allowance_count, summary.allowance_names) =
+            list_allowance_names(&*self.load_model_blob(model).await?);
+        let mut job = build_new_job(model, &metadata)?;
+        let JobRelations { predecessor, start_source, .. } = retired.relations;
+        (job.predecessor, job.start_source) = (predecessor, start_source);
+        job.resumed_job = (self.get_rules() >= Rules::Version5).then_some(retired.id);
+        if is_same_model {
+            job.submission_hash = self.read_job(retired.id, |job| job.submission_hash).await?;
+        }
+        let is_inherited = |start: &&Start| {
+            (start.outcome == StartOutcome::Pending || Some(start.blob) == metadata.start_blob)
+                && self.contains_blob(start.blob)
+        };
+        for start in retired.starts.iter().filter(is_inherited).cloned() {
+            job.starts.push(CheckedStart { start, solution: None, level_model: None });
+        }
+        metadata.start_blob.take_if(|blob| !self.contains_blob(*blob));
+        if let Some(upload) = start_file {
+            let model = self.load_model_blob(model).await?;
+            let prepare = move |_: &_| {
+                parse_upload(&upload, &model.linear)
+                    .map(|solution| prepare_start(&model, &solution))
+            };
+            let start = run_preparation(prepare).await?;
+            *findings = Some(StartFindings::new(&start));
+            let spec = build_level_spec(&job.spec, job.spec.model, metadata.levels.is_empty());
+            job.starts.push(self.check_start(&spec, start).await?);
+        }
+        self.complete_successor(retired, &mut metadata, &mut job).await?;
+        Ok(job)
+    }
+
+    /// Gives `job` the solution and the pool of `retired`, and stores `metadata` in it.
+    async fn complete_successor(
+        &self,
+        retired: &JobRecord,
+        metadata: &mut JobMetadata,
+        job: &mut NewJob,
+    ) -> Result<(), ApiError> {
         if let Some(values) = self.load_values(retired).await? {
             let retired_model = self.load_model(retired).await?;
             let model = self.load_model_blob(job.spec.model).await?;
             let prepare = move |_: &_| prepare_start(&model, &retired_model.name_solution(&values));
             let spec = build_level_spec(&job.spec, job.spec.model, metadata.levels.is_empty());
-            job.starts.insert(0, self.check_start(&spec, run_preparation(prepare).await).await?);
-            metadata.start_index = job.starts.len() - 1;
+            let start = run_preparation(prepare).await;
+            let checked = match has_literal_model(retired) || job.spec.model != retired.spec.model {
+                true => self.check_start(&spec, start).await?,
+                false => self.check_stored_solution(&spec, start, retired.id).await?,
+            };
+            job.starts.insert(0, checked);
         }
-        metadata.warnings.push(format!(
-            "this job repeats the search of job {}, whose results of an earlier version may be wrong",
-            retired.id
-        ));
-        Ok(Operation::Submit(NewJob { spec: build_spec(job.spec.model, &metadata)?, ..job }))
+        metadata.start_index = job.starts.len().saturating_sub(1);
+        metadata
+            .warnings
+            .push(format!("{}, whose bound may be wrong", format_successor_note(retired.id)));
+        job.pool_source = self.can_copy_pool(retired.id).then_some(retired.id);
+        job.spec = build_spec(job.spec.model, metadata)?;
+        Ok(())
     }
 
-    /// The successor has the stored model and the gap of `retired`, and only the limits of `update`.
-    pub(super) async fn prepare_resumed_successor(
-        &self,
-        retired: &JobRecord,
-        update: &JobUpdate,
-        start_file: Option<Upload>,
-    ) -> Result<Operation, ApiError> {
-        let model = self.store_successor_model(retired).await?;
-        let mut metadata = JobMetadata::decode(retired)?;
-        (metadata.start_match, metadata.start_blob) = (None, None);
-        metadata.model.hash = model.to_string();
-        metadata.options.gap = update.gap.unwrap_or(retired.spec.options.gap);
-        (metadata.options.time_limit, metadata.options.deadline) =
-            (update.time_limit, update.deadline);
-        let mut job = NewJob::from_spec(build_spec(model, &metadata)?);
-        if let Some(upload) = start_file {
-            let record = JobRecord { spec: job.spec.clone(), ..retired.clone() };
-            let (spec, start) = self.prepare_start_file(&record, upload).await?;
-            job.starts.push(self.check_start(&spec, start).await?);
-        }
-        self.prepare_submitted_successor(retired, job).await
-    }
-
-    /// Returns the record of the successor of `record`, if it has one, and otherwise `record`.
-    pub(super) async fn follow_successor(&self, record: JobRecord) -> Result<JobRecord, ApiError> {
+    /// Returns the last job in the chain of successors that begins with `record`.
+    pub(super) async fn follow_successors(&self, record: JobRecord) -> Result<JobRecord, ApiError> {
         let find_record = |ledger: &Ledger| {
-            Some(ledger.find_job_by_request_id(&record.spec.request_id)?.record.clone())
+            let mut last = &ledger.get_job(record.id)?.record;
+            while let Some(job) = ledger.find_successor(last).or_else(|| {
+                ledger.find_request_id_holder(last).filter(|job| is_successor(&job.record, last.id))
+            }) {
+                last = &job.record;
+            }
+            Ok::<_, LedgerError>(last.id)
         };
-        Ok(self.coordinator.read(find_record).await.map_err(convert_error)?.unwrap_or(record))
+        let id = self.coordinator.read(find_record).await.map_err(convert_error)?;
+        self.read_record(id.map_err(convert_error)?).await
     }
 
     async fn store_successor_model(&self, retired: &JobRecord) -> Result<BlobHash, ApiError> {
@@ -115,6 +190,9 @@ impl Service {
                 retired.id
             );
             return Err(ApiError::new(ErrorCode::Conflict, message));
+        }
+        if !has_literal_model(retired) {
+            return Ok(retired.spec.model);
         }
         let blob = Array::from_owner(self.get_blob(retired.spec.model).await?);
         let blob = run_preparation(|_| canonicalize_blob(blob)).await.map_err(ApiError::failed)?;

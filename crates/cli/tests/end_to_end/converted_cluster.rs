@@ -153,11 +153,20 @@ fn cluster_continues_its_valid_jobs_and_corrects_a_wrong_one_in_a_successor() {
     let resume_job =
         async |service: &Service| service.resume_job("2", JobUpdate::default(), None).await;
     for _ in 0..2 {
-        assert_eq!(call_leader(&runtime, &services, resume_job).unwrap().job_id, "6");
+        let successor = call_leader(&runtime, &services, resume_job).unwrap();
+        assert_eq!(successor.job_id, "6");
+        assert!(successor.model.allowance_names.contains(&"other".into()), "{successor:?}");
     }
     let delete_job = async |service: &Service| service.delete_job("2", Some("deletion")).await;
     call_leader(&runtime, &services, delete_job).unwrap();
     let options = JobOptions { request_id: Some("rounded".into()), ..JobOptions::default() };
+    // The first level of this file is the stored model.
+    let objectives = "Minimize multi-objectives\n obj: Priority=2\n 100 z\n second: Priority=1\n x";
+    let text = sandbox.read_file("rounded.lp").replace("Minimize\n obj: 100 z", objectives);
+    sandbox.write_file("levels.lp", &text);
+    let submission = read_submission(&sandbox, "levels.lp", options.clone());
+    let submit_job = async |service: &Service| service.submit_job(submission.clone(), None).await;
+    assert_eq!(call_leader(&runtime, &services, submit_job).unwrap_err().code, ErrorCode::Conflict);
     let submission = read_submission(&sandbox, "rounded.lp", options);
     let submit_job = async |service: &Service| service.submit_job(submission.clone(), None).await;
     assert_eq!(call_leader(&runtime, &services, submit_job).unwrap().job_id, "6");

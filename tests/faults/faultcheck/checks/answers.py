@@ -61,7 +61,8 @@ def list_optimization_conditions(job: Job, status: JsonObject) -> Iterator[Condi
     if status["status"] in UNFINISHED_STATUSES:
         return
     if status["status"] == "time_limit":
-        is_expired = status["elapsed_seconds"] >= (status["time_limit"] or math.inf)
+        limit = status["time_limit"]
+        is_expired = limit is not None and status["elapsed_seconds"] >= limit
         yield "status", is_expired or "deadline" in options, "time_limit must follow a limit"
     elif best_profit < minimum_profit and (oracle.is_optimal or objective is None):
         yield "P1", status["status"] == "cutoff", "the job must end as cutoff"

@@ -49,7 +49,8 @@ def check_request_ids(index: HistoryIndex) -> Iterator[Violation]:
 def check_queue(index: HistoryIndex) -> Iterator[Violation]:
     """Checks that no job has started before an older one, without a documented reason.
 
-    The reasons are a deadline, a replacement, another priority, and a `resume` of the older job.
+    The reasons are a deadline, a replacement, another priority, and a `resume` or an `after` of
+    the older job.
     A higher priority of the older job is no reason, unless an update may have set it later.
     """
     moved_ids = {
@@ -58,13 +59,19 @@ def check_queue(index: HistoryIndex) -> Iterator[Violation]:
         if any("priority" in write.request for write in job.list_writes("update"))
     }
     resumed_ids = {job.job_id for job in index.jobs if job.list_writes("resume")}
-    ordered_ids = {job.job_id for job in index.jobs} - resumed_ids - moved_ids
-    exempt_ids = moved_ids | {
-        job["job_id"]
-        for operation in index.operations
-        for job in operation.jobs
-        if job.get("options", {}).get("deadline") or job.get("options", {}).get("replace")
-    }
+    waiting_ids = {job.job_id for job in index.jobs if "after" in job.request["options"]}
+    ordered_ids = {job.job_id for job in index.jobs} - resumed_ids - moved_ids - waiting_ids
+    urgent_ids = {job.job_id for job in index.jobs if job.request["options"].get("priority", 0) > 0}
+    exempt_ids = (
+        moved_ids
+        | urgent_ids
+        | {
+            job["job_id"]
+            for operation in index.operations
+            for job in operation.jobs
+            if job.get("options", {}).get("deadline") or job.get("options", {}).get("replace")
+        }
+    )
     for operation in index.operations:
         for older, newer in combinations(operation.jobs, 2):
             if (

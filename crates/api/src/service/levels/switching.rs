@@ -13,8 +13,8 @@ use tokio::time::{sleep, timeout};
 use super::policy::LevelPolicy;
 use crate::service::{
     Service,
-    change::convert_deadline,
     error::convert_error,
+    options::convert_deadline,
     status::{JobMetadata, compute_gap},
 };
 

@@ -1,0 +1,13 @@
+# The successor of a refuted job got allowances a second time
+
+**Found by** the review tester.
+
+**How it showed.** With `--feasibility-tolerance 0`, the successor returned a plan of cost 20 that the literal model excludes.
+
+**Cause.** `resume` always converted the stored model to the canonical one, with the default allowances. Only a model of storage formats 2 to 4 needs that.
+
+**Fix.** The successor of any other job has the same model blob, and keeps the solution as it is.
+
+**Test.** `test_successors_of_refuted_jobs.py`, under this name.
+
+**Cost.** None.
