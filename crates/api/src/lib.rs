@@ -10,6 +10,7 @@
 mod http;
 mod pages;
 mod service;
+mod sized_buffer;
 
 pub use http::{ApiServer, find_memory_limit};
 pub use pages::render_report;

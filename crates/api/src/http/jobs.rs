@@ -20,7 +20,9 @@ use super::{
     ErrorResponse, JsonResult,
     upload::{QueryString, RequestId, SubmitForm, receive_submission, receive_update},
 };
-use crate::{Service, service::JobPart};
+use crate::{Service, service::JobPart, sized_buffer::SizedJson};
+
+type SizedResult<T> = Result<SizedJson<T>, ErrorResponse>;
 
 const MAX_POLL_TIMEOUT_SECONDS: f64 = MAX_POLL_TIMEOUT.as_secs_f64();
 
@@ -104,13 +106,13 @@ pub async fn submit_job(
 pub async fn list_jobs(
     Extension(service): Extension<Service>,
     QueryString(query): QueryString<PageQuery>,
-) -> JsonResult<JobList> {
+) -> SizedResult<JobList> {
     if query.page.or(query.page_size).is_none() {
-        return Ok(Json(service.list_jobs().await?));
+        return Ok(SizedJson(service.list_jobs().await?));
     }
     let size = query.page_size.map_or(DEFAULT_PAGE_SIZE, usize::from);
     let (jobs, page) = service.list_job_page(query.page.map_or(1, usize::from), size).await?;
-    Ok(Json(JobList { jobs, page: Some(page) }))
+    Ok(SizedJson(JobList { jobs, page: Some(page) }))
 }
 
 /// Get who submitted, changed, cancelled, replaced or deleted a job, and when.
@@ -138,10 +140,10 @@ pub async fn compare_jobs(
     Extension(service): Extension<Service>,
     Path(job_id): Path<String>,
     QueryString(query): QueryString<ComparisonQuery>,
-) -> JsonResult<JobComparison> {
+) -> SizedResult<JobComparison> {
     let (job_ids, limit) =
         (Vec::from_iter(query.jobs.split(',')), query.limit.unwrap_or(DEFAULT_CHANGE_LIMIT));
-    Ok(Json(service.compare_jobs(&job_id, &job_ids, limit).await?))
+    Ok(SizedJson(service.compare_jobs(&job_id, &job_ids, limit).await?))
 }
 
 /// Get the status of a job, or wait for it to change.
@@ -232,8 +234,8 @@ pub async fn resume_job(
 pub async fn get_solution(
     Extension(service): Extension<Service>,
     Path(job_id): Path<String>,
-) -> JsonResult<JobSolution> {
-    Ok(Json(service.get_solution(&job_id).await?))
+) -> SizedResult<JobSolution> {
+    Ok(SizedJson(service.get_solution(&job_id).await?))
 }
 
 /// Get the best solution so far as a MIPLIB solution file.
@@ -250,8 +252,8 @@ pub async fn get_solution_file(
 pub async fn get_conflict(
     Extension(service): Extension<Service>,
     Path(job_id): Path<String>,
-) -> JsonResult<JobConflict> {
-    Ok(Json(service.get_conflict(&job_id).await?))
+) -> SizedResult<JobConflict> {
+    Ok(SizedJson(service.get_conflict(&job_id).await?))
 }
 
 /// Compute the duals and the reduced costs of the fixed model or of the relaxation.
@@ -260,9 +262,9 @@ pub async fn get_duals(
     Extension(service): Extension<Service>,
     Path(job_id): Path<String>,
     QueryString(query): QueryString<DualsQuery>,
-) -> JsonResult<JobDuals> {
+) -> SizedResult<JobDuals> {
     let seconds = query.time_limit.unwrap_or(DEFAULT_DUALS_SECONDS);
-    Ok(Json(service.get_duals(&job_id, query.relaxation, seconds).await?))
+    Ok(SizedJson(service.get_duals(&job_id, query.relaxation, seconds).await?))
 }
 
 /// Get the different solutions of a job that has the option `pool_size`.
@@ -270,8 +272,8 @@ pub async fn get_duals(
 pub async fn get_pool(
     Extension(service): Extension<Service>,
     Path(job_id): Path<String>,
-) -> JsonResult<JobPool> {
-    Ok(Json(service.get_pool(&job_id).await?))
+) -> SizedResult<JobPool> {
+    Ok(SizedJson(service.get_pool(&job_id).await?))
 }
 
 /// Get all relaxed rows that the best solution so far violates.
@@ -279,8 +281,8 @@ pub async fn get_pool(
 pub async fn get_violations(
     Extension(service): Extension<Service>,
     Path(job_id): Path<String>,
-) -> JsonResult<JobViolations> {
-    Ok(Json(service.get_violations(&job_id).await?))
+) -> SizedResult<JobViolations> {
+    Ok(SizedJson(service.get_violations(&job_id).await?))
 }
 
 /// Get the objective, the bound and the utilization over time.

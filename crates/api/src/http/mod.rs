@@ -41,7 +41,7 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use self::middleware::ErrorResponse;
+pub(crate) use self::middleware::ErrorResponse;
 use crate::{Service, pages};
 
 type JsonResult<T> = Result<Json<T>, ErrorResponse>;

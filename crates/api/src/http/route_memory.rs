@@ -32,11 +32,11 @@ fn find_memory_use(method: &Method, path: &str) -> Option<MemoryUse> {
         ["v1", "jobs", _] if method == Method::PATCH => Incremental,
         ["v1", "jobs", _] | ["v1", "jobs", _, "cancel"] => Job(JobPart::Status),
         ["v1", "jobs", _, "events" | "history" | "log"] => Job(JobPart::Progress),
-        ["v1", "jobs", _, "solution" | "solution.sol" | "conflict" | "violations" | "report"] => {
+        ["v1", "jobs", _, "solution" | "solution.sol" | "conflict" | "violations"] => {
             Job(JobPart::Names)
         }
         ["v1", "jobs", _, "audit"] => Job(JobPart::Audit),
-        ["v1", "jobs", _, "resume" | "comparison" | "duals" | "pool"] => Incremental,
+        ["v1", "jobs", _, "resume" | "comparison" | "duals" | "pool" | "report"] => Incremental,
         ["v1", "jobs" | "dashboard"] => Incremental,
         ["v1", "tokens" | "replicas"] if method == Method::POST => Incremental,
         ["v1", "tokens" | "token" | "cluster" | "leader" | "bootstrap"] => Constant,

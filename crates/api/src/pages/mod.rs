@@ -13,7 +13,9 @@ use shunter_client::{
 use self::chart::Chart;
 use crate::{
     Service,
-    service::{PlanChanges, compare_results},
+    http::memory::Demand,
+    service::{JobPart, PlanChanges, compare_results},
+    sized_buffer::{count_bytes, format_text},
 };
 
 pub const DASHBOARD_PAGE: &str = include_str!("../../assets/index.html");
@@ -120,6 +122,7 @@ impl Dashboard {
 }
 
 pub async fn render_report(service: &Service, job_id: &str) -> Result<String, ApiError> {
+    service.reserve_memory(service.estimate_job_demand(job_id, JobPart::Names).await).await?;
     let (job, history, changes) = service.get_report_parts(job_id).await?;
     let report = Report {
         version: env!("CARGO_PKG_VERSION"),
@@ -129,7 +132,10 @@ pub async fn render_report(service: &Service, job_id: &str) -> Result<String, Ap
         tables: [tabulate_run(&job), tabulate_options(&job)],
         changes,
     };
-    report.render().map_err(ApiError::failed)
+    let write_report = |output: &mut dyn std::io::Write| report.write_into(output);
+    // Escaping can multiply the length of a name, and the report also holds a copy of it.
+    service.reserve_memory(Demand::from_required_bytes(2 * count_bytes(write_report)?)).await?;
+    format_text(write_report)
 }
 
 impl Report<'_> {

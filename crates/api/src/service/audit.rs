@@ -17,10 +17,10 @@ use super::{
     Service,
     audit_certificate::convert_certificate,
     parse_job_id,
-    solution::format_text,
     status::cap_bound,
     streaming::{MpsText, stream_output},
 };
+use crate::sized_buffer::format_text;
 
 const AUDIT_FORMAT_VERSION: u32 = 3;
 

@@ -8,10 +8,10 @@ use shunter_ledger::{BlobHash, HistoryPoint, Job, JobRecord, LogLine};
 use shunter_model::{Array, read_compression_header};
 
 use super::{Service, parse_job_id, status::JobMetadata};
-use crate::http::memory::{BUFFER_COPY_COUNT, Demand, LedgerSize, Reservation};
+use crate::http::memory::{Demand, LedgerSize, Reservation};
 
-/// The text of a reply exists as a value, and in a growing buffer.
-pub(super) const REPLY_COPY_COUNT: usize = 1 + BUFFER_COPY_COUNT;
+/// The text of a reply exists as a value and as JSON, whose escapes can double it. A solution file has one more copy.
+pub(super) const REPLY_COPY_COUNT: usize = 4;
 /// A record is in the ledger, in the log, and in a snapshot that is being written or read.
 const RECORD_COPY_COUNT: usize = 3;
 const STATUS_BYTES: usize = 2048;

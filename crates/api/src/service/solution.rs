@@ -26,6 +26,7 @@ use super::{
     start::PreparedStart,
     status::{CHECK_TIMEOUT_MESSAGE, JobMetadata, convert_state, describe_history},
 };
+use crate::sized_buffer::format_text;
 
 /// A submit has up to two starts, and clients wait 300 s for its reply. They repeat a change for 150 s.
 const START_CHECK_TIMEOUT: Duration = Duration::from_secs(100);
@@ -61,14 +62,6 @@ pub fn format_solution(
         .map_or(true_cost, |objective| linear.sense.convert_objective(objective));
     let names = &linear.column_names[..model.get_user_column_count()];
     format_text(|text| write_named_values(objective, names.iter().zip(values), text))
-}
-
-pub(super) fn format_text(
-    write_text: impl FnOnce(&mut Vec<u8>) -> std::io::Result<()>,
-) -> Result<String, ApiError> {
-    let mut bytes = Vec::new();
-    write_text(&mut bytes).map_err(ApiError::failed)?;
-    String::from_utf8(bytes).map_err(ApiError::failed)
 }
 
 /// Returns whether `values` passes [`accept_solution`], which rounds its integer columns, and meets `objective_limit`.

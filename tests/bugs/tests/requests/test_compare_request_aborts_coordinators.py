@@ -32,3 +32,18 @@ def test_concurrent_reads_share_the_memory(cluster):
     paths = ["comparison?jobs=1,1,1,1,1,1&limit=20000", "solution", "report", "violations", "duals"]
     with ThreadPoolExecutor(40) as pool:
         assert set(pool.map(fetch_status, paths * 8)) == {200}
+
+
+def test_solution_of_the_largest_accepted_model_is_returned(cluster):
+    names = [f"duty_{index}_".ljust(4000, "x") for index in range(10_500)]
+    model = cluster.directory / "large.lp"
+    with model.open("w") as file:
+        file.writelines(
+            ["Maximize\n", *(f" + {name}\n" for name in names), "Subject To\nBinaries\n"]
+        )
+        file.writelines([*(f" {name}\n" for name in names), "End\n"])
+    job_id = cluster.submit_job(model)
+    cluster.start_worker()
+    cluster.run_command("wait", job_id)
+    status, body = cluster.api.send_request(1, "GET", f"/v1/jobs/{job_id}/solution")
+    assert status == 200 and len(body) > 42_000_000
