@@ -24,7 +24,11 @@ The rail model gets its duals on a coordinator of 1 GiB (peak 650 MiB), and with
 **Also.** A small program waited behind another user's large one, outside its time limit. It now has its own permit. The tester's fuzzer found `is_optimal` duals 0.9% below the optimum of a model with
 coefficients of 1e11 (seed 7101504), so the simplex method now repeats its solve at lower primal tolerances.
 
-**Limits.** The model that a status decodes for its `plan`, and the factors in the completion of a start, are not measured.
+**Wrong guess.** The first fix assumed that the solution of an accepted model always fits. With 42 MB of names under `ulimit -d` of 512 MiB, the doubling buffers of its text and its JSON aborted the coordinator.
+Large replies now have buffers of their exact size, whose allocation can fail as `too_large`. Smaller arenas of the allocator, or none, did not prevent aborts.
+
+**Limits.** Caches and freed blocks are outside the budget. With four models near the limit of a submit and 30 concurrent requests, a coordinator that counts 256 MiB peaked at 391 MiB, and one that counts 512 MiB at 467 MiB.
+That was before a large request also emptied the caches when the process lacks room for it. The model that a status decodes for its `plan`, and the factors in the completion of a start, are not measured.
 
 **Cost.** A request can wait for others that hold the memory. Under a tight limit, `duals` returns estimates where it would have aborted.
 

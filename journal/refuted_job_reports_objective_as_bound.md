@@ -6,7 +6,9 @@
 
 **Cause.** A reported bound is lowered to the objective, which hides a rounding error, and also hid the refutation.
 
-**Fix.** The status, its current level, the history, the metrics and an earlier result have no bound once a solution refutes it. `compare` reads the status.
+**Fix.** The status, its current level, the history, the metrics, the audit export and an earlier result have no bound once a solution refutes it. `compare` reads the status.
+
+**Wrong guess.** The first fix omitted every bound that passes the solution. A rounded objective constant can cause that in an `optimal` job, so the job must also have failed.
 
 **Cost.** None.
 

@@ -125,8 +125,14 @@ impl Reservation {
         }
         let limit = self.get_limit();
         self.0.allocation.resize_large(total_bytes.min(limit), limit, can_grow).await;
+        // No estimate counts the caches, so they yield to a request that needs their memory.
+        let lacks_room = || {
+            demand.peak_bytes > limit / LARGE_REQUEST_DIVISOR
+                && measure_resident_bytes()
+                    .is_some_and(|bytes| bytes + demand.peak_bytes > *PROCESS_LIMIT_BYTES)
+        };
         if let Some(service) = &self.0.service
-            && (previous_bytes..total_bytes).contains(&(limit / 2))
+            && ((previous_bytes..total_bytes).contains(&(limit / 2)) || lacks_room())
         {
             service.clear_caches().await;
         }

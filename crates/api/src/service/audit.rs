@@ -97,6 +97,9 @@ impl Service {
             (self.complete_status(&record, &self.coordinator.get_summary())?, Vec::new());
         for mut snapshot in snapshots {
             snapshot.record.restore_earlier_result();
+            if record.has_failed_by_refutation() {
+                snapshot.record.bound = f64::NEG_INFINITY;
+            }
             writers.push(self.load_section(job.clone(), snapshot).await?);
         }
         Ok(stream_output(move |output| {
