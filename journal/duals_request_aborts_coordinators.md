@@ -28,7 +28,7 @@ coefficients of 1e11 (seed 7101504), so the simplex method now repeats its solve
 Large replies now have buffers of their exact size, whose allocation can fail as `too_large`. Smaller arenas of the allocator, or none, did not prevent aborts.
 
 **Limits.** Caches and freed blocks are outside the budget. With four models near the limit of a submit and 30 concurrent requests, a coordinator that counts 256 MiB peaked at 391 MiB, and one that counts 512 MiB at 467 MiB.
-That was before a large request also emptied the caches when the process lacks room for it. The model that a status decodes for its `plan`, and the factors in the completion of a start, are not measured.
+The first figure fell to 363 MiB once a large request emptied the caches when the process lacks room for it. The model that a status decodes for its `plan`, and the factors in the completion of a start, are not measured.
 
 **Cost.** A request can wait for others that hold the memory. Under a tight limit, `duals` returns estimates where it would have aborted.
 
