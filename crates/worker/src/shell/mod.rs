@@ -19,7 +19,7 @@ use shunter_protocol::{
 };
 use shunter_transport::{Endpoint, split_address};
 use tokio::{
-    sync::mpsc,
+    sync::{mpsc, watch},
     time::{Instant, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -48,6 +48,8 @@ struct Shell<B: SearchBackend> {
     random: Xoshiro256PlusPlus,
     blobs: BlobStore,
     link: Option<Link>,
+    /// Tells the lending of threads whether `link` is open.
+    has_leader: watch::Sender<bool>,
     leader_search: Option<BoxFuture<'static, Option<Link>>>,
     members: Members,
     refusals: Refusals,
@@ -126,6 +128,7 @@ pub async fn run_worker(
         random,
         blobs,
         link: None,
+        has_leader: watch::Sender::new(false),
         leader_search: None,
         refusals: Refusals::default(),
         last_leader: None,
@@ -220,6 +223,7 @@ impl<B: SearchBackend> Shell<B> {
         self.job.iter_mut().for_each(|job| job.send_peer_messages(now));
         self.finish_leaving(now);
         let link_timeout = self.maintain_link(now);
+        self.has_leader.send_replace(self.link.is_some());
         if self.suspend_at.take_if(|suspend_at| now >= *suspend_at).is_some() {
             if !self.config.waits_for_leader {
                 self.idle_since.get_or_insert(now);

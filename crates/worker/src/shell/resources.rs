@@ -1,6 +1,9 @@
 //! The threads and the memory of a search: those of this worker, or those that it borrows.
 
+use std::sync::Arc;
+
 use futures::future::OptionFuture;
+use parking_lot::Mutex;
 use shunter_protocol::{JobDescription, SharingReport, ToCoordinator};
 use tokio::{sync::watch, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
@@ -8,7 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Shell;
 use crate::{
     SearchBackend,
-    lending::{Grant, Lending, Resources},
+    lending::{BorrowedCores, Grant, Lending, Readiness, Resources},
 };
 
 /// A worker with more threads neither lends nor borrows.
@@ -39,6 +42,7 @@ impl ResourceRequest {
 pub(super) struct LendingHandle {
     grants: watch::Receiver<Grant>,
     _task: AbortOnDropHandle<()>,
+    _borrowed_cores: Arc<Mutex<BorrowedCores>>,
 }
 
 impl LendingHandle {
@@ -72,20 +76,22 @@ impl<B: SearchBackend> Shell<B> {
         }
         self.lending_restarts.take_if(|(run_id, _)| *run_id != job.run_id);
         let restart_count = self.lending_restarts.map_or(0, |(_, count)| count);
-        let ((ready_sender, is_ready), (grant_sender, grants)) =
+        let ((ready_sender, has_model), (grant_sender, grants)) =
             (watch::channel(false), watch::channel(Grant::Pending));
+        let _borrowed_cores = Arc::default();
         let lending = Lending::new(
             job,
             own,
             config.machine_memory_bytes.unwrap_or(u64::MAX),
             restart_count,
-            is_ready,
+            Readiness { has_model, has_leader: self.has_leader.subscribe() },
+            Arc::downgrade(&_borrowed_cores),
             grant_sender,
         );
         let _task = AbortOnDropHandle::new(tokio::spawn(lending.run_lending()));
         (
             ResourceRequest { own, lending: Some((ready_sender, grants.clone())) },
-            Some(LendingHandle { grants, _task }),
+            Some(LendingHandle { grants, _task, _borrowed_cores }),
         )
     }
 

@@ -1,0 +1,53 @@
+"""docs/groups.md: a borrower returns to its own affinity mask, or to one that an operator has set."""
+
+import os
+
+import pytest
+
+from support.base import require_programs, skip_test, wait_until
+from support.cluster import Cluster
+from support.commands import require_success
+from support.rail_jobs import (
+    generate_rail_model,
+    list_searching_workers,
+    wait_for_borrower,
+    wait_for_workers,
+)
+
+GAPS = [0.001, 0.002, 0.003]
+
+
+@pytest.mark.parametrize("is_mask_changed", [False, True])
+def test_borrower_keeps_cores_of_lenders(directory, is_mask_changed):
+    require_programs("taskset")
+    cores = sorted(os.sched_getaffinity(0))[:2]
+    if len(cores) < 2:
+        skip_test("needs two cores")
+    with Cluster(directory, replica_count=1) as cluster:
+        cluster.bootstrap_cluster()
+        workers = [cluster.start_new_worker(prefix=["taskset", "-c", core]) for core in cores]
+        expected = {worker: {core} for worker, core in zip(workers, cores, strict=True)}
+        wait_for_workers(cluster, 2)
+        job_id = cluster.submit_job(generate_rail_model(cluster))
+        borrower = wait_for_borrower(workers)
+        assert os.sched_getaffinity(borrower.pid) == set(cores)
+        if is_mask_changed:
+            expected[borrower] = set(cores) - expected[borrower]
+            os.sched_setaffinity(borrower.pid, expected[borrower])
+        # A new gap starts a new run.
+        for run_count, gap in enumerate([] if is_mask_changed else GAPS, start=2):
+            require_success(cluster.run_command("update", job_id, "--gap", gap))
+            log_path = cluster.get_log_path("worker-1")
+
+            def has_new_run(count=run_count, log_path=log_path):
+                return log_path.read_text().count("has the model") >= count
+
+            wait_until(has_new_run, 60, "a new run")
+            wait_for_borrower(workers)
+        require_success(cluster.run_command("cancel", job_id))
+
+        def has_expected_masks():
+            return expected == {worker: os.sched_getaffinity(worker.pid) for worker in workers}
+
+        wait_until(lambda: not list_searching_workers(workers), 60, "idle workers")
+        assert wait_until(has_expected_masks, 10)
