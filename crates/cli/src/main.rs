@@ -5,6 +5,7 @@
 //! - Progress and logs go to stderr, and a closed stdout or stderr does not abort a command.
 //! - A file that a command writes is replaced atomically.
 
+mod address_limit;
 mod arguments;
 mod check;
 mod client_commands;
@@ -51,6 +52,7 @@ const PURGE_DELAY_MS: std::ffi::c_long = 100;
 
 fn main() -> ExitCode {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    address_limit::limit_reservations();
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {

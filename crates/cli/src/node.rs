@@ -25,6 +25,7 @@ use shunter_worker::{SolverBackend, WorkerConfig, WorkerError};
 
 use crate::{
     CommandResult,
+    address_limit::{find_resident_limit, limit_thread_count},
     arguments::{CoordinatorArguments, WorkerArguments},
     output::Output,
 };
@@ -120,6 +121,7 @@ fn restart_process(program: io::Result<PathBuf>) -> io::Result<Infallible> {
 
 pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandResult {
     let stop = crate::watch_stop_signals()?;
+    let program = std::env::current_exe();
     let cluster = ClusterConfig::load(&arguments.cluster.path)?;
     let endpoint = Endpoint::new(&cluster, Role::Worker)?;
     let coordinators = cluster.replicas.into_iter().map(|member| member.address).collect();
@@ -138,7 +140,8 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
             .memory_limit
             .or(arguments.default_memory_limit)
             .map(|limit| limit.as_u64())
-            .or(defaults.memory_limit_bytes),
+            .or(defaults.memory_limit_bytes)
+            .map(|limit| limit.min(find_resident_limit().unwrap_or(u64::MAX))),
         is_memory_limit_enforced: arguments.memory_limit.is_some(),
         lends_threads: !arguments.isolated,
         machine_memory_bytes: defaults.memory_limit_bytes,
@@ -147,7 +150,15 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
         ..defaults
     };
     raise_open_file_limit();
-    let worker = shunter_worker::run_worker(config, endpoint, SolverBackend::default(), stop);
+    let shutdown = stop.child_token();
+    let restart = shutdown.clone();
+    tokio::spawn(async move {
+        shunter_worker::wait_for_unstoppable_thread().await;
+        tracing::error!("a thread of an earlier search does not stop; restarting the process");
+        restart.cancel();
+    });
+    let worker =
+        shunter_worker::run_worker(config, endpoint, SolverBackend::default(), shutdown.clone());
     worker.await.map_err(|error| match error {
         WorkerError::PeerListener(error) => explain_startup_error(error),
         WorkerError::CacheDirectory { .. } => {
@@ -160,6 +171,13 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
         ),
         error => ApiError::failed(error),
     })?;
+    if shutdown.is_cancelled() && !stop.is_cancelled() {
+        crate::logging::close_logger();
+        let Err(cause) = restart_process(program);
+        return Err(ApiError::failed(format!(
+            "a thread does not stop, and the worker cannot restart: {cause}; start it again"
+        )));
+    }
     report_stop("worker", output)
 }
 
@@ -172,15 +190,18 @@ fn release_free_memory(is_memory_low: bool) {
     }
 }
 
-/// Returns the settings of a worker that stays within the limits of this process's cgroup.
+/// Returns the settings of a worker that stays within the limits of this process and its cgroup.
 pub fn create_worker_config(
     coordinators: Vec<String>,
     thread_count: Option<NonZeroUsize>,
 ) -> WorkerConfig {
-    let thread_count = thread_count.map_or_else(count_cores, Into::into);
+    let thread_count = limit_thread_count(thread_count.map_or_else(count_cores, Into::into));
     shunter_parallel::set_thread_limit(thread_count);
     WorkerConfig {
-        memory_limit_bytes: shunter_api::find_memory_limit(),
+        memory_limit_bytes: shunter_api::find_memory_limit()
+            .into_iter()
+            .chain(find_resident_limit())
+            .min(),
         release_free_memory,
         ..WorkerConfig::new(coordinators, thread_count, rand::random())
     }

@@ -3,11 +3,13 @@
 use std::{
     collections::BTreeMap,
     io,
+    panic::{AssertUnwindSafe, resume_unwind},
     sync::{Arc, Weak},
     time::{Duration, SystemTime},
 };
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use shunter_ledger::{
@@ -248,18 +250,26 @@ impl Coordinator {
         self.replica.with_state(|machine| read(&machine.0))
     }
 
-    /// The task ends with the coordinator.
+    /// The task ends with the coordinator. Its panic stops the replica for a restart, since it would
+    /// otherwise stay the leader without that task.
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         let coordinator = self.clone();
         tokio::spawn(async move {
-            tokio::select! {
+            let panic_payload = tokio::select! {
                 biased;
-                () = coordinator.shared.stop.cancelled() => {}
-                _ = coordinator.replica.wait_for_failure() => {}
-                // The scheduler's term outlives a task that is complete.
-                () = task => return,
-            }
+                () = coordinator.shared.stop.cancelled() => None,
+                _ = coordinator.replica.wait_for_failure() => None,
+                result = AssertUnwindSafe(task).catch_unwind() => match result {
+                    // The scheduler's term outlives a task that is complete.
+                    Ok(()) => return,
+                    Err(payload) => Some(payload),
+                },
+            };
             coordinator.shared.term.send_replace(None);
+            if let Some(payload) = panic_payload {
+                coordinator.replica.request_restart("a task of the coordinator panicked".into());
+                resume_unwind(payload);
+            }
         });
     }
 

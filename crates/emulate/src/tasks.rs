@@ -67,7 +67,7 @@ impl EmulatedTasks {
             ..Report::default()
         };
         report.usage[TaskKind::Tree].thread_seconds = thread_count as f32;
-        MemberStatus { report, busy_thread_count: 0 }
+        MemberStatus { report, busy_thread_count: 0, tree_shortage: None }
     }
 
     pub fn create_certificate_evaluator(&self) -> CertificateEvaluator {

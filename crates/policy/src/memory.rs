@@ -82,6 +82,10 @@ impl MemoryController {
         self.free_bytes >= byte_count as f64
     }
 
+    pub fn get_free_bytes(&self) -> u64 {
+        self.free_bytes as u64
+    }
+
     pub fn get_max_open_node_count(&self) -> usize {
         self.max_open_node_count
     }

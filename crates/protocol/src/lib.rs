@@ -27,8 +27,8 @@ pub use connection::{
 };
 pub use peer::{LinkScope, Neighbour, PeerId, PeerMessage, Topology};
 pub use sharing::{
-    CertificateBound, MemberStatus, PeerTraffic, Repetition, RepetitionResult, SharingReport,
-    SharingUpdate, TaskMessage, Team, VectorEncoding, VectorUpdate,
+    CertificateBound, MemberStatus, PeerTraffic, Refutation, Repetition, RepetitionResult,
+    SharingReport, SharingUpdate, TaskMessage, Team, TreeShortage, VectorEncoding, VectorUpdate,
 };
 pub use shunter_ledger::RunId;
 pub use solution::decode_incumbent;

@@ -39,6 +39,8 @@ pub enum SharingReport {
     EvaluationDeclined,
     /// Answers [`SharingUpdate::RepeatLeaf`].
     RepeatedLeaf(RepetitionResult),
+    /// Repeats [`SharingUpdate::RetainRefutation`] on each later connection of the run.
+    RetainedRefutation(Box<Refutation>),
 }
 
 /// From the leader.
@@ -52,10 +54,22 @@ pub enum SharingUpdate {
     BatchRelayed,
     /// The worker fetches this blob from the leader.
     EvaluateCertificate(BlobHash),
-    /// The claim of this certificate is decided, so its submission and its evaluations end.
+    /// The ledger holds the bound of this certificate, or another worker has decided its claim. Its
+    /// submission and its evaluations end.
     ReleaseCertificate(BlobHash),
     /// The worker searches a leaf that another one has closed, on one further thread.
     RepeatLeaf(Box<Repetition>),
+    /// The worker keeps it for the next leader. Its commit ends the run.
+    RetainRefutation(Box<Refutation>),
+}
+
+/// The evidence that a worker has closed a leaf wrongly.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Refutation {
+    /// The failure message of the job.
+    pub message: String,
+    /// The objective and the encoded values, which each leader verifies. `None` for a count.
+    pub solution: Option<(f64, Bytes)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -126,6 +140,27 @@ pub struct PeerTraffic {
 pub struct MemberStatus {
     pub report: Report,
     pub busy_thread_count: u32,
+    #[serde(default)]
+    pub tree_shortage: Option<TreeShortage>,
+}
+
+/// The tree of a worker waits for memory, while its other tasks run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TreeShortage {
+    pub required_bytes: u64,
+    /// When the wait began.
+    pub free_bytes: u64,
+}
+
+impl std::fmt::Display for TreeShortage {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(
+            formatter,
+            "the tree needs {} MiB of free memory, and a worker has {} MiB; raise its memory limit",
+            self.required_bytes.div_ceil(1 << 20),
+            self.free_bytes >> 20
+        )
+    }
 }
 
 /// The assignment of one member, and what is known of the root.

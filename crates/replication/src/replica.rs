@@ -139,6 +139,11 @@ impl<M: StateMachine> Replica<M> {
         self.node.is_restart_required.load(Ordering::SeqCst)
     }
 
+    /// Stops the replica with `cause`, and makes [`Self::is_restart_required`] true.
+    pub fn request_restart(&self, cause: String) {
+        self.node.request_restart(cause);
+    }
+
     pub fn get_local_address(&self) -> &str {
         &self.local_address
     }

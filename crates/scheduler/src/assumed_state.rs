@@ -14,7 +14,10 @@ pub fn find_state_mismatch(
     ledger: &Ledger,
 ) -> Option<String> {
     let AssumedState {
-        job: JobDescription { objective, bound, seed, single_thread_run, thread_limit, .. },
+        job:
+            JobDescription {
+                objective, bound, seed, single_thread_run, thread_limit, is_audited, ..
+            },
         ..
     } = *assumed;
     if assumed.history_id != history_id {
@@ -28,6 +31,7 @@ pub fn find_state_mismatch(
             seed,
             single_thread_run,
             thread_limit,
+            is_audited,
             ..describe_job(job)
         } == assumed.job
     };

@@ -11,8 +11,9 @@ use crate::{
     workers::{Worker, Workers},
 };
 
-/// A worker forgets its shortage in another job, so the leader schedules the retry.
-const SHORTAGE_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// A worker forgets its shortage in another job, so the leader schedules the retry. That preempts the other
+/// job, which may need any time to finish its root, so the delay doubles with each retry and has no limit.
+const FIRST_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 pub(crate) struct Members {
     pub job_id: JobId,
@@ -21,6 +22,8 @@ pub(crate) struct Members {
     thread_count: u64,
     /// By process id, with the time of the retry if the leader schedules it.
     memory_shortages: BTreeMap<u64, (MemoryShortage, Option<Duration>)>,
+    /// By process id: the delay of the next retry, after the first.
+    retry_delays: BTreeMap<u64, Duration>,
     /// When a worker that is healthy for this job last left the cluster, or else when the run began.
     pub last_healthy_at: Duration,
     /// When the latest message of any member arrived.
@@ -29,12 +32,13 @@ pub(crate) struct Members {
 
 impl Members {
     pub fn new(job_id: JobId, now: Duration) -> Self {
-        let (thread_counts, memory_shortages) = Default::default();
+        let (thread_counts, memory_shortages, retry_delays) = Default::default();
         Self {
             job_id,
             thread_counts,
             thread_count: 0,
             memory_shortages,
+            retry_delays,
             last_healthy_at: now,
             last_message_at: now,
         }
@@ -71,8 +75,10 @@ impl Members {
     }
 
     pub fn schedule_shortage_retry(&mut self, process_id: u64, now: Duration) {
-        if let Some((_, retry_at)) = self.memory_shortages.get_mut(&process_id) {
-            retry_at.get_or_insert(now + SHORTAGE_RETRY_DELAY);
+        if let Some((_, retry_at @ None)) = self.memory_shortages.get_mut(&process_id) {
+            let delay = self.retry_delays.entry(process_id).or_insert(FIRST_RETRY_DELAY);
+            *retry_at = Some(now.saturating_add(*delay));
+            *delay = delay.saturating_mul(2);
         }
     }
 

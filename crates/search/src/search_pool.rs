@@ -156,6 +156,11 @@ impl SearchPool {
         });
     }
 
+    /// For a caller that drops the pool, and then watches its threads end.
+    pub fn take_thread_handles(&mut self) -> Vec<JoinHandle<()>> {
+        std::mem::take(&mut self.threads)
+    }
+
     /// Parks the threads beyond `thread_count` for the rest of the search.
     pub fn limit_threads(&self, thread_count: usize) {
         self.shared.update_state(|state| state.memory.limit_threads(thread_count));

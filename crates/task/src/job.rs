@@ -94,6 +94,7 @@ struct JobState {
     is_audited: bool,
     offer: Option<BoundOffer>,
     spare_memory_bytes: u64,
+    tree_shortage: Option<(u64, u64)>,
     dropped_message_count: u64,
 }
 
@@ -324,6 +325,7 @@ impl Job {
             is_audited: false,
             offer: None,
             spare_memory_bytes: u64::MAX,
+            tree_shortage: None,
             dropped_message_count: 0,
         };
         Self {
@@ -413,6 +415,15 @@ impl Job {
 
     pub fn set_spare_memory_bytes(&self, byte_count: u64) {
         self.state.lock().spare_memory_bytes = byte_count;
+    }
+
+    /// Returns the required and the free bytes while the tree waits for memory.
+    pub fn get_tree_shortage(&self) -> Option<(u64, u64)> {
+        self.state.lock().tree_shortage
+    }
+
+    pub fn set_tree_shortage(&self, shortage: Option<(u64, u64)>) {
+        self.state.lock().tree_shortage = shortage;
     }
 
     pub fn lower_committed_threshold(&self, threshold: f64) {

@@ -57,6 +57,7 @@ pub struct SearchSetup {
     pub memory_limit_bytes: Option<u64>,
     pub seed: u64,
     pub single_thread_run: Option<SingleThreadRun>,
+    pub is_audited: bool,
     pub events: EventSender,
 }
 

@@ -9,21 +9,29 @@ use std::{
     io::{self, Write},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use bytes::Bytes;
 use shunter_ledger::BlobHash;
 use tempfile::NamedTempFile;
 
-use crate::shared_blobs::{find_shared_blob, remove_stale_markers, share_blob};
+use crate::shared_blobs::{find_shared_blob, list_shared_names, remove_stale_markers, share_blob};
 
 const RETAINED_BLOB_COUNT: usize = 16;
-/// Each process keeps its own copy of a smaller blob.
-const MIN_SHARED_BYTES: usize = 256 << 10;
+/// Sharing a smaller blob saves less than its file costs.
+pub(crate) const MIN_CACHED_BYTES: usize = 64 << 10;
 const BLOB_EXTENSION: &str = "blob";
 const ID_FILE_NAME: &str = "cache-id";
 /// Only files with this prefix are removed as partial, since the directory may hold files of others.
 const PARTIAL_PREFIX: &str = ".shunter-partial-";
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Retention {
+    Normal,
+    /// The blob is evicted before all others, once no process uses it.
+    Short,
+}
 
 #[derive(Clone)]
 pub(crate) struct BlobCache {
@@ -59,7 +67,7 @@ impl BlobCache {
 
     /// Returns `blob` in memory that the other workers of the directory use too, if that is possible.
     pub fn share_memory(&self, hash: BlobHash, blob: Bytes) -> Bytes {
-        if blob.len() < MIN_SHARED_BYTES {
+        if blob.len() < MIN_CACHED_BYTES {
             return blob;
         }
         share_blob(&self.directory, hash, &blob).unwrap_or_else(|error| {
@@ -68,11 +76,13 @@ impl BlobCache {
         })
     }
 
-    /// Also evicts the oldest files other than `used_hashes`, and all of those if the disk is full.
+    /// Also evicts the oldest unused files, and all of those if the disk is full. `used_hashes` and the
+    /// shared blobs of all processes are in use.
     pub fn store_blob(
         &self,
         hash: BlobHash,
         blob: &[u8],
+        retention: Retention,
         used_hashes: &[BlobHash],
     ) -> io::Result<()> {
         let file = match write_temporary_file(&self.directory, blob) {
@@ -82,6 +92,9 @@ impl BlobCache {
             }
             result => result?,
         };
+        if retention == Retention::Short {
+            file.as_file().set_modified(SystemTime::UNIX_EPOCH)?;
+        }
         file.persist(self.get_path(hash))?;
         self.evict_blobs(used_hashes, RETAINED_BLOB_COUNT)
     }
@@ -89,11 +102,16 @@ impl BlobCache {
     fn evict_blobs(&self, used_hashes: &[BlobHash], retained_count: usize) -> io::Result<()> {
         remove_partial_files(&self.directory)?;
         let used_paths: Vec<_> = used_hashes.iter().map(|&hash| self.get_path(hash)).collect();
+        let shared_names = list_shared_names(&self.directory);
+        let is_shared = |path: &Path| {
+            let stem = path.file_stem().unwrap_or_default().to_string_lossy();
+            shared_names.iter().any(|name| name.contains(&*stem))
+        };
         let mut blobs: Vec<_> = fs::read_dir(&self.directory)?
             .filter_map(|entry| Some(entry.ok()?.path()))
             .filter(|path| path.extension().is_some_and(|extension| extension == BLOB_EXTENSION))
             .filter(|path| path.file_stem().is_some_and(|stem| stem.len() == 64))
-            .filter(|path| !used_paths.contains(path))
+            .filter(|path| !used_paths.contains(path) && !is_shared(path))
             .filter_map(|path| Some((Reverse(path.metadata().ok()?.modified().ok()?), path)))
             .collect();
         blobs.sort();
@@ -162,7 +180,7 @@ mod tests {
         assert_eq!((first.id, second.id), (1, 1));
         let hash = BlobHash::hash_bytes(b"model");
         assert_eq!(second.load_blob(hash), None);
-        first.store_blob(hash, b"model", &[]).unwrap();
+        first.store_blob(hash, b"model", Retention::Normal, &[]).unwrap();
         assert_eq!(second.load_blob(hash).unwrap(), &b"model"[..]);
     }
 
@@ -173,7 +191,7 @@ mod tests {
         let cache = BlobCache::open(directory.path(), 1).unwrap();
         assert!(path.exists());
         drop(file);
-        cache.store_blob(BlobHash::hash_bytes(b"model"), b"model", &[]).unwrap();
+        cache.store_blob(BlobHash::hash_bytes(b"model"), b"model", Retention::Normal, &[]).unwrap();
         assert!(!path.exists());
     }
 
@@ -191,7 +209,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let cache = BlobCache::open(directory.path(), 1).unwrap();
         let hash = BlobHash::hash_bytes(b"model");
-        cache.store_blob(hash, b"model", &[]).unwrap();
+        cache.store_blob(hash, b"model", Retention::Normal, &[]).unwrap();
         let blob = cache.load_blob(hash).unwrap();
         let mut file = fs::OpenOptions::new().write(true).open(cache.get_path(hash)).unwrap();
         file.write_all(b"y").unwrap();
@@ -204,11 +222,27 @@ mod tests {
         let cache = BlobCache::open(directory.path(), 1).unwrap();
         fs::write(directory.path().join("notes.blob"), b"not a cached blob").unwrap();
         let used_hash = BlobHash::hash_bytes(b"model");
-        cache.store_blob(used_hash, b"model", &[]).unwrap();
+        cache.store_blob(used_hash, b"model", Retention::Normal, &[]).unwrap();
         for byte in 0..2 * RETAINED_BLOB_COUNT as u8 {
-            cache.store_blob(BlobHash::hash_bytes(&[byte]), &[byte], &[used_hash]).unwrap();
+            cache
+                .store_blob(BlobHash::hash_bytes(&[byte]), &[byte], Retention::Normal, &[used_hash])
+                .unwrap();
         }
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), RETAINED_BLOB_COUNT + 3);
         assert!(cache.load_blob(used_hash).is_some());
+    }
+
+    #[test]
+    fn root_states_evict_no_model() {
+        let directory = tempfile::tempdir().unwrap();
+        let cache = BlobCache::open(directory.path(), 1).unwrap();
+        let hash = BlobHash::hash_bytes(b"model");
+        cache.store_blob(hash, b"model", Retention::Normal, &[]).unwrap();
+        for byte in 0..2 * RETAINED_BLOB_COUNT as u8 {
+            cache
+                .store_blob(BlobHash::hash_bytes(&[byte]), &[byte], Retention::Short, &[])
+                .unwrap();
+        }
+        assert!(cache.load_blob(hash).is_some());
     }
 }

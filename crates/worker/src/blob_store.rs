@@ -17,7 +17,10 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::blob_cache::BlobCache;
+use crate::{
+    blob_cache::{BlobCache, MIN_CACHED_BYTES, Retention},
+    timed_cache::TimedCache,
+};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// An unreachable source has to be replaced quickly, but a first packet in a tunnel can take seconds.
@@ -25,8 +28,6 @@ const PEER_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A transfer from a peer that takes longer continues beside one from another source. The delay
 /// doubles each time, since the slow end may be this one.
 const FIRST_HEDGE_DELAY: Duration = Duration::from_secs(10);
-/// Sharing a smaller blob saves less than its file costs.
-const MIN_CACHED_BYTES: usize = 64 << 10;
 
 struct Entry {
     blob: Arc<SetOnce<Bytes>>,
@@ -53,7 +54,7 @@ struct State {
 pub(crate) struct BlobStore {
     state: Arc<Mutex<State>>,
     new_leader: Arc<Notify>,
-    cache: Option<BlobCache>,
+    cache: TimedCache,
     endpoint: Endpoint,
     /// Messages for the leader. They are dropped while there is none.
     messages: mpsc::UnboundedSender<ToCoordinator>,
@@ -65,16 +66,25 @@ impl BlobStore {
         cache: Option<BlobCache>,
         messages: mpsc::UnboundedSender<ToCoordinator>,
     ) -> Self {
+        let cache = TimedCache::new(cache);
         Self { state: Arc::default(), new_leader: Arc::default(), cache, endpoint, messages }
     }
 
     /// Starts to fetch the blob now. The future never resolves if the blob is released first.
     pub fn get_blob(&self, hash: BlobHash) -> impl Future<Output = Bytes> + use<> {
+        self.get_blob_with_retention(hash, Retention::Normal)
+    }
+
+    pub fn get_blob_with_retention(
+        &self,
+        hash: BlobHash,
+        retention: Retention,
+    ) -> impl Future<Output = Bytes> + use<> {
         let create_entry = || {
             let (store, blob) = (self.clone(), Arc::new(SetOnce::new()));
             let target = blob.clone();
             let task = tokio::spawn(async move {
-                _ = target.set(store.fetch_blob(hash).await);
+                _ = target.set(store.fetch_blob(hash, retention).await);
                 store.send_message(ToCoordinator::BlobStored(hash));
             });
             let _fetch_task = Some(AbortOnDropHandle::new(task));
@@ -91,16 +101,13 @@ impl BlobStore {
             return Ok(blob);
         };
         self.wait_until_allowed(hash, header.length as u64).await;
-        let (cache, hash) = (self.cache.clone(), BlobHash(header.hash));
-        run_blocking(move || {
-            if let Some(blob) = cache.as_ref().and_then(|cache| cache.load_blob(hash)) {
-                return Ok(blob);
-            }
-            let blob = expand_blob(Array::from_owner(blob)).map_err(|error| error.to_string())?;
-            let blob = Bytes::from_owner(blob);
-            Ok(cache.map_or(blob.clone(), |cache| cache.share_memory(hash, blob)))
-        })
-        .await
+        let hash = BlobHash(header.hash);
+        if let Some(blob) = self.load_cached_blob(hash, header.length as u64).await {
+            return Ok(blob);
+        }
+        let blob = run_blocking(move || expand_blob(Array::from_owner(blob))).await;
+        let blob = Bytes::from_owner(blob.map_err(|error| error.to_string())?);
+        Ok(self.share_memory(hash, blob).await)
     }
 
     /// A longer blob never arrives. The caller polls [`Self::take_refused_length`], and releases it.
@@ -131,7 +138,8 @@ impl BlobStore {
 
     /// Adds a blob that this worker has computed.
     pub async fn insert_blob(&self, hash: BlobHash, blob: Bytes) {
-        let blob = Arc::new(SetOnce::new_with(Some(self.cache_blob(hash, blob).await)));
+        let blob =
+            Arc::new(SetOnce::new_with(Some(self.cache_blob(hash, blob, Retention::Normal).await)));
         let entry = Entry { blob, packed: Arc::default(), source_sender: None, _fetch_task: None };
         self.state.lock().entries.entry(hash).or_insert(entry);
     }
@@ -198,18 +206,16 @@ impl BlobStore {
         send_blob(&mut connection.writer, packed).await
     }
 
-    async fn fetch_blob(&self, hash: BlobHash) -> Bytes {
+    async fn fetch_blob(&self, hash: BlobHash, retention: Retention) -> Bytes {
         let (mut source, mut hedge_delay) = (BlobSource::Cache, FIRST_HEDGE_DELAY);
         let (mut slow_sources, mut slow_downloads) = (Vec::new(), FuturesUnordered::new());
         let blob = loop {
-            if let Some(cache) = self.cache.clone()
-                && let Some(length) = run_blocking(move || cache.read_blob_length(hash)).await
-            {
+            let length = self.cache.run_operation(0, move |cache| cache.read_blob_length(hash));
+            let length = length.await.flatten();
+            if let Some(length) = length {
                 self.wait_until_allowed(hash, length).await;
             }
-            if let Some(cache) = self.cache.clone()
-                && let Some(blob) = run_blocking(move || cache.load_blob(hash)).await
-            {
+            if let Some(blob) = self.load_cached_blob(hash, length.unwrap_or(0)).await {
                 return blob;
             }
             // The leader excludes a peer only at its second failure, so it may name a slow one again.
@@ -243,7 +249,7 @@ impl BlobStore {
             };
         };
         drop(slow_downloads);
-        self.cache_blob(hash, blob).await
+        self.cache_blob(hash, blob, retention).await
     }
 
     async fn locate_blob(&self, hash: BlobHash) -> BlobSource {
@@ -294,20 +300,28 @@ impl BlobStore {
         Ok(Some(blob))
     }
 
+    async fn load_cached_blob(&self, hash: BlobHash, length: u64) -> Option<Bytes> {
+        self.cache.run_operation(length, move |cache| cache.load_blob(hash)).await?
+    }
+
+    async fn share_memory(&self, hash: BlobHash, blob: Bytes) -> Bytes {
+        let copy = blob.clone();
+        let share = move |cache: &BlobCache| cache.share_memory(hash, copy);
+        self.cache.run_operation(blob.len() as u64, share).await.unwrap_or(blob)
+    }
+
     /// Stores `blob` for the other workers of the cache, and returns it.
-    async fn cache_blob(&self, hash: BlobHash, blob: Bytes) -> Bytes {
-        let Some(cache) = self.cache.clone().filter(|_| blob.len() >= MIN_CACHED_BYTES) else {
+    async fn cache_blob(&self, hash: BlobHash, blob: Bytes, retention: Retention) -> Bytes {
+        if blob.len() < MIN_CACHED_BYTES {
             return blob;
-        };
-        let used_hashes = self.list_stored_blobs();
-        run_blocking(move || {
-            let blob = cache.share_memory(hash, blob);
-            if let Err(error) = cache.store_blob(hash, &blob, &used_hashes) {
-                tracing::warn!(%hash, %error, "cannot cache a blob");
-            }
-            blob
-        })
-        .await
+        }
+        let blob = self.share_memory(hash, blob).await;
+        let (copy, used_hashes) = (blob.clone(), self.list_stored_blobs());
+        let store = move |cache: &BlobCache| cache.store_blob(hash, &copy, retention, &used_hashes);
+        if let Some(Err(error)) = self.cache.run_operation(blob.len() as u64, store).await {
+            tracing::warn!(%hash, %error, "cannot cache a blob");
+        }
+        blob
     }
 
     pub fn send_message(&self, message: ToCoordinator) {

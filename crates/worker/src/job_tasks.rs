@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     EventSender, LeafRepeater, PreparedJob, Search, SearchBackend, SearchSetup,
     blob_store::BlobStore, lending::Resources, shell::ResourceRequest,
+    stopping::watch_stopped_work,
 };
 
 const SUBMIT_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -41,6 +42,9 @@ pub(crate) struct StopOnDrop(pub Arc<AtomicBool>);
 impl Drop for StopOnDrop {
     fn drop(&mut self) {
         self.0.store(true, Relaxed);
+        // The blocking work holds the only other references.
+        let flag = Arc::downgrade(&self.0);
+        watch_stopped_work(move || flag.strong_count() == 0);
     }
 }
 
@@ -107,7 +111,7 @@ pub(crate) async fn start_search<B: SearchBackend>(
     };
     tracing::info!(job = job.run_id.job_id.0, "has the model");
     blobs.send_message(ToCoordinator::BlobStored(presolved_blob));
-    let JobDescription { cutoff_rule, seed, bound, single_thread_run, .. } = job;
+    let JobDescription { cutoff_rule, seed, bound, single_thread_run, is_audited, .. } = job;
     let Resources { thread_count, memory_limit_bytes } =
         resources.wait_for_resources(model.len()).await;
     let setup = SearchSetup {
@@ -118,6 +122,7 @@ pub(crate) async fn start_search<B: SearchBackend>(
         memory_limit_bytes,
         seed,
         single_thread_run,
+        is_audited,
         events,
     };
     let search = backend.start_search(setup).await;

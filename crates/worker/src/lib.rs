@@ -25,6 +25,8 @@ mod session;
 mod shared_blobs;
 mod shell;
 mod solver;
+mod stopping;
+mod timed_cache;
 
 pub use backend::{
     CertificateEvaluator, EventSender, GuestEvaluator, LeafRepeater, PreparedJob, Search,
@@ -33,3 +35,4 @@ pub use backend::{
 pub use config::{WorkerConfig, WorkerError};
 pub use shell::run_worker;
 pub use solver::SolverBackend;
+pub use stopping::wait_for_unstoppable_thread;

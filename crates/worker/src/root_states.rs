@@ -13,7 +13,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::blob_store::BlobStore;
+use crate::{blob_cache::Retention, blob_store::BlobStore};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -106,7 +106,7 @@ impl RootStates {
                 self.blobs.retain_blobs(|hash| hash != previous.blob);
             }
             let (RootPart { version, bound, .. }, blob) =
-                (announced, self.blobs.get_blob(announced.blob));
+                (announced, self.blobs.get_blob_with_retention(announced.blob, Retention::Short));
             let task = self.transfers.spawn(async move {
                 (kind, Transfer::Downloaded(PublishedState { version, bound, payload: blob.await }))
             });

@@ -26,10 +26,19 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 struct SharedBlob {
-    /// Removed before `_file` is closed.
-    _marker: TempPath,
+    marker: Option<TempPath>,
     _file: File,
     mapping: Mmap,
+}
+
+impl Drop for SharedBlob {
+    /// The removal of the marker must not block the event loop if its disk stalls.
+    fn drop(&mut self) {
+        let marker = self.marker.take();
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn_blocking(move || drop(marker));
+        }
+    }
 }
 
 impl AsRef<[u8]> for SharedBlob {
@@ -68,6 +77,11 @@ pub(crate) fn share_blob(directory: &Path, hash: BlobHash, blob: &[u8]) -> io::R
     map_sealed_file(directory, file)
 }
 
+/// Returns the names of the copies that the processes of `directory` hold. Each contains its hash.
+pub(crate) fn list_shared_names(directory: &Path) -> Vec<String> {
+    iter_markers(directory).filter_map(|marker| Some(resolve_marker(&marker)?.1)).collect()
+}
+
 /// Removes the markers of killed processes.
 pub(crate) fn remove_stale_markers(directory: &Path) {
     let stale_markers = iter_markers(directory).filter(|marker| resolve_marker(marker).is_none());
@@ -102,7 +116,7 @@ fn map_sealed_file(directory: &Path, file: File) -> io::Result<Bytes> {
     // SAFETY: Seals cannot be removed, and these forbid every write and every change of the size.
     let mapping = unsafe { MmapOptions::new().map_copy_read_only(&file) }?;
     Ok(Bytes::from_owner(SharedBlob {
-        _marker: create_marker(directory, &file)?,
+        marker: Some(create_marker(directory, &file)?),
         _file: file,
         mapping,
     }))

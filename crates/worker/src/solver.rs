@@ -7,6 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    thread::JoinHandle,
     time::{Duration, Instant},
 };
 
@@ -14,7 +15,9 @@ use bytes::Bytes;
 use shunter_ledger::{Conflict, StartOutcome};
 use shunter_model::{Array, DecodeError, Problem, decode_solution};
 use shunter_parallel::ThreadPool;
-use shunter_protocol::{MemberStatus, Repetition, RepetitionResult, SingleThreadRun, Team};
+use shunter_protocol::{
+    MemberStatus, Repetition, RepetitionResult, SingleThreadRun, Team, TreeShortage,
+};
 use shunter_search::{
     PoolConfig, PrepareOptions, Prepared, RegionResult, SearchPool, Settings, explain_conflict,
     prepare_with_blocks,
@@ -25,7 +28,7 @@ use shunter_tree::{Branch, Decision, Frontier, Statistics};
 
 use crate::{
     CertificateEvaluator, EventSender, GuestEvaluator, LeafRepeater, PreparedJob, Search,
-    SearchBackend, SearchEvent, SearchSetup, memory::measure_memory,
+    SearchBackend, SearchEvent, SearchSetup, memory::measure_memory, stopping::watch_stopped_work,
 };
 
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -42,6 +45,13 @@ pub struct SolverSearch {
     config: PoolConfig,
     memory_limit_bytes: Option<u64>,
     next_memory_check_at: Cell<Instant>,
+}
+
+impl Drop for SolverSearch {
+    fn drop(&mut self) {
+        let threads = self.pool.take_thread_handles();
+        watch_stopped_work(move || threads.iter().all(JoinHandle::is_finished));
+    }
 }
 
 impl SearchBackend for SolverBackend {
@@ -80,6 +90,7 @@ impl SearchBackend for SolverBackend {
             let on_event = move |event| _ = events.send(SearchEvent::Task(event));
             let model = Array::from_owner(setup.model);
             let job = Job::new(setup.thread_count, false, on_event);
+            job.set_audited(setup.is_audited);
             if let Some(usage) = measure_memory(setup.memory_limit_bytes) {
                 job.set_spare_memory_bytes(usage.get_spare_bytes());
             }
@@ -205,6 +216,8 @@ impl Search for SolverSearch {
         Some(MemberStatus {
             report: self.pool.take_report()?,
             busy_thread_count: self.pool.get_busy_thread_count() as u32,
+            tree_shortage: (self.get_job().and_then(Job::get_tree_shortage))
+                .map(|(required_bytes, free_bytes)| TreeShortage { required_bytes, free_bytes }),
         })
     }
 

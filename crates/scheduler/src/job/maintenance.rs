@@ -11,6 +11,8 @@ use crate::{
 
 /// A job without any result fails after this long without a worker that has enough memory.
 const SHORTAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A moving average below this many nodes per second means that no worker searches the tree.
+const MIN_NODE_RATE: f64 = 1e-6;
 
 pub(super) fn has_result(record: &JobRecord) -> bool {
     record.statistics.node_count > 0 || record.bound.is_finite()
@@ -85,6 +87,8 @@ impl JobScheduler {
             }
             _ => None,
         };
+        let tree_shortage =
+            self.sharing.find_tree_shortage().filter(|_| self.nodes_per_second < MIN_NODE_RATE);
         LiveJob {
             job_id: job.record.id,
             phase: run
@@ -95,7 +99,8 @@ impl JobScheduler {
             useful_thread_count: self.demand.get_measured_thread_count(),
             waiting_reason: (self.view_workers(workers).find_common_shortage())
                 .map(|shortage| shortage.to_string())
-                .or(waiting_reason.map(String::from)),
+                .or(waiting_reason.map(String::from))
+                .or(tree_shortage.map(|shortage| shortage.to_string())),
             elapsed_seconds: self.clock.reading.running_seconds,
             pool_size: run.map_or(0, Run::pool_size),
             nodes_per_second: self.nodes_per_second,

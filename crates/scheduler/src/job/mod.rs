@@ -255,5 +255,6 @@ pub(crate) fn describe_job(job @ Job { record, .. }: &Job) -> JobDescription {
         seed: record.spec.options.seed,
         single_thread_run: describe_single_thread_run(job),
         thread_limit: None,
+        is_audited: record.spec.options.is_audited,
     }
 }

@@ -4,8 +4,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use shunter_ledger::{Action, Incumbent, Job, JobId, OpenTree, RefinementBatch};
-use shunter_protocol::{Repetition, RepetitionResult, SharingUpdate, ToWorker};
+use bytes::Bytes;
+use shunter_ledger::{Action, Incumbent, Job, JobId, OpenTree, RefinementBatch, RunId};
+use shunter_protocol::{Refutation, Repetition, RepetitionResult, SharingUpdate, ToWorker};
 use shunter_tree::{Decision, Refinement, SubtreeNode};
 
 use super::JobContext;
@@ -23,6 +24,7 @@ const MIN_INTERVAL: Duration = Duration::from_millis(10);
 const CANDIDATE_COUNT: usize = 64;
 /// The refinements of a checkpoint whose paths are looked up.
 const SAMPLED_REFINEMENT_COUNT: usize = 8;
+const SOLUTION_REASON: &str = "closed a leaf that has a better solution";
 
 struct Member {
     cache_id: u64,
@@ -159,16 +161,19 @@ impl Repetitions {
     ) {
         let Some(check) = self.take_check(repeater, context.now) else { return };
         context.metrics.repeated_leaf_count += 1;
+        let run_id = context.job.record.get_run_id();
         match (result, check.repetition.cutoff, check.dissent) {
             (RepetitionResult::Solution { objective, values }, Some(cutoff), _)
                 if objective < cutoff =>
             {
-                let suspicion = Suspicion { closer: check.closer, repeater, objective };
-                outbox.push_output(Output::VerifyRefutation(
-                    context.job.record.get_run_id(),
-                    suspicion,
-                    values,
-                ));
+                let solution = Some((objective, values));
+                self.refute_leaf(
+                    run_id,
+                    (check.closer, repeater),
+                    SOLUTION_REASON,
+                    solution,
+                    outbox,
+                );
             }
             (RepetitionResult::Closed(count), _, dissent) if count == check.solution_count => {
                 context.metrics.confirmed_leaf_count += 1;
@@ -205,7 +210,8 @@ impl Repetitions {
                     "counted {} points in a leaf, and two other workers found {other_count} and {count}",
                     check.solution_count
                 );
-                self.refute_leaf(context.job.record.id, check.closer, &reason, None, outbox);
+                outbox.report_fault(check.closer, format!("it {reason}"));
+                self.refute_leaf(run_id, (check.closer, repeater), &reason, None, outbox);
             }
             _ => {}
         }
@@ -223,34 +229,66 @@ impl Repetitions {
             let reason = "it sent an infeasible solution for a leaf of another worker";
             return outbox.report_fault(suspicion.repeater, reason.to_owned());
         }
-        let reason = "closed a leaf that has a better solution";
-        self.refute_leaf(job_id, suspicion.closer, reason, solution, outbox);
+        if let Some(closer) = suspicion.closer {
+            outbox.report_fault(closer, format!("it {SOLUTION_REASON}"));
+        }
+        propose_refutation(job_id, solution, suspicion.message, outbox);
     }
 
+    /// The repeater keeps a copy of the refutation, since a proposal is lost with its leader.
     fn refute_leaf(
         &self,
-        job: JobId,
-        closer: ConnectionId,
+        run_id: RunId,
+        (closer, repeater): (ConnectionId, ConnectionId),
         reason: &str,
-        solution: Option<Incumbent>,
+        solution: Option<(f64, Bytes)>,
         outbox: &mut Outbox,
     ) {
         let name = self.names.get(&closer).map_or("that has left", String::as_str);
         let message = format!(
             "the worker {name} {reason}, so the bound and the count are withdrawn; check its machine"
         );
-        tracing::error!(job = job.0, "{message}");
-        outbox.report_fault(closer, format!("it {reason}"));
-        outbox.propose_action(Action::RefuteLeaf { job, solution, message });
+        let refutation = Refutation { message, solution };
+        let update = SharingUpdate::RetainRefutation(Box::new(refutation.clone()));
+        outbox.send_message(repeater, ToWorker::Sharing(update));
+        submit_refutation(run_id, (Some(closer), repeater), refutation, outbox);
     }
 }
 
+/// Proposes a refutation, after the verification of its solution if it has one.
+pub(super) fn submit_refutation(
+    run_id: RunId,
+    (closer, repeater): (Option<ConnectionId>, ConnectionId),
+    Refutation { message, solution }: Refutation,
+    outbox: &mut Outbox,
+) {
+    match solution {
+        Some((objective, values)) => {
+            let suspicion = Suspicion { closer, repeater, objective, message };
+            outbox.push_output(Output::VerifyRefutation(run_id, suspicion, values));
+        }
+        None => propose_refutation(run_id.job_id, None, message, outbox),
+    }
+}
+
+fn propose_refutation(
+    job: JobId,
+    solution: Option<Incumbent>,
+    message: String,
+    outbox: &mut Outbox,
+) {
+    tracing::error!(job = job.0, "{message}");
+    outbox.propose_action(Action::RefuteLeaf { job, solution, message });
+}
+
 /// A repeater has reported a solution with `objective` in a leaf of the closer.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Suspicion {
-    closer: ConnectionId,
+    /// `None` if an earlier leader has requested the repetition.
+    closer: Option<ConnectionId>,
     repeater: ConnectionId,
     pub objective: f64,
+    message: String,
 }
 
 /// Returns the path and the count of the closed node next to the root of `refinement`, if the ledger has that root.

@@ -5,7 +5,9 @@ use shunter_protocol::{
     JobDescription, MemoryShortage, Resumption, SharingReport, ToCoordinator, ToWorker,
 };
 
-use super::{JobContext, JobScheduler, describe_job, maintenance::has_result};
+use super::{
+    JobContext, JobScheduler, describe_job, maintenance::has_result, repetitions::submit_refutation,
+};
 use crate::{
     ConnectionId, Departure,
     failures::FailureEvidence,
@@ -93,6 +95,10 @@ impl JobScheduler {
         );
         let thread_count = self.members.get_member_thread_count(connection);
         let Some(thread_count) = thread_count.or(is_guest_reply.then_some(0)) else { return };
+        // A worker whose other job has ended retries this one without a new registration.
+        if matches!(message, ToCoordinator::Load(..) | ToCoordinator::Checkpoint(..)) {
+            self.members.set_shortage(description.process_id, None);
+        }
         match message {
             ToCoordinator::Load(_, load) => self.update_run(context, |run, context| {
                 run.add_searcher(connection, thread_count.max(load.thread_count), context.now);
@@ -130,6 +136,9 @@ impl JobScheduler {
             }
             ToCoordinator::Sharing(_, SharingReport::RepeatedLeaf(result)) => {
                 self.repetitions.handle_result(connection, result, context, &mut self.outbox)
+            }
+            ToCoordinator::Sharing(run_id, SharingReport::RetainedRefutation(refutation)) => {
+                submit_refutation(run_id, (None, connection), *refutation, &mut self.outbox)
             }
             ToCoordinator::Sharing(_, report) => self.sharing.handle_report(
                 (connection, description),

@@ -10,7 +10,7 @@ use std::{
 };
 
 use shunter_defects::{Defect, is_enabled};
-use shunter_ledger::JobRecord;
+use shunter_ledger::{BlobHash, JobRecord};
 use shunter_protocol::{CertificateBound, GuestEvaluation, SharingUpdate, ToWorker};
 use shunter_tree::get_optimality_tolerance;
 
@@ -51,7 +51,12 @@ pub(super) struct Confirmations {
     inherited_until: Duration,
     /// Since when the claims have found no member besides their author.
     alone_since: Option<Duration>,
+    /// The best confirmed bound, until it is proposed.
     confirmed: Option<CertificateBound>,
+    highest_confirmed_bound: Option<f64>,
+    /// By author: a decided certificate, and the bound that the ledger has to reach before its release.
+    /// A proposal is lost with its leader, and a source offers its last bound only once.
+    pending_releases: BTreeMap<ConnectionId, CertificateBound>,
 }
 
 impl Confirmations {
@@ -66,6 +71,7 @@ impl Confirmations {
     pub fn remove_member(&mut self, connection: ConnectionId) {
         self.members.remove(&connection);
         self.claims.remove(&connection);
+        self.pending_releases.remove(&connection);
         self.withdraw_requests(connection);
     }
 
@@ -106,20 +112,20 @@ impl Confirmations {
                 claimed,
                 if is_enabled(Defect::CommitClaimedBound) { claimed } else { result.bound },
             ];
-            let known = self.confirmed.map_or(f64::NEG_INFINITY, |confirmed| confirmed.bound);
+            let known = self.highest_confirmed_bound.get_or_insert(f64::NEG_INFINITY);
             // An author never overrules another worker.
             if (confirmer != author || claim.dissent.is_none())
-                && bounds.iter().all(|&bound| bound > known)
+                && bounds.iter().all(|&bound| bound > *known)
             {
-                self.confirmed =
-                    Some(CertificateBound { bound: bounds[0].min(bounds[1]), ..result });
+                *known = bounds[0].min(bounds[1]);
+                self.confirmed = Some(CertificateBound { bound: *known, ..result });
             }
             let is_decided = claim.judge_result(author, (confirmer, result.bound), outbox);
             if is_decided {
-                for &connection in claim.pending.union(&[author].into()) {
-                    let update = SharingUpdate::ReleaseCertificate(result.blob);
-                    outbox.send_message(connection, ToWorker::Sharing(update));
+                for &connection in claim.pending.iter().filter(|&&other| other != author) {
+                    release_certificate(connection, result.blob, outbox);
                 }
+                self.pending_releases.insert(author, CertificateBound { bound: *known, ..result });
             }
             !is_decided
         });
@@ -128,6 +134,15 @@ impl Confirmations {
     /// Returns the best bound that was confirmed since the previous call.
     pub fn take_confirmed_bound(&mut self) -> Option<CertificateBound> {
         self.confirmed.take()
+    }
+
+    /// Releases the authors whose bounds are at most `committed_bound`.
+    pub fn release_authors(&mut self, committed_bound: f64, outbox: &mut Outbox) {
+        for (author, certificate) in
+            self.pending_releases.extract_if(.., |_, pending| pending.bound <= committed_bound)
+        {
+            release_certificate(author, certificate.blob, outbox);
+        }
     }
 
     /// Sends the requests that are due. `worker_count` includes the job's workers that are not members.
@@ -183,6 +198,10 @@ impl Confirmations {
     pub fn poll_timeout(&self) -> Option<Duration> {
         self.claims.values().filter_map(|claim| claim.backup_at).min()
     }
+}
+
+fn release_certificate(connection: ConnectionId, blob: BlobHash, outbox: &mut Outbox) {
+    outbox.send_message(connection, ToWorker::Sharing(SharingUpdate::ReleaseCertificate(blob)));
 }
 
 /// Iterates over the workers outside the job that can confirm its bounds.

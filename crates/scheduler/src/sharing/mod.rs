@@ -12,7 +12,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use shunter_ledger::{BlobHash, Incumbent, Job};
-use shunter_protocol::{RunId, SharingReport, WorkerDescription};
+use shunter_protocol::{RunId, SharingReport, TreeShortage, WorkerDescription};
 
 use crate::{
     ConnectionId, Output, SchedulerMetrics, blobs::BlobTracker, outbox::Outbox, workers::Workers,
@@ -82,8 +82,8 @@ impl Sharing {
                 self.team.confirmations.handle_evaluation(connection, result, outbox)
             }
             SharingReport::EvaluationDeclined => self.team.confirmations.handle_decline(connection),
-            // The job passes it to its repetitions.
-            SharingReport::RepeatedLeaf(_) => {}
+            // The job passes these to its repetitions.
+            SharingReport::RepeatedLeaf(_) | SharingReport::RetainedRefutation(_) => {}
             SharingReport::RestartTree => self.team.request_restart(connection),
             SharingReport::Messages(messages) => self.messages.queue_batch(connection, messages),
             SharingReport::LinkFailed(peer) => {
@@ -157,6 +157,10 @@ impl Sharing {
 
     pub fn get_combiner(&self, kind: shunter_policy::TaskKind) -> Option<ConnectionId> {
         self.team.policy.get_combiner(kind)
+    }
+
+    pub fn find_tree_shortage(&self) -> Option<TreeShortage> {
+        self.team.find_tree_shortage()
     }
 
     /// Returns the threads of a member that work without a node.

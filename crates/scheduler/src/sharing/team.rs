@@ -6,7 +6,9 @@ use std::{collections::BTreeMap, time::Duration};
 use shunter_defects::{Defect, is_enabled};
 use shunter_ledger::{Action, ConfirmedBound, Job, RootPart};
 use shunter_policy::{ByKind, Policy, TaskKind};
-use shunter_protocol::{CertificateBound, MemberStatus, SharingUpdate, Team, ToWorker};
+use shunter_protocol::{
+    CertificateBound, MemberStatus, SharingUpdate, Team, ToWorker, TreeShortage,
+};
 
 use super::{
     announcement::Announcement, confirmation::Confirmations, restarts::RestartGuard,
@@ -21,6 +23,7 @@ pub(super) struct TeamState {
     pub policy: Policy<ConnectionId>,
     pub groups: Groups,
     busy_thread_counts: BTreeMap<ConnectionId, u32>,
+    tree_shortages: BTreeMap<ConnectionId, TreeShortage>,
     pub confirmations: Confirmations,
     is_restart_requested: bool,
     restart_guard: RestartGuard,
@@ -44,6 +47,7 @@ impl TeamState {
             policy,
             groups: Groups::default(),
             busy_thread_counts: BTreeMap::new(),
+            tree_shortages: BTreeMap::new(),
             confirmations: Confirmations::new(inherited_until),
             is_restart_requested: false,
             restart_guard: RestartGuard::default(),
@@ -60,6 +64,13 @@ impl TeamState {
     ) {
         self.policy.handle_report(connection, &status.report, now);
         self.busy_thread_counts.insert(connection, status.busy_thread_count);
+        self.tree_shortages.remove(&connection);
+        self.tree_shortages.extend(status.tree_shortage.map(|shortage| (connection, shortage)));
+    }
+
+    /// Returns the smallest shortage if the trees of some members wait for memory.
+    pub fn find_tree_shortage(&self) -> Option<TreeShortage> {
+        self.tree_shortages.values().copied().max_by_key(|shortage| shortage.free_bytes)
     }
 
     pub fn request_restart(&mut self, connection: ConnectionId) {
@@ -71,6 +82,7 @@ impl TeamState {
         self.groups.remove_member(connection);
         self.confirmations.remove_member(connection);
         self.busy_thread_counts.remove(&connection);
+        self.tree_shortages.remove(&connection);
     }
 
     pub fn get_busy_thread_count(&self, connection: ConnectionId) -> u32 {
@@ -112,6 +124,7 @@ impl TeamState {
                 ConfirmedBound { bound, certificate },
             ));
         }
+        self.confirmations.release_authors(root_bound.max(record.bound), outbox);
         let assignments = self.policy.poll_assignments(record.bound, record.get_objective(), now);
         if !assignments.is_empty() {
             let connections = assignments.iter().map(|(connection, _)| *connection).collect();

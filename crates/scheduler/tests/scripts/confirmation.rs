@@ -1,12 +1,12 @@
 //! Bounds on the whole problem, with confirmers that are lost, slow or wrong. Worker 0 is the author.
 
-use shunter_ledger::{BlobHash, JobOptions};
+use shunter_ledger::{Action, BlobHash, JobOptions};
 use shunter_policy::Report;
 use shunter_protocol::{
     CertificateBound, MemberStatus, SharingReport, SharingUpdate, ToCoordinator, ToWorker,
 };
 
-use crate::fixture::{Fixture, RUN};
+use crate::fixture::{Fixture, RUN, apply_action};
 
 const NO_BOUND: f64 = f64::NEG_INFINITY;
 
@@ -28,7 +28,9 @@ impl Fixture {
 
     fn join_team(&mut self, connection: u32) {
         let report = Report { thread_count: 1, ..Report::default() };
-        let status = SharingReport::Status(MemberStatus { report, busy_thread_count: 1 }.into());
+        let status = SharingReport::Status(
+            MemberStatus { report, busy_thread_count: 1, tree_shortage: None }.into(),
+        );
         self.send_message(connection, ToCoordinator::Sharing(RUN, status));
     }
 
@@ -213,4 +215,16 @@ fn author_confirms_its_claim_only_after_all_guests_have_declined_or_left() {
     fixture.crash_worker(3 - guest);
     assert_eq!(fixture.take_confirmers(), [0]);
     assert_eq!(fixture.send_evaluation(0, 5.0), 5.0);
+}
+
+#[test]
+fn author_is_released_only_after_the_ledger_has_applied_its_bound() {
+    let mut fixture = Fixture::create_team(2);
+    fixture.claim_bound(5.0);
+    fixture.is_disk_stalled = true;
+    assert_eq!(fixture.send_evaluation(1, 5.0), NO_BOUND);
+    assert!(fixture.take_recipients(SharingUpdate::ReleaseCertificate).is_empty());
+    apply_action(&mut fixture.ledger, Action::RaiseBound(RUN.job_id, 5.0.into()));
+    fixture.run_scheduler();
+    assert_eq!(fixture.take_recipients(SharingUpdate::ReleaseCertificate), [0]);
 }

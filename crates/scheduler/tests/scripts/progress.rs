@@ -1,17 +1,19 @@
 //! A fault costs time, but neither stalls the job nor discards its tree.
 
-use shunter_ledger::{JobOptions, JobStatus};
+use shunter_ledger::{JobOptions, JobSpec, JobStatus, NewJob, Operation};
 use shunter_policy::Report;
 use shunter_protocol::{
     BlobSource, Load, MemberStatus, MemoryShortage, SharingReport, ToCoordinator, ToWorker,
 };
 
-use crate::fixture::{Fixture, RUN, create_branching, create_load, create_report, get_model_hash};
+use crate::fixture::{
+    Fixture, RUN, apply_action, create_branching, create_load, create_report, get_model_hash,
+};
 
 fn add_member(fixture: &mut Fixture, connection: u32) {
     fixture.add_idle_worker(connection, connection.into());
     let report = Report { thread_count: 1, ..Report::default() };
-    let status = MemberStatus { report, busy_thread_count: 1 };
+    let status = MemberStatus { report, busy_thread_count: 1, tree_shortage: None };
     fixture.send_message(
         connection,
         ToCoordinator::Sharing(RUN, SharingReport::Status(status.into())),
@@ -167,4 +169,34 @@ fn time_limit_does_not_run_while_nothing_commits() {
         fixture.advance_time(seconds, &[1]);
         assert_eq!(fixture.ledger.get_job(RUN.job_id).unwrap().record.status, expected);
     }
+}
+
+#[test]
+fn retries_of_a_job_without_memory_preempt_the_next_job_at_doubling_intervals() {
+    let mut fixture = create_searched_tree();
+    fixture.send_message(1, ToCoordinator::Goodbye);
+    let spec = fixture.ledger.get_job(RUN.job_id).unwrap().record.spec.clone();
+    let spec = JobSpec { request_id: "second".into(), ..spec };
+    apply_action(&mut fixture.ledger, Operation::Submit(NewJob::from_spec(spec)).into());
+    fixture.run_scheduler();
+    fixture.memory_shortage =
+        Some(MemoryShortage { run_id: RUN, resident_bytes: 2, limit_bytes: 1 });
+    for (connection, delay_seconds) in (2..).zip([60, 120, 240, 480, 960, 1920]) {
+        fixture.register_worker(connection, 2, None);
+        fixture.advance_time(delay_seconds - 1, &[connection]);
+        assert!(!fixture.inboxes[&connection].contains(&ToWorker::LeaveJob));
+        fixture.advance_time(2, &[connection]);
+        assert!(fixture.inboxes[&connection].contains(&ToWorker::LeaveJob));
+        fixture.send_message(connection, ToCoordinator::Goodbye);
+    }
+}
+
+#[test]
+fn shortage_ends_when_its_worker_searches() {
+    let mut fixture = create_searched_tree();
+    fixture.send_message(1, ToCoordinator::Goodbye);
+    add_worker_without_memory(&mut fixture, 2);
+    fixture.send_message(2, ToCoordinator::Load(RUN, create_load(0, 0)));
+    let summary = fixture.scheduler.build_summary(&fixture.ledger);
+    assert!(summary.failing_workers.is_empty() && summary.jobs[0].waiting_reason.is_none());
 }

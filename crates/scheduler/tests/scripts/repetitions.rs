@@ -2,6 +2,7 @@
 
 use shunter_ledger::{JobOptions, JobRecord, JobStatus};
 use shunter_protocol::{RepetitionResult, SharingReport, SharingUpdate, ToCoordinator, ToWorker};
+use shunter_scheduler::Scheduler;
 use shunter_tree::{Branch, Decision, Side, Subtree, SubtreeNode};
 
 use crate::fixture::{Fixture, RUN, create_load, create_report};
@@ -86,5 +87,40 @@ fn only_a_verified_solution_refutes_a_leaf() {
         let record = fixture.send_repetition(1, result);
         assert_eq!((record.status, record.get_objective(), record.bound), expected);
         assert_eq!(fixture.closed, [expected_faulty]);
+    }
+}
+
+#[test]
+fn refutation_whose_proposal_is_lost_commits_under_the_next_leader() {
+    let solution = RepetitionResult::Solution { objective: 5.0, values: "feasible".into() };
+    for (is_counting, results, expected_objective) in
+        [(false, vec![solution], Some(5.0)), (true, vec![RepetitionResult::Closed(8); 2], None)]
+    {
+        let mut fixture = Fixture::close_leaf(is_counting, 10.0);
+        fixture.is_disk_stalled = true;
+        let last_repeater = results.len() as u32;
+        for (repeater, result) in (1..).zip(results) {
+            assert!(fixture.send_repetition(repeater, result).is_running());
+        }
+        let Some(refutation) =
+            fixture.inboxes[&last_repeater].iter().find_map(|message| match message {
+                ToWorker::Sharing(SharingUpdate::RetainRefutation(refutation)) => {
+                    Some(refutation.clone())
+                }
+                _ => None,
+            })
+        else {
+            panic!("the repeater has no copy of the refutation")
+        };
+        fixture.scheduler = Scheduler::new(Default::default(), &fixture.ledger, Default::default());
+        fixture.is_disk_stalled = false;
+        fixture.register_worker(3, last_repeater.into(), None);
+        let report = SharingReport::RetainedRefutation(refutation);
+        fixture.send_message(3, ToCoordinator::Sharing(RUN, report));
+        let record = &fixture.ledger.get_job(RUN.job_id).unwrap().record;
+        assert_eq!(
+            (record.status, record.get_objective()),
+            (JobStatus::Failed, expected_objective)
+        );
     }
 }

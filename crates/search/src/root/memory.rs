@@ -26,8 +26,11 @@ pub(super) fn wait_for_tree_memory(context: &mut ThreadContext) {
         format_args!("memory: the tree waits until {required_mib} MiB are free"),
         None,
     );
+    let shortage = (byte_count as u64, shared.lock_state().memory.get_free_bytes());
+    shared.job.iter().for_each(|job| job.set_tree_shortage(Some(shortage)));
     while lacks_memory() && !context.should_stop() {
         std::thread::sleep(POLL_INTERVAL);
         context.add_work(POLL_INTERVAL.as_micros() as f64);
     }
+    shared.job.iter().for_each(|job| job.set_tree_shortage(None));
 }

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bytes::Bytes;
 use shunter_ledger::{BlobHash, StartOutcome};
 use shunter_model::encode_solution;
-use shunter_protocol::{RunId, ToCoordinator};
+use shunter_protocol::{Refutation, RunId, SharingReport, ToCoordinator};
 use tokio::time::Instant;
 
 /// A vector up to this size costs less than the round trip that would request it.
@@ -32,6 +32,9 @@ pub(super) struct Findings {
     offered_at: Option<Instant>,
     has_unbounded_ray: bool,
     is_ray_reported: bool,
+    /// Its commit ends the run.
+    refutation: Option<Box<Refutation>>,
+    is_refutation_reported: bool,
     waiting_starts: VecDeque<(BlobHash, Bytes)>,
     repairing_start: Option<BlobHash>,
     /// The starts that the search has got, in order.
@@ -75,6 +78,11 @@ impl Findings {
         self.has_unbounded_ray = true;
     }
 
+    /// The leader of this connection has sent it.
+    pub fn set_refutation(&mut self, refutation: Box<Refutation>) {
+        (self.refutation, self.is_refutation_reported) = (Some(refutation), true);
+    }
+
     pub fn add_start(&mut self, hash: BlobHash, start: Bytes) {
         self.waiting_starts.push_back((hash, start));
     }
@@ -104,6 +112,7 @@ impl Findings {
     /// A start whose outcome was lost stays pending in the ledger, and is assigned again.
     pub fn repeat_reports(&mut self) {
         (self.offered_at, self.is_ray_reported) = (None, false);
+        self.is_refutation_reported = false;
     }
 
     pub fn send_reports(
@@ -112,6 +121,12 @@ impl Findings {
         now: Instant,
         messages: &mut VecDeque<ToCoordinator>,
     ) {
+        if let Some(refutation) = &self.refutation
+            && !std::mem::replace(&mut self.is_refutation_reported, true)
+        {
+            let report = SharingReport::RetainedRefutation(refutation.clone());
+            messages.push_back(ToCoordinator::Sharing(run_id, report));
+        }
         if self.has_unbounded_ray && !std::mem::replace(&mut self.is_ray_reported, true) {
             messages.push_back(ToCoordinator::UnboundedRay(run_id));
         }

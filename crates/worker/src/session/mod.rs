@@ -4,6 +4,7 @@
 mod checkpoints;
 mod demand;
 mod findings;
+mod objective_check;
 mod routing;
 mod sharing;
 mod vectors;
@@ -24,6 +25,7 @@ use tokio::time::Instant;
 use crate::{Search, SearchEvent};
 use demand::DemandTracker;
 use findings::Findings;
+use objective_check::ObjectiveCheck;
 use sharing::SharingState;
 
 /// Short solves get an early bound. The interval then doubles up to the leader's.
@@ -49,6 +51,7 @@ pub(crate) struct Session<S> {
     search: S,
     /// Its objective follows the committed incumbent.
     job: JobDescription,
+    objective_check: ObjectiveCheck,
     worker_id: WorkerId,
     thread_count: u32,
     /// Raises the open node limit. See [`OPEN_NODES_PER_PUSH`].
@@ -110,6 +113,7 @@ impl<S: Search> Session<S> {
         let checkpoint_at = now + checkpoint_interval.mul_f64(random.random_range(0.5..1.0));
         let session = Self {
             search,
+            objective_check: ObjectiveCheck::new(job.objective, now),
             job,
             worker_id: WorkerId(random.random()),
             thread_count: thread_count as u32,
@@ -223,6 +227,7 @@ impl<S: Search> Session<S> {
 
     /// Returns an error if the search has to be discarded.
     pub fn handle_message(&mut self, message: ToWorker, now: Instant) -> Result<(), String> {
+        self.check_objective(now)?;
         match message {
             ToWorker::SetPacing(pacing) => {
                 self.pacing = pacing;
@@ -337,8 +342,7 @@ impl<S: Search> Session<S> {
         if self.job.objective.is_none_or(|known| objective < known) {
             tracing::info!(job = self.job.run_id.job_id.0, objective, "received an incumbent");
         }
-        self.job.objective =
-            Some(self.job.objective.map_or(objective, |known| known.min(objective)));
+        self.lower_committed_objective(objective);
         self.findings.drop_candidate(objective);
         self.search.set_incumbent(objective, values);
     }

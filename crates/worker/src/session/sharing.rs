@@ -80,6 +80,7 @@ impl<S: Search> Session<S> {
             SharingUpdate::EvaluateCertificate(_)
             | SharingUpdate::ReleaseCertificate(_)
             | SharingUpdate::RepeatLeaf(_) => {}
+            SharingUpdate::RetainRefutation(refutation) => self.findings.set_refutation(refutation),
             SharingUpdate::Messages(messages) => {
                 messages.iter().for_each(|message| self.deliver_message(message))
             }

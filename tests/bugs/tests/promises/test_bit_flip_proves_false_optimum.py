@@ -5,36 +5,18 @@ The test flips that bit in every copy that a worker holds, in its own child proc
 """
 
 import os
-import re
 import signal
 import struct
 import time
-from pathlib import Path
 
 import pytest
 
 from support.base import wait_until
 from support.cluster import Cluster
 from support.commands import require_success, run_shunter
+from support.memory import replace_in_memory
 
 ROUND_COUNT = 4
-
-
-def replace_in_memory(pid, value, replacement):
-    """Returns the number of aligned copies of `value` that it has replaced."""
-    pattern, count = re.compile(re.escape(struct.pack("<d", value))), 0
-    with open(f"/proc/{pid}/mem", "r+b", 0) as memory:
-        for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
-            if line.split()[1] != "rw-p":
-                continue
-            start, end = (int(text, 16) for text in line.split()[0].split("-"))
-            for address in range(start, end, 1 << 24):
-                data = os.pread(memory.fileno(), min(1 << 24, end - address), address)
-                for match in pattern.finditer(data):
-                    if match.start() % 8 == 0:
-                        offset, count = address + match.start(), count + 1
-                        os.pwrite(memory.fileno(), struct.pack("<d", replacement), offset)
-    return count
 
 
 def set_exponent_bit(value):
