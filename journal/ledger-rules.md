@@ -11,7 +11,8 @@ The fixes after 0.3.0 change how many commands apply. New code replays old logs,
 A new cluster begins at version 4, and a periodic check raised it within 0.5 s. A local solve submits sooner. So a read first raises the
 version of a single replica, or of a cluster without jobs. Larger clusters with jobs keep the periodic check, because a member that is cut off would delay each read.
 
-Workers of 0.3.0 kept their connections after the rise, and would have searched new jobs with the old presolve. The leader now closes those.
+Workers of 0.3.0 kept their connections after the rise, and would have searched new jobs with the old presolve. The first fix only closed those.
+An operator who upgrades the coordinators first would then have lost all workers. So the rise also waits for the connected workers, over 4 s, in which they find a new leader.
 
 **Test.** `crates/ledger/tests/released_logs.rs` has 55 logs with 2,320 commands, which 0.3.0 wrote while it ran the scripts of the bugs
 of levels and jobs. With each command it has the hash of that release's reply and snapshot. A comparison of final states alone would miss a difference that a later command overwrites.

@@ -16,4 +16,5 @@ pub use http::{ApiServer, find_memory_limit};
 pub use pages::render_report;
 pub use service::{
     Service, Submission, compute_gap, describe_job, format_solution, judge_converted_job,
+    judge_upgraded_job,
 };

@@ -3,10 +3,10 @@
 use std::{path::Path, sync::Arc};
 
 use serde::Serialize;
-use shunter_api::{describe_job, format_solution, judge_converted_job};
+use shunter_api::{describe_job, format_solution, judge_converted_job, judge_upgraded_job};
 use shunter_client::{ApiError, ErrorCode, JobStatus, format_objective};
 use shunter_coordinator::LedgerMachine;
-use shunter_ledger::{BlobHash, ConversionVerdict, JobRecord};
+use shunter_ledger::{BlobHash, ConversionVerdict, JobRecord, JobUpgrade, Rules};
 use shunter_model::Array;
 use shunter_protocol::decode_incumbent;
 use shunter_reformulate::JobModel;
@@ -68,12 +68,8 @@ pub async fn recover_replica(arguments: RecoverArguments, output: Output) -> Com
     warnings.extend(offline.is_damaged.then(|| DAMAGE_WARNING.to_owned()));
     warnings.extend(offline.may_be_truncated.then(|| TRUNCATION_WARNING.to_owned()));
     let mut records = Vec::from_iter(offline.state.0.iter_jobs().map(|job| job.record.clone()));
-    for record in records.iter_mut().filter(|record| record.is_unchecked()) {
-        let verdict = (load_job_data(&offline, record).await)
-            .and_then(|(model_blob, values)| judge_converted_job(record, model_blob, values));
-        record.apply_verdict(
-            verdict.unwrap_or(ConversionVerdict::Retire { is_model_reusable: false }),
-        );
+    for record in &mut records {
+        check_earlier_job(&offline, record).await;
     }
     let jobs = records.iter().map(describe_job).collect::<Result<Vec<_>, _>>()?;
     let (job, text) = match &arguments.solution {
@@ -106,6 +102,30 @@ pub async fn recover_replica(arguments: RecoverArguments, output: Output) -> Com
         notices: warnings,
     };
     output.print_result(&result, &text)
+}
+
+/// Withdraws the claims of `record` that the leader will withdraw, if an earlier version began it.
+async fn check_earlier_job(offline: &OfflineState<LedgerMachine>, record: &mut JobRecord) {
+    if record.is_unchecked() {
+        let verdict = (load_job_data(offline, record).await)
+            .and_then(|(model_blob, values)| judge_converted_job(record, model_blob, values));
+        record.apply_verdict(
+            verdict.unwrap_or(ConversionVerdict::Retire { is_model_reusable: false }),
+        );
+    }
+    if record.needs_upgrade(Rules::LATEST) {
+        let upgrade = (load_job_data(offline, record).await)
+            .and_then(|(model_blob, values)| judge_upgraded_job(record, model_blob, values));
+        if let JobUpgrade::Retire { is_model_reusable } =
+            upgrade.unwrap_or(JobUpgrade::Retire { is_model_reusable: false })
+        {
+            // An active job with a valid model will restart.
+            let kept_status =
+                Some(record.status).filter(|status| status.is_active() && is_model_reusable);
+            record.withdraw_result(is_model_reusable);
+            record.status = kept_status.unwrap_or(record.status);
+        }
+    }
 }
 
 /// Returns the model blob of `record`, and the values of its solution.

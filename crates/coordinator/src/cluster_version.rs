@@ -1,6 +1,6 @@
-//! Raises the cluster version once every replica supports the next one, and refuses earlier nodes from then on.
+//! Raises the cluster version once every replica and connected worker supports the next one, and refuses earlier nodes from then on.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use shunter_ledger::{Action, Ledger};
@@ -10,13 +10,18 @@ use tokio::time::{sleep, timeout};
 use crate::Coordinator;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The workers reconnect to a new leader within this many checks.
+const MIN_CHECK_COUNT: u32 = 8;
 /// How long a read waits for the members' versions.
 const READ_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns once the cluster has the highest version of this coordinator.
 pub(crate) async fn raise_cluster_version(coordinator: Coordinator) {
+    let mut passed_count = 0;
     while let Some(version) = coordinator.find_next_version() {
-        if coordinator.is_version_supported(version).await {
+        let is_supported = coordinator.is_version_supported(version).await;
+        passed_count = if is_supported { passed_count + 1 } else { 0 };
+        if passed_count >= MIN_CHECK_COUNT {
             coordinator.propose_version(version).await;
         }
         sleep(CHECK_INTERVAL).await;
@@ -36,12 +41,14 @@ impl Coordinator {
         }
     }
 
-    /// Returns once this coordinator refuses new connections of `protocol_version`.
+    /// Delays the next version for a worker of `protocol_version`. Returns once this coordinator refuses
+    /// that worker's new connections.
     pub(crate) async fn wait_until_outdated(&self, protocol_version: u32) {
         let get_versions = || self.shared.endpoint.get_protocol_versions();
         if protocol_version >= *get_versions().end() {
             return std::future::pending().await;
         }
+        let _earlier_worker = self.shared.earlier_workers.clone();
         while get_versions().contains(&protocol_version) {
             sleep(CHECK_INTERVAL).await;
         }
@@ -54,7 +61,7 @@ impl Coordinator {
         (version < *self.shared.endpoint.get_protocol_versions().end()).then_some(version + 1)
     }
 
-    /// Returns whether this replica leads, and every other member offers `version`.
+    /// Returns whether this replica leads, and every other member and connected worker offers `version`.
     async fn is_version_supported(&self, version: u32) -> bool {
         let view = self.get_replica().watch_leadership().borrow().clone();
         let peers = view.members.iter().filter(|member| member.id != self.get_replica().get_id());
@@ -62,7 +69,9 @@ impl Coordinator {
             let connection = self.shared.endpoint.connect(&member.address, Role::Coordinator).await;
             connection.is_ok_and(|connection| connection.protocol_version >= version)
         });
-        view.is_leader && !join_all(checks).await.contains(&false)
+        view.is_leader
+            && Arc::strong_count(&self.shared.earlier_workers) == 1
+            && !join_all(checks).await.contains(&false)
     }
 
     /// A proposal that fails is repeated by the next check.

@@ -87,6 +87,8 @@ impl From<DecodeError> for CoordinatorError {
 pub(crate) struct Shared {
     pub boot_id: u64,
     pub endpoint: Endpoint,
+    /// The connection of each worker that lacks the highest protocol version holds a clone.
+    pub earlier_workers: Arc<()>,
     pub mark_key: Option<MarkKey>,
     pub scheduler_config: SchedulerConfig,
     pub wall_clock: WallClock,
@@ -130,6 +132,7 @@ impl Coordinator {
         let shared = Shared {
             boot_id,
             endpoint,
+            earlier_workers: Arc::default(),
             mark_key: config.mark_key,
             scheduler_config: config.scheduler,
             wall_clock: config.wall_clock,

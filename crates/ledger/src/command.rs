@@ -72,6 +72,7 @@ pub enum Action {
         archive: AuditArchive,
     },
     JudgeConvertedJob(JobId, ConversionVerdict),
+    UpgradeJob(JobId, crate::JobUpgrade),
     /// To a version that changes no rule.
     RaiseClusterVersion(u32),
     /// Raises the cluster version to that of the rules. A binary without them cannot decode this
@@ -288,6 +289,7 @@ impl Command {
             Action::SwitchLevel(_, switch) => switch.list_blobs(),
             Action::ReleaseJob(_, Some(start))
             | Action::ReleaseJobWithMetadata(_, Some(start), _) => start.list_blobs(),
+            Action::UpgradeJob(_, upgrade) => upgrade.list_blobs(),
             Action::ReplicateBlob(hash) => vec![*hash],
             _ => Vec::new(),
         }

@@ -51,14 +51,19 @@ impl JobRecord {
             _ if !self.is_unchecked() => {}
             ConversionVerdict::Continue => self.conversion = None,
             ConversionVerdict::Retire { is_model_reusable } => {
-                let status = match self.status {
-                    JobStatus::Queued | JobStatus::Running => JobStatus::Cancelled,
-                    JobStatus::TimeLimit | JobStatus::Cancelled | JobStatus::Failed => self.status,
-                    _ => JobStatus::Unverified,
-                };
-                self.retire_record(status, is_model_reusable);
+                self.withdraw_result(is_model_reusable)
             }
         }
+    }
+
+    /// Retires a job whose results an earlier version may have got wrong.
+    pub fn withdraw_result(&mut self, is_model_reusable: bool) {
+        let status = match self.status {
+            JobStatus::Queued | JobStatus::Running => JobStatus::Cancelled,
+            JobStatus::TimeLimit | JobStatus::Cancelled | JobStatus::Failed => self.status,
+            _ => JobStatus::Unverified,
+        };
+        self.retire_record(status, is_model_reusable);
     }
 
     /// A job with a refuted leaf is retired too.

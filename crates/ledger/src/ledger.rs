@@ -123,6 +123,7 @@ impl Ledger {
             }
             Action::RaiseClusterVersion(version) => self.raise_cluster_version(version),
             Action::AdoptRules(rules) => self.raise_cluster_version(rules.get_cluster_version()),
+            Action::UpgradeJob(id, upgrade) => return self.upgrade_job(id, upgrade, unix_ms),
             Action::ReplicateBlob(_) => {}
             Action::CommitGuidedSolution(id, solution) => {
                 return Ok(self.get_running_job_mut(id)?.commit_guided_solution(solution, unix_ms));

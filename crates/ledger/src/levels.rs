@@ -144,6 +144,11 @@ impl Levels {
         Self { states, ..Self::default() }
     }
 
+    /// Begins the first level in the middle of a job.
+    pub(crate) fn begin_at(&mut self, epoch: u64, running_seconds: f64) {
+        (self.first_epoch, self.switch_seconds) = (epoch, running_seconds);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.states.is_empty()
     }
@@ -389,7 +394,7 @@ impl Job {
     }
 
     /// Takes the fields that belong to the whole job. Every other field belongs to one level.
-    fn take_shared_state(&mut self, source: &mut Job) {
+    pub(crate) fn take_shared_state(&mut self, source: &mut Job) {
         swap(&mut self.history, &mut source.history);
         swap(&mut self.log, &mut source.log);
         swap(&mut self.suspended_levels, &mut source.suspended_levels);

@@ -6,7 +6,7 @@
 //! - A leaf is consumed once: a refinement applies only while its leaf is open.
 //! - No cutoff is accepted that the committed incumbent and the job's options do not justify.
 //! - The incumbent never gets worse. The bound never decreases, except when a job of an earlier
-//!   version is retired.
+//!   version is retired or restarted.
 //! - A root state is replaced only by a successor whose bound is no lower.
 //! - A request with a key takes effect at most once, and all its attempts get one result.
 //! - With several objective levels, all this holds for each level (see `levels`).
@@ -36,6 +36,7 @@ mod solution_pool;
 mod solver_log;
 mod stall;
 mod starts;
+mod upgrade;
 
 pub use access::{Author, CLUSTER_USER, Role, Token, Tokens};
 pub use audit_log::{AuditArchive, AuditLog};
@@ -63,3 +64,4 @@ pub use root_state::{ConfirmedBound, RootPart, RootState};
 pub use solution_pool::PoolOptions;
 pub use solver_log::{FIRST_LINE_COUNT, LogLine, SolverLog};
 pub use starts::CheckedStart;
+pub use upgrade::{JobUpgrade, SearchRestart};

@@ -25,6 +25,7 @@ mod logic;
 mod penalties;
 mod relaxation;
 mod stated_model;
+mod stored_charges;
 
 pub use canonical::canonicalize_model;
 pub use dual_program::{DualOptions, DualProgram};

@@ -130,7 +130,7 @@ impl Service {
                 .await
                 .map_err(convert_error)?
                 .map_err(convert_error)?;
-            match records.iter().find(|record| record.is_unchecked()) {
+            match records.iter().find(|record| self.needs_check(record)) {
                 Some(record) => self.check_converted_job(record.id).await?,
                 None => return Ok(records),
             }

@@ -11,7 +11,7 @@ use shunter_reformulate::{JobModel, RowPattern};
 use shunter_transport::run_blocking;
 use tokio::time::sleep;
 
-use super::{Service, error::convert_error, status::JobMetadata};
+use super::{Service, error::convert_error, status::JobMetadata, upgraded_jobs::may_be_normalized};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -26,9 +26,11 @@ pub fn judge_converted_job(
     // Rows without a stated penalty had a default one. They now form an objective level.
     let has_stated_penalties = (metadata.options.relax_rows.iter())
         .all(|text| text.parse().is_ok_and(|pattern: RowPattern| pattern.has_penalty()));
+    let is_model_literal = !may_be_normalized(problem);
     let is_model_canonical = record.conversion
         == Some(Conversion::Unchecked { is_begun_in_format_4: true })
         && has_stated_penalties
+        && is_model_literal
         && apply_allowances(problem, &Default::default(), &Default::default()).0 == *problem;
     if is_model_canonical
         && record.statistics.uncertified_bound_count == 0
@@ -37,7 +39,8 @@ pub fn judge_converted_job(
     {
         return Ok(ConversionVerdict::Continue);
     }
-    let is_model_of_file = !model.is_reformulated() && metadata.model.fixed_count == 0;
+    let is_model_of_file =
+        is_model_literal && !model.is_reformulated() && metadata.model.fixed_count == 0;
     Ok(ConversionVerdict::Retire { is_model_reusable: is_model_canonical || is_model_of_file })
 }
 
@@ -45,34 +48,45 @@ impl Service {
     /// Checks the queued jobs and then the others, while this replica leads. Never returns.
     pub(super) async fn check_converted_jobs(self) {
         let replica = self.coordinator.get_replica();
-        let mut leadership = replica.watch_leadership();
+        let mut changes = self.coordinator.subscribe_changes();
         let find_job = |LedgerMachine(ledger): &LedgerMachine| {
             let mut records = ledger.iter_queue().chain(ledger.iter_jobs()).map(|job| &job.record);
-            records.find(|record| record.is_unchecked()).map(|record| record.id)
+            records.find(|record| ledger.needs_check(record)).map(|record| record.id)
         };
-        // A leader has applied every command of an earlier format.
-        while let Ok(term) = leadership.wait_for(|view| view.is_leader).await.map(|view| view.term)
-        {
-            while let Some(id) = replica.with_state(find_job).filter(|_| self.is_leader()) {
+        // A leader has applied every command of an earlier format, and later jobs get the present rules.
+        let get_stage = || {
+            let view = replica.watch_leadership().borrow().clone();
+            (view.is_leader, view.term, replica.with_state(|state| state.0.get_rules()))
+        };
+        loop {
+            let stage = get_stage();
+            while self.is_leader()
+                && let Some(id) = replica.with_state(find_job)
+            {
                 if let Err(error) = self.check_converted_job(id).await {
                     tracing::warn!(job = id.0, %error, "cannot check a job of an earlier version; retrying");
                     sleep(RETRY_DELAY).await;
                 }
             }
-            _ = leadership.wait_for(|view| !view.is_leader || view.term != term).await;
+            while get_stage() == stage {
+                changes.changed().await.expect("this service keeps the coordinator");
+            }
         }
     }
 
-    /// Commits the verdict on job `id`, unless it has one or needs none.
+    pub(super) fn needs_check(&self, record: &JobRecord) -> bool {
+        self.coordinator.get_replica().with_state(|state| state.0.needs_check(record))
+    }
+
+    /// Commits the next verdict on job `id`, if it needs one: that on its conversion, or that on its upgrade.
     pub(super) async fn check_converted_job(&self, id: JobId) -> Result<(), ApiError> {
         let _guard = self.conversion_lock.lock().await;
-        let find_record = |ledger: &Ledger| Some(ledger.get_job(id).ok()?.record.clone());
-        let record = self.coordinator.read(find_record).await.map_err(convert_error)?;
-        let Some(record) = record.filter(JobRecord::is_unchecked) else { return Ok(()) };
+        let Some(record) = self.find_unchecked_record(id).await? else { return Ok(()) };
+        if !record.is_unchecked() {
+            return self.upgrade_job(id).await;
+        }
         let mut verdict = ConversionVerdict::Retire { is_model_reusable: false };
-        if record.list_blobs().into_iter().all(|hash| self.contains_blob(hash)) {
-            let model_blob = Array::from_owner(self.get_blob(record.spec.model).await?);
-            let values = self.load_values(&record).await?;
+        if let Some((model_blob, values)) = self.load_judged_data(&record).await? {
             // A model that cannot be decoded must not block the queue or the list of jobs.
             let result = run_blocking(move || judge_converted_job(&record, model_blob, values));
             verdict = result.await.unwrap_or(verdict);
@@ -80,5 +94,29 @@ impl Service {
         tracing::info!(job = id.0, ?verdict, "checked a job of an earlier version");
         let commit = self.coordinator.propose(Action::JudgeConvertedJob(id, verdict));
         commit.await.map(drop).map_err(convert_error)
+    }
+
+    pub(super) async fn find_unchecked_record(
+        &self,
+        id: JobId,
+    ) -> Result<Option<JobRecord>, ApiError> {
+        let find_record = |ledger: &Ledger| {
+            Some(&ledger.get_job(id).ok()?.record)
+                .filter(|record| ledger.needs_check(record))
+                .cloned()
+        };
+        self.coordinator.read(find_record).await.map_err(convert_error)
+    }
+
+    /// Returns the model and the solution of `record`, unless one of its blobs is lost.
+    pub(super) async fn load_judged_data(
+        &self,
+        record: &JobRecord,
+    ) -> Result<Option<(Array<u8>, Option<Vec<f64>>)>, ApiError> {
+        if !record.list_blobs().into_iter().all(|hash| self.contains_blob(hash)) {
+            return Ok(None);
+        }
+        let model_blob = Array::from_owner(self.get_blob(record.spec.model).await?);
+        Ok(Some((model_blob, self.load_values(record).await?)))
     }
 }

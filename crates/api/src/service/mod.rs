@@ -36,6 +36,7 @@ mod successor;
 #[cfg(test)]
 pub(crate) mod tests;
 mod tokens;
+mod upgraded_jobs;
 mod variable_keys;
 mod verdict;
 
@@ -56,6 +57,7 @@ use shunter_transport::Member;
 pub use solution::{PlanChanges, format_solution};
 pub use status::{compute_gap, describe_job};
 pub use submission::Submission;
+pub use upgraded_jobs::judge_upgraded_job;
 pub use verdict::compare_results;
 
 use self::error::convert_error;
@@ -233,7 +235,7 @@ impl Service {
         let (mut jobs, summary) =
             (Vec::with_capacity(records.len()), self.coordinator.get_summary());
         for mut record in records {
-            if record.is_unchecked() {
+            if self.needs_check(&record) {
                 record = self.read_record(record.id).await?;
             }
             jobs.push(self.complete_status(&record, &summary)?);
@@ -253,7 +255,7 @@ impl Service {
     async fn read_job<T>(&self, id: JobId, select: impl Fn(&Job) -> T) -> Result<T, ApiError> {
         self.check_job_id(id)?;
         let select_checked = |ledger: &Ledger| {
-            ledger.get_job(id).map(|job| (!job.record.is_unchecked()).then(|| select(job)))
+            ledger.get_job(id).map(|job| (!ledger.needs_check(&job.record)).then(|| select(job)))
         };
         loop {
             let result = self.coordinator.read(select_checked).await.map_err(convert_error)?;

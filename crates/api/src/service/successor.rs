@@ -35,7 +35,7 @@ fn get_identity(metadata: &JobMetadata) -> impl PartialEq + use<> {
 }
 
 /// Returns whether the job of `record` is from storage formats 2 to 4, which stored no allowances, and no owner.
-fn has_literal_model(record: &JobRecord) -> bool {
+pub(super) fn has_literal_model(record: &JobRecord) -> bool {
     record.relations.owner.is_none()
 }
 

@@ -1,0 +1,89 @@
+//! Decides whether a job of version 0.3.0 keeps its result under the present rules (`journal/upgraded-jobs.md`).
+
+use shunter_client::ApiError;
+use shunter_ledger::{Action, JobId, JobRecord, JobUpgrade, SearchRestart};
+use shunter_model::{Array, Problem};
+use shunter_reformulate::JobModel;
+use shunter_search::may_have_hidden_rounding_error;
+use shunter_transport::run_blocking;
+
+use super::{
+    Service,
+    error::convert_error,
+    levels::build_level_spec,
+    start::{prepare_start, run_preparation},
+    status::JobMetadata,
+    successor::has_literal_model,
+};
+
+const RESTART_WARNING: &str = "the search has restarted from its solution after an upgrade, because \
+    the earlier version's bound, count or level limits for this model may be wrong";
+
+/// Returns whether 0.2.0 may have moved a side or scaled a row of `problem` before it stored it.
+pub(super) fn may_be_normalized(problem: &Problem) -> bool {
+    (0..problem.row_count()).map(|row| problem.get_row(row)).any(|entries| {
+        entries.values.iter().any(|value| value.fract() != 0.0)
+            && entries.iter().all(|(column, _)| problem.is_integer[column])
+    })
+}
+
+/// Returns [`JobUpgrade::Keep`] or [`JobUpgrade::Retire`]. `values` is the solution of `record`, if it has one.
+pub fn judge_upgraded_job(
+    record: &JobRecord,
+    model_blob: Array<u8>,
+    values: Option<Vec<f64>>,
+) -> Result<JobUpgrade, ApiError> {
+    let model = JobModel::decode_blob(model_blob).map_err(ApiError::failed)?;
+    let (problem, options) = (&model.linear.problem, &record.spec.options);
+    let has_fixings = JobMetadata::decode(record)?.model.fixed_count > 0;
+    if has_literal_model(record) && may_be_normalized(problem)
+        || model.may_discount_violation(has_fixings)
+        || model.may_have_rounded_penalty(options.objective_limit.is_some() && values.is_none())
+    {
+        return Ok(JobUpgrade::Retire { is_model_reusable: false });
+    }
+    let is_affected = !record.levels.is_empty()
+        || may_have_hidden_rounding_error(problem, options.is_counting, values.as_deref());
+    Ok(if is_affected { JobUpgrade::Retire { is_model_reusable: true } } else { JobUpgrade::Keep })
+}
+
+impl Service {
+    /// Proposes the upgrade of job `id`. The ledger ignores it if the job changes meanwhile.
+    pub(super) async fn upgrade_job(&self, id: JobId) -> Result<(), ApiError> {
+        let _exclusive = self.coordinator.get_solution_lock(id).write_owned().await;
+        let Some(record) = self.find_unchecked_record(id).await? else { return Ok(()) };
+        let mut upgrade = JobUpgrade::Retire { is_model_reusable: false };
+        if let Some((model_blob, values)) = self.load_judged_data(&record).await? {
+            let record = record.clone();
+            let result = run_blocking(move || judge_upgraded_job(&record, model_blob, values));
+            upgrade = result.await.unwrap_or(upgrade);
+        }
+        tracing::info!(job = id.0, ?upgrade, "checked a job of an earlier version");
+        if record.status.is_active() && upgrade == (JobUpgrade::Retire { is_model_reusable: true })
+        {
+            upgrade = JobUpgrade::Restart(Box::new(self.prepare_restart(&record).await?));
+        }
+        let commit = self.coordinator.propose(Action::UpgradeJob(id, upgrade));
+        commit.await.map(drop).map_err(convert_error)
+    }
+
+    /// The incumbent of an earlier level sets that level's limit, so that no tolerance is added twice.
+    async fn prepare_restart(&self, record: &JobRecord) -> Result<SearchRestart, ApiError> {
+        let spec = build_level_spec(&record.spec, record.spec.model, record.levels.is_empty());
+        let incumbents = record.list_levels().into_iter().flat_map(|level| level.incumbent);
+        let mut incumbents = Vec::from_iter(incumbents.chain(record.get_best_solution().cloned()));
+        incumbents.dedup();
+        let mut starts = Vec::new();
+        for incumbent in incumbents {
+            let values = self.load_incumbent(&incumbent).await?;
+            let model = self.load_model_blob(record.spec.model).await?;
+            let prepare = move |_: &_| prepare_start(&model, &model.name_solution(&values));
+            starts.push(self.check_start(&spec, run_preparation(prepare).await).await?);
+        }
+        let mut metadata = JobMetadata::decode(record)?;
+        metadata.start_blob = metadata.get_start_blob(record);
+        metadata.warnings.push(RESTART_WARNING.to_owned());
+        let metadata = serde_json::to_vec(&metadata).map_err(ApiError::failed)?.into();
+        Ok(SearchRestart { plan_key: record.get_plan_key(), starts, metadata })
+    }
+}

@@ -1,0 +1,106 @@
+//! Takes a job from earlier [`Rules`] to those of the ledger. The leader decides whether a wrong answer
+//! of the earlier version can have touched it.
+
+use std::mem::{replace, take};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BlobHash, CheckedStart, Job, JobId, JobRecord, Ledger, LedgerError, Levels, Reply, Rules,
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub enum JobUpgrade {
+    /// The job keeps its result and its tree.
+    Keep,
+    /// The job keeps its state and its rules, but claims nothing and never runs again.
+    Retire { is_model_reusable: bool },
+    /// An active job searches its model again, from its first level on.
+    Restart(Box<SearchRestart>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SearchRestart {
+    /// The upgrade is ignored unless this is still [`JobRecord::get_plan_key`].
+    pub plan_key: Option<BlobHash>,
+    /// The incumbent of each level, checked against the submitted model.
+    pub starts: Vec<CheckedStart>,
+    /// Replaces [`crate::JobSpec::metadata`].
+    pub metadata: Bytes,
+}
+
+impl JobUpgrade {
+    pub(crate) fn list_blobs(&self) -> Vec<BlobHash> {
+        match self {
+            Self::Restart(restart) => {
+                restart.starts.iter().flat_map(CheckedStart::list_blobs).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl JobRecord {
+    /// Returns whether the job waits for a [`JobUpgrade`] to `rules`.
+    pub fn needs_upgrade(&self, rules: Rules) -> bool {
+        self.rules < rules && self.conversion.is_none()
+    }
+}
+
+impl Ledger {
+    /// Returns whether the leader has yet to check the job of `record`, which an earlier version began.
+    pub fn needs_check(&self, record: &JobRecord) -> bool {
+        record.is_unchecked() || record.needs_upgrade(self.get_rules())
+    }
+
+    pub(crate) fn upgrade_job(
+        &mut self,
+        id: JobId,
+        upgrade: JobUpgrade,
+        unix_ms: u64,
+    ) -> Result<Reply, LedgerError> {
+        let rules = self.get_rules();
+        let job = self.get_job_mut(id, |_| true)?;
+        let is_active = job.record.status.is_active();
+        match upgrade {
+            _ if !job.record.needs_upgrade(rules) => return Ok(Reply::Ignored),
+            JobUpgrade::Keep => job.record.rules = rules,
+            JobUpgrade::Retire { is_model_reusable } if !(is_model_reusable && is_active) => {
+                job.record.withdraw_result(is_model_reusable);
+                job.record.finished_unix_ms.get_or_insert(unix_ms);
+            }
+            JobUpgrade::Restart(restart)
+                if is_active && restart.plan_key == job.record.get_plan_key() =>
+            {
+                job.restart_search(*restart, rules, unix_ms);
+            }
+            // The job has changed since the leader read it.
+            _ => return Ok(Reply::Ignored),
+        }
+        Ok(Reply::Done)
+    }
+}
+
+impl Job {
+    /// Discards the presolve results, trees, bounds and counts of all levels. No command of an earlier run applies.
+    fn restart_search(&mut self, restart: SearchRestart, rules: Rules, unix_ms: u64) {
+        let JobRecord { id, ref spec, tolerances, submitted_unix_ms, .. } = self.record;
+        let search = Job::new(JobRecord::new(id, spec.clone(), tolerances, submitted_unix_ms));
+        let mut discarded = replace(self, search);
+        let levels = discarded.record.list_levels();
+        self.take_shared_state(&mut discarded);
+        self.suspended_levels.clear();
+        self.pool = take(&mut discarded.pool);
+        let record = &mut self.record;
+        (record.rules, record.last_gain, record.spec.metadata) = (rules, None, restart.metadata);
+        record.epoch += 1;
+        let trivial_bounds = levels.iter().map(|level| level.trivial_bound).collect();
+        record.levels = Levels::new(record.spec.model, trivial_bounds);
+        record.levels.begin_at(record.epoch, record.running_seconds);
+        self.level_epoch = record.epoch;
+        restart.starts.into_iter().for_each(|start| self.add_checked_start(start, unix_ms));
+    }
+}
