@@ -210,6 +210,7 @@ impl JobRecord {
             objective_limit,
             is_counting,
             tolerances: self.tolerances,
+            has_version_5_rules: self.get_rules() >= Rules::Version5,
         }
     }
 

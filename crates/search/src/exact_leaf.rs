@@ -7,7 +7,7 @@ use shunter_task::SubMip;
 use crate::{
     SearchEvent,
     accurate_lp::AccurateResult,
-    completion::{accept_vertex, optimize_completion},
+    completion::{accept_vertex, optimize_completion, optimize_completion_at_limit},
     pool::{Shared, ThreadContext},
     sub_mip::SubMipSearch,
 };
@@ -26,7 +26,12 @@ pub(crate) fn solve_leaf(context: &mut ThreadContext, presolved_values: Vec<f64>
             && is_single_point;
     }
     let values = shared.prepared.restore_solution(presolved_values.clone());
-    let result = optimize_completion(&shared.original, values, &|| shared.is_finished());
+    let optimize_values = |problem, values| {
+        optimize_completion_at_limit(problem, values, shared.get_objective_limit(), &|| {
+            shared.is_finished()
+        })
+    };
+    let result = optimize_values(&shared.original, values);
     let objective = match &result {
         AccurateResult::Optimal(vertex) => vertex.compute_objective(&shared.original),
         _ => f64::INFINITY,
@@ -37,7 +42,7 @@ pub(crate) fn solve_leaf(context: &mut ThreadContext, presolved_values: Vec<f64>
     }
     // Presolve rounds outward, and its dual reductions may have dropped solutions in favour of a point
     // that only the rounding admits. So the leaf stands for all of them, and only its presolved bound holds.
-    let bound = match optimize_completion(presolved, presolved_values, &|| shared.is_finished()) {
+    let bound = match optimize_values(presolved, presolved_values) {
         AccurateResult::Infeasible => f64::INFINITY,
         AccurateResult::Optimal(vertex) => vertex.compute_objective(presolved) - vertex.duality_gap,
         _ => f64::NEG_INFINITY,
@@ -78,7 +83,8 @@ fn submit_result(shared: &Shared, result: AccurateResult) -> bool {
 fn exhaust_unreduced_model(context: &mut ThreadContext) -> bool {
     let (shared, parent) = (context.shared, context.shared.clone());
     tracing::debug!("searching the original problem for a leaf that only presolve admits");
-    let threshold = shared.signals.threshold.load();
+    let threshold =
+        shared.signals.threshold.load().min(shared.get_objective_limit().unwrap_or(f64::MAX));
     let sub_mip = SubMip { threshold, ..SubMip::new(&shared.original, UNREDUCED_WORK_LIMIT) };
     let search = SubMipSearch { is_general_proof: true, keeps_every_point: true, ..sub_mip.into() };
     let submit_solution = move |values: &[f64]| {

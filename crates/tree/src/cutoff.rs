@@ -1,7 +1,7 @@
 //! The one definition of which cutoff an incumbent justifies, and of what a cutoff prunes.
 //!
-//! The ledger replays stored commands with this arithmetic. A change of it needs a field of [`Tolerances`]
-//! whose serde default keeps the present results.
+//! The ledger replays stored commands with this arithmetic. A change of it needs a field of [`Tolerances`] or of
+//! [`CutoffRule`] whose serde default keeps the present results.
 
 use serde::{Deserialize, Serialize};
 
@@ -159,6 +159,9 @@ pub struct CutoffRule {
     /// Whether the job counts feasible points. An incumbent then justifies no cutoff.
     pub is_counting: bool,
     pub tolerances: Tolerances,
+    /// Whether the job has the rules of protocol version 5 in [`Self::proves_optimal`] and [`Self::admits_objective`].
+    #[serde(default)]
+    pub has_version_5_rules: bool,
 }
 
 impl CutoffRule {
@@ -267,12 +270,21 @@ impl CutoffRule {
 
     /// Returns whether `bound` proves that `objective` is optimal.
     pub fn proves_optimal(&self, objective: f64, bound: f64) -> bool {
+        // A slack of nearly half a step lowers the bound of a closed tree to the threshold of the previous point.
+        let is_closed_tree_bound = || {
+            let rule = Self { gap: 0.0, objective_limit: None, is_counting: false, ..*self };
+            bound >= rule.compute_job_bound(f64::INFINITY, rule.get_cutoff(Some(objective)).value)
+        };
         self.convert_to_cutoff(objective - self.get_tolerance(objective)).prunes(bound)
+            || self.has_version_5_rules && is_closed_tree_bound()
     }
 
     /// Returns whether `objective` is within `objective_limit`.
     pub fn admits_objective(&self, objective: f64) -> bool {
+        // The lattice contains some optimal solution, but a feasible point may lie between its points.
         objective <= self.get_cutoff(None).threshold
+            || self.has_version_5_rules
+                && self.objective_limit.is_some_and(|limit| objective <= limit)
     }
 
     fn get_tolerance(&self, objective: f64) -> f64 {
@@ -342,6 +354,23 @@ mod tests {
             let bound = rule.compute_job_bound(f64::INFINITY, cutoff.value);
             assert!(cutoff.prunes(bound), "{objective}");
             assert!((objective - bound) / objective <= 0.01, "{objective}");
+        }
+    }
+
+    #[test]
+    fn closed_tree_proves_an_objective_at_every_slack() {
+        for offset in [0.0, 0.37, 5e12] {
+            let rule = CutoffRule { has_version_5_rules: true, ..make_rule(0.01, offset) };
+            for cent_count in (1..1_100_000_000_000_000_i64).step_by(9_999_999_967) {
+                let [objective, previous] =
+                    [cent_count, cent_count - 1].map(|count| count as f64 / 100.0);
+                let bound =
+                    rule.compute_job_bound(f64::INFINITY, rule.get_cutoff(Some(objective)).value);
+                assert!(rule.proves_optimal(objective, bound), "{objective}");
+                if rule.get_lattice(objective).is_some() {
+                    assert!(!rule.proves_optimal(objective, previous), "{objective}");
+                }
+            }
         }
     }
 

@@ -14,6 +14,7 @@ const RULE: CutoffRule = CutoffRule {
     objective_limit: None,
     is_counting: false,
     tolerances: shunter_tree::Tolerances::DEFAULT,
+    has_version_5_rules: true,
 };
 
 struct Knapsack {

@@ -94,7 +94,38 @@ pub fn has_exact_completion(problem: &Problem, values: &[f64]) -> bool {
 /// Returns the best point with the rounded integer columns of `values`, with its certificate.
 pub(crate) fn optimize_completion(
     problem: &Problem,
+    values: Vec<f64>,
+    should_stop: &dyn Fn() -> bool,
+) -> AccurateResult {
+    optimize_within_gap(problem, values, get_negligible_gap, should_stop)
+}
+
+/// As [`optimize_completion`], without a duality gap if that gap leaves the optimum on either side of `limit`.
+pub(crate) fn optimize_completion_at_limit(
+    problem: &Problem,
+    values: Vec<f64>,
+    limit: Option<f64>,
+    should_stop: &dyn Fn() -> bool,
+) -> AccurateResult {
+    let is_undecided = |vertex: &Vertex, limit: f64| {
+        let bound = vertex.certify_bound(problem).get_value();
+        vertex.duality_gap > 0.0 && (bound..vertex.compute_objective(problem)).contains(&limit)
+    };
+    match optimize_completion(problem, values, should_stop) {
+        AccurateResult::Optimal(vertex)
+            if limit.is_some_and(|limit| is_undecided(&vertex, limit)) =>
+        {
+            optimize_within_gap(problem, vertex.values, |_| 0.0, should_stop)
+        }
+        result => result,
+    }
+}
+
+/// `get_gap` returns the permitted duality gap for an objective.
+fn optimize_within_gap(
+    problem: &Problem,
     mut values: Vec<f64>,
+    get_gap: fn(f64) -> f64,
     should_stop: &dyn Fn() -> bool,
 ) -> AccurateResult {
     _ = accept_solution(problem, &mut values);
@@ -107,8 +138,7 @@ pub(crate) fn optimize_completion(
         }
     }
     let components = Vec::from_iter(iterate_components(problem, &values, 0..values.len()));
-    let target_gap =
-        get_negligible_gap(problem.compute_objective(&values)) / components.len() as f64;
+    let target_gap = get_gap(problem.compute_objective(&values)) / components.len() as f64;
     let mut solution = Vertex { duality_gap: 0.0, ..Vertex::from_values(values.clone()) };
     let (mut is_unbounded, mut is_decided) = (false, true);
     for component in components {

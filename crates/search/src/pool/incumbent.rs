@@ -96,7 +96,7 @@ impl Shared {
             self.prepared.penalties.remove_excess_charges(&self.original, objective, values);
         // The cutoff of the objective limit includes the tolerances of pruning.
         let is_admitted = self.lock_state().cutoff_rule.admits_objective(objective);
-        if is_admitted && !self.is_within_limit(&values) {
+        if is_admitted && !self.is_within_limit(objective, &values) {
             return Submission::Rejected;
         }
         self.wait_for_final_checkpoint(objective);
@@ -122,14 +122,18 @@ impl Shared {
         Submission::Feasible { objective }
     }
 
-    /// Returns the job's objective limit. That of a sub-MIP is only a threshold.
-    fn get_objective_limit(&self) -> Option<f64> {
-        self.lock_state().cutoff_rule.objective_limit.filter(|_| !self.settings.has_parent)
+    /// Returns the job's objective limit. That of a sub-MIP is only a threshold, unless it keeps every point.
+    pub fn get_objective_limit(&self) -> Option<f64> {
+        let is_limit = !self.settings.has_parent || self.settings.keeps_every_point;
+        self.lock_state().cutoff_rule.objective_limit.filter(|_| is_limit)
     }
 
-    fn is_within_limit(&self, values: &[f64]) -> bool {
-        (self.get_objective_limit())
-            .is_none_or(|limit| self.original.is_objective_within(values, limit))
+    /// A sub-MIP has no tolerance here, since it must not prune with a solution that its parent ignores.
+    fn is_within_limit(&self, objective: f64, values: &[f64]) -> bool {
+        self.get_objective_limit().is_none_or(|limit| match self.settings.has_parent {
+            true => objective <= limit,
+            false => self.original.is_objective_within(values, limit),
+        })
     }
 
     pub fn is_beyond_limit(&self, bound: CertifiedBound) -> bool {
