@@ -22,6 +22,7 @@ SCHEDULES["requests"] = ("kill_minority", "isolate_minority", "kill_all", "pause
 SCHEDULES["jobs"] = ("kill_minority", "isolate_minority", "kill_all")
 SCHEDULES["levels"] = ("kill_minority", "isolate_minority", "kill_all")
 SCHEDULES["users"] = ("kill_minority", "isolate_minority", "kill_all")
+SCHEDULES["plans"] = ("kill_minority", "isolate_minority", "kill_all")
 SCHEDULES["maintenance"] = ()
 
 
@@ -103,3 +104,7 @@ def test_promises_hold_for_each_level_and_forbidden_writes_change_nothing(runs):
 def test_users_have_their_own_request_ids_and_scenarios_get_their_starts(runs):
     counts = check_scenario(runs, "users")
     assert counts["jobs optimal"] and counts["jobs time_limit"]
+
+
+def test_plan_with_three_levels_never_gets_worse(runs):
+    check_scenario(runs, "plans")

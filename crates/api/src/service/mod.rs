@@ -81,6 +81,7 @@ pub struct Service {
     cached_plans: Arc<Mutex<plan::PlanCache>>,
     start_checks: Arc<start_checks::StartChecks>,
     release_failures: Arc<dependencies::ReleaseFailures>,
+    switch_errors: Arc<Mutex<levels::SwitchErrors>>,
     /// Held from the proposal of a client's change until its reply has been read.
     change_lock: Arc<tokio::sync::Mutex<()>>,
     /// The lock of each membership request in progress, by the hash of its id.
@@ -107,6 +108,7 @@ impl Service {
             cached_plans: Arc::default(),
             start_checks: Arc::default(),
             release_failures: Arc::default(),
+            switch_errors: Arc::default(),
             change_lock: Arc::default(),
             membership_locks: Arc::default(),
             conversion_lock: Arc::default(),
@@ -290,6 +292,9 @@ impl Service {
         {
             job.waiting_reason = (self.coordinator.get_replica())
                 .with_state(|state| status::explain_lack_of_workers(record, &state.0, summary));
+        }
+        if let Some(reason) = self.explain_switch_delay(record, job.assigned_worker_count > 0) {
+            job.waiting_reason = Some(reason);
         }
         self.release_failures.describe_failure(record, &mut job);
         if job.is_resumable && record.get_retirement().is_none() {

@@ -207,12 +207,16 @@ impl Service {
         let model = self.put_blob(model_blob.clone()).await?;
         retain_expansion(model_blob);
         summary.hash = model.to_string();
+        let level_starts = match start_record.as_ref().filter(|_| kept_job.is_some()) {
+            Some(record) => self.prepare_level_incumbents(record, model).await?,
+            None => Vec::new(),
+        };
         let metadata = JobMetadata {
             model: summary,
             options: options.clone(),
             start_match: findings.as_ref().map(|findings| findings.name_match.clone()),
             start_blob: findings.as_ref().map(|findings| findings.blob),
-            start_index: starts.len().saturating_sub(1),
+            start_index: (level_starts.len() + starts.len()).saturating_sub(1),
             warnings,
             levels,
         };
@@ -225,6 +229,9 @@ impl Service {
         .map(|job| StartSource { job, objective: start_objective });
         job.pool_source = kept_job.filter(|&id| self.can_copy_pool(id));
         let spec = build_level_spec(&job.spec, model, metadata.levels.is_empty());
+        for start in level_starts {
+            job.starts.push(self.check_start(&spec, start).await?);
+        }
         let mut starts = starts.into_iter();
         if let Some(id) = kept_job
             && let Some(start) = starts.next()

@@ -157,6 +157,9 @@ impl Service {
                 false => self.check_stored_solution(&spec, start, retired.id).await?,
             };
             job.starts.insert(0, checked);
+            for start in self.prepare_level_incumbents(retired, job.spec.model).await? {
+                job.starts.insert(0, self.check_start(&spec, start).await?);
+            }
         }
         metadata.start_index = job.starts.len().saturating_sub(1);
         metadata

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use shunter_client::{JobOptions, StartOutcome};
+use shunter_client::{JobOptions, JobUpdate, StartOutcome, Upload};
 use shunter_coordinator::{Coordinator, CoordinatorConfig};
 use shunter_ledger::{
     Action, BlobHash, CheckedStart, Command, History, HistoryPoint, Incumbent, JobId, JobSpec,
@@ -152,4 +152,32 @@ fn refuted_leaf_withdraws_the_bounds_of_all_levels() {
     assert_eq!((status.objective, status.bound, status.gap), (Some(100.0), None, None));
     assert!(status.levels.iter().all(|level| level.bound.is_none() && !level.is_proven));
     assert_eq!(status.earlier_result.unwrap().bound, Some(100.0));
+}
+
+#[tokio::test]
+async fn restarted_job_adds_no_tolerance_twice() {
+    let (service, _directory) = start_service().await;
+    let create_submission = |start: Option<&'static str>| {
+        let text = "Minimize multi-objectives\n uncovered: Priority=2 AbsTol=1\n skip\n cost: Priority=1\n \
+                    duty\nSubject To\n duty + skip >= 5\nGenerals\n duty skip\nEnd\n";
+        let model = parse_model(text.as_bytes(), "model.lp", None).unwrap();
+        let start =
+            start.map(|text| Upload { file_name: "start.sol".into(), content: text.into() });
+        let (options, fix, decomposition, variable_keys) = Default::default();
+        Submission { model, options, start, fix, decomposition, variable_keys }
+    };
+    let wait_for_last_level = async |id: &str| loop {
+        let job = service.get_job(id).await.unwrap();
+        match job.objective {
+            Some(objective) => return (job.levels[0].objective, objective),
+            None => tokio::time::sleep(Duration::from_millis(10)).await,
+        }
+    };
+    service.submit_job(create_submission(Some("skip 0\nduty 5\n")), None).await.unwrap();
+    assert_eq!(wait_for_last_level("1").await, (Some(0.0), 5.0));
+    let update = JobUpdate { start: Some("skip 1\nduty 4\n".into()), ..JobUpdate::default() };
+    service.update_job("1", update, None).await.unwrap();
+    let job = service.replace_job_keeping_solution("1", create_submission(None)).await.unwrap();
+    assert_eq!(job.levels[0].objective, Some(0.0));
+    assert_eq!(wait_for_last_level("2").await, (Some(0.0), 4.0));
 }

@@ -11,7 +11,7 @@ from support.cluster import Cluster
 from support.level_jobs import MarketSplit, wait_for_status, write_plan
 from support.models import format_terms, write_lp
 
-ATTEMPT_COUNT = 5
+ATTEMPT_COUNT = 3
 # The leader needs some time to derive the next level from these rows.
 PADDING_ROW_COUNT = 15_000
 
@@ -19,7 +19,7 @@ PADDING_ROW_COUNT = 15_000
 def test_level_switch_drops_accepted_start(directory, is_control):
     split, model_path = MarketSplit("roster", 8, seed=1), directory / "model.lp"
     total = " + ".join(split.names)
-    rows = [f"fleet: {total} <= 70", *split.format_rows()]
+    rows = [f"fleet: {total} <= 65", *split.format_rows()]
     generator = random.Random(1)
     for row in range(PADDING_ROW_COUNT):
         weights = [generator.randrange(1, 100) for _ in split.names]

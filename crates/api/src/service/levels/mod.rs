@@ -13,6 +13,7 @@ use shunter_model::NamedSolution;
 use shunter_model::ObjectiveLevel;
 use shunter_reformulate::JobModel;
 
+pub(super) use self::switching::SwitchErrors;
 use super::{
     Service,
     start::{PreparedStart, parse_upload, prepare_start, run_preparation},
@@ -55,6 +56,26 @@ impl Service {
         let model = self.load_model(record).await?;
         let solution = run_preparation(move |_| parse_upload(&upload, &model.linear)).await?;
         self.prepare_level_start(record, solution).await
+    }
+
+    /// Returns the incumbents of the earlier levels of `record` as starts of `model`, for a job that repeats it.
+    /// The plan alone may have used a level's tolerance, which that job would add again.
+    pub(super) async fn prepare_level_incumbents(
+        &self,
+        record: &JobRecord,
+        model: BlobHash,
+    ) -> Result<Vec<PreparedStart>, ApiError> {
+        let (levels, mut starts) = (record.list_levels(), Vec::new());
+        for incumbent in levels.iter().flat_map(|level| &level.incumbent).rev().skip(1) {
+            let values = self.load_incumbent(incumbent).await?;
+            let (source, model) =
+                (self.load_model(record).await?, self.load_model_blob(model).await?);
+            starts.push(
+                run_preparation(move |_| prepare_start(&model, &source.name_solution(&values)))
+                    .await,
+            );
+        }
+        Ok(starts)
     }
 
     /// As [`Self::prepare_start_file`], for a solution that is parsed.

@@ -1,6 +1,9 @@
 //! Moves the running job between its objective levels. It keeps no state, so a new leader just continues.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use jiff::Timestamp;
@@ -22,7 +25,23 @@ use crate::service::{
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
+/// The error of each job whose last attempt to switch has failed.
+pub(in crate::service) type SwitchErrors = BTreeMap<JobId, String>;
+
 impl Service {
+    /// Returns why the job of `record` does not search, if it waits for a switch that is not routine.
+    pub(in crate::service) fn explain_switch_delay(
+        &self,
+        record: &JobRecord,
+        has_workers: bool,
+    ) -> Option<String> {
+        match self.switch_errors.lock().get(&record.id) {
+            _ if !record.is_waiting_for_switch() => None,
+            Some(error) => Some(format!("cannot begin the next objective level: {error}")),
+            None => (!has_workers).then(|| "preparing the next objective level".to_owned()),
+        }
+    }
+
     /// Runs one task for each running job with several levels, while this replica leads. Never returns.
     pub(in crate::service) async fn switch_levels(self) {
         let mut changes = self.coordinator.subscribe_changes();
@@ -55,10 +74,14 @@ impl Service {
         {
             if let Err(error) = self.update_level(&record, &mut published).await {
                 tracing::warn!(job = id.0, %error, "cannot switch the objective level; retrying");
+                self.switch_errors.lock().insert(id, error.message);
                 sleep(RETRY_DELAY).await;
+            } else {
+                self.switch_errors.lock().remove(&id);
             }
             _ = timeout(POLL_INTERVAL, changes.changed()).await;
         }
+        self.switch_errors.lock().remove(&id);
         id
     }
 
