@@ -26,4 +26,8 @@ refutes a bound or reopens a proven level. The ledger leaves such a start to a w
 **Cost.** A solution takes 9 bytes more for each level, and its verification one dot product for each. An improvement of an unproven level during a later one
 now restarts the later ones, with their presolve. The rules need protocol version 5; a job of version 4 keeps its own until it is upgraded.
 
-**Tests.** `plan_order` in `crates/ledger/tests`, whose first test compares 300 random orders of commands with the least offered plan.
+**Full size.** A rail week of 399,869 variables without leases, with `--relax-rows 'power_*'`, last week's plan and 420 s, on three replicas and four workers of one thread
+(a debug build on four shared cores). The leader was killed once. None of 829 fetches was worse than an earlier one, and HiGHS confirms the last plan's violation of 255,477 in the relaxed model.
+The violation fell twice after the first level's share of the time. Each time discarded the level `cost`, whose last search had only 65 s of about 200.
+
+**Tests.** The fault scenario `plans` has 138 worse plans with 0.3.0 (seed 2). The simulation `levels` runs the ledger's part under all faults. `plan_order` in `crates/ledger/tests`, whose first test compares 300 random orders of commands with the least offered plan.
