@@ -12,6 +12,7 @@ use shunter_ledger::{BlobHash, JobRecord, JobSpec, Level, compare_level_values};
 use shunter_model::NamedSolution;
 use shunter_model::ObjectiveLevel;
 use shunter_reformulate::JobModel;
+use shunter_tree::is_bound_undercut;
 
 pub(super) use self::switching::SwitchErrors;
 use super::{
@@ -92,9 +93,11 @@ impl Service {
             let next_level = levels.get(index + 1);
             let ties_level = |values: &Vec<f64>| {
                 let objective = start.problem.compute_objective(values);
-                levels[index]
-                    .get_objective()
-                    .is_some_and(|best| compare_level_values(objective, best).is_ge())
+                // With a plan order, the ledger applies the level's own tolerance.
+                levels[index].get_objective().is_some_and(|best| match record.has_plan_order() {
+                    true => compare_level_values(objective, best).is_ge(),
+                    false => !is_bound_undercut(best, objective),
+                })
             };
             match next_level.and_then(|level| level.model) {
                 Some(next) if start.feasible_values.as_ref().is_some_and(ties_level) => {
