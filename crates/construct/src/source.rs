@@ -323,7 +323,7 @@ fn run_start_repair(
     mut start: StartPlan,
     dive: &mut Option<RepairedDive>,
 ) -> Option<f64> {
-    let objective = attempt.repair_start(&mut start, dive);
+    let objective = shunter_task::run_as_start_repair(|| attempt.repair_start(&mut start, dive));
     let is_interrupted = attempt.should_stop() || attempt.is_dive_obsolete();
     if objective.is_none() && is_interrupted && !attempt.job.has_start() {
         attempt.job.offer_start(start);

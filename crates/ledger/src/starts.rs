@@ -22,6 +22,12 @@ pub struct CheckedStart {
     pub level_model: Option<BlobHash>,
 }
 
+impl Start {
+    /// The message of a start whose repaired solution the leader has received. That solution can end the job before
+    /// the worker reports the outcome. The start stays pending until then, since a fault can still lose the solution.
+    pub const REPAIR_RECEIVED_MESSAGE: &str = "a worker has repaired it";
+}
+
 impl CheckedStart {
     /// Returns a start that is left to a worker, for the reason in `message`.
     pub fn create_pending(blob: BlobHash, message: String) -> Self {

@@ -26,3 +26,6 @@ pub use memory::{MemoryController, MemoryUsage};
 pub use policy::Policy;
 pub use report::{Report, Usage, get_batch_interval, get_report_interval};
 pub use shares::{Share, reserve_thread};
+
+/// The method of a solution that repairs a start.
+pub const START_REPAIR_METHOD: &str = "repair of a start";

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 use shunter_acceptance::accept_solution;
 use shunter_engine::Submission;
-use shunter_task::{StartPlan, SubMip, TaskKind};
+use shunter_task::{StartPlan, SubMip, TaskKind, run_as_start_repair};
 
 use crate::{
     SearchEvent, StartOutcome,
@@ -101,7 +101,7 @@ fn try_accept_or_offer(
     values: Vec<Option<f64>>,
     reporter: &Arc<StartReporter>,
 ) -> Option<Vec<Option<f64>>> {
-    let Some(outcome) = decide_outcome(shared, &values) else {
+    let Some(outcome) = run_as_start_repair(|| decide_outcome(shared, &values)) else {
         return offer_to_construction(shared, values, reporter.clone());
     };
     reporter.report_outcome(outcome);
@@ -247,7 +247,7 @@ impl StartRepair {
         let sub_mip = SubMip::new(&context.shared.original, work_limit);
         let sub_mip = SubMip { lower: &lower, upper: &upper, ..sub_mip };
         SubMipSearch { is_exact: true, ..sub_mip.into() }.solve(context, move |values| {
-            shared.submit_original_solution(values.to_vec());
+            run_as_start_repair(|| shared.submit_original_solution(values.to_vec()));
             reporter.report_outcome(StartOutcome::Repaired);
         });
     }

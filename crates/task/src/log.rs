@@ -14,7 +14,16 @@ thread_local! {
 
 /// Credits the solutions that this thread submits in `run` to `method`, unless an outer call has named one.
 pub fn run_as_method<T>(method: &'static str, run: impl FnOnce() -> T) -> T {
-    let outer_method = METHOD.replace(METHOD.get().or(Some(method)));
+    replace_method(METHOD.get().unwrap_or(method), run)
+}
+
+/// Credits the solutions that this thread submits in `run` to the pending start, whatever an outer call has named.
+pub fn run_as_start_repair<T>(run: impl FnOnce() -> T) -> T {
+    replace_method(shunter_policy::START_REPAIR_METHOD, run)
+}
+
+fn replace_method<T>(method: &'static str, run: impl FnOnce() -> T) -> T {
+    let outer_method = METHOD.replace(Some(method));
     let result = run();
     METHOD.set(outer_method);
     result

@@ -250,8 +250,17 @@ pub fn describe_start(
     start: &ledger::Start,
     name_match: Option<StartMatch>,
 ) -> StartReport {
+    let is_repair_received = start.message == ledger::Start::REPAIR_RECEIVED_MESSAGE;
+    let has_solution = record.get_best_solution().is_some();
+    let start = ledger::Start {
+        message: if is_repair_received { String::new() } else { start.message.clone() },
+        ..*start
+    };
     let (outcome, message) = match start.outcome {
         ledger::StartOutcome::Pending if record.status.is_active() => (StartOutcome::Pending, ""),
+        ledger::StartOutcome::Pending if is_repair_received && has_solution => {
+            (StartOutcome::Repaired, "")
+        }
         ledger::StartOutcome::Pending
             if record.is_resumable() && start.message == CHECK_TIMEOUT_MESSAGE =>
         {

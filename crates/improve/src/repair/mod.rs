@@ -387,8 +387,9 @@ fn submit_repair(
     values: &[f64],
     on_end: Option<StartCallback>,
 ) -> Submission {
-    let submission = context.submit_solution(values);
-    if let (Submission::Feasible { .. }, Some(on_end)) = (&submission, on_end) {
+    let Some(on_end) = on_end else { return context.submit_solution(values) };
+    let submission = shunter_task::run_as_start_repair(|| context.submit_solution(values));
+    if let Submission::Feasible { .. } = submission {
         on_end(true);
     }
     submission

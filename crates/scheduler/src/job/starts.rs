@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use shunter_ledger::BlobHash;
+use shunter_ledger::{Action, BlobHash, JobRecord, Start, StartOutcome};
 use shunter_protocol::ToWorker;
 
+use super::JobScheduler;
 use crate::{ConnectionId, outbox::Outbox};
 
 /// The time until the second worker gets a start. It doubles with each further worker.
@@ -46,6 +47,28 @@ impl StartAssignments {
                 assignment.assignees.remove(index);
                 assignment.expires_at = Duration::ZERO;
             }
+        }
+    }
+}
+
+impl JobScheduler {
+    /// Call this before the commit of a solution that `connection` has found by the repair of a start.
+    pub fn record_repaired_start(&mut self, connection: ConnectionId, record: &JobRecord) {
+        let is_assigned = |start: &&Start| {
+            let assignment = self.starts.0.get(&start.blob);
+            start.outcome == StartOutcome::Pending
+                && assignment.is_some_and(|assignment| assignment.assignees.contains(&connection))
+        };
+        // A worker repairs its starts in order.
+        if let Some(start) =
+            record.starts.iter().find(is_assigned).filter(|start| start.message.is_empty())
+        {
+            self.outbox.propose_action(Action::ReportStart {
+                job: record.id,
+                blob: start.blob,
+                outcome: StartOutcome::Pending,
+                message: Start::REPAIR_RECEIVED_MESSAGE.to_owned(),
+            });
         }
     }
 }

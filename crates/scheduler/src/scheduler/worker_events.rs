@@ -110,6 +110,11 @@ impl Scheduler {
                     self.workers.failures.record_progress(process_id, self.now);
                 }
                 self.update_current_run(id, ledger, |job, context| {
+                    if let ToCoordinator::OfferSolution { values: Some(_), method, .. } = &message
+                        && method == shunter_policy::START_REPAIR_METHOD
+                    {
+                        job.record_repaired_start(connection, &context.job.record);
+                    }
                     job.handle_message(connection, message, context)
                 });
             }
