@@ -81,7 +81,6 @@ def test_submitter_changes_only_own_jobs_and_events_name_the_users(cluster, endl
         lambda: ben.resume_job("1"),
         lambda: ben.delete_job("1"),
         lambda: ben.submit_job(endless_model, start_job="1", replace=True),
-        lambda: ben.submit_job(endless_model, request_id="week", start={"item_0": 1}),
         lambda: ben.create_token("ben", "admin"),
     ]:
         with pytest.raises(shunter.ShunterError) as error:
@@ -92,7 +91,11 @@ def test_submitter_changes_only_own_jobs_and_events_name_the_users(cluster, endl
     create_user_client(cluster, "olga", "admin").cancel_job("1")
     anna.resume_job("1")
     anna.submit_job(endless_model, start_job="1", replace=True)
+    # Ben's request id denotes his own job, so his start does not reach that of Anna.
+    own_job = ben.submit_job(endless_model, request_id="week", start={"item_0": 1})
+    assert (own_job.job_id, own_job.fields["owner"]) == ("3", "ben")
     replaced = ben.get_status("1")
+    assert replaced.fields["start"] is None
     assert (replaced.fields["replaced_by"], replaced.detail) == ("2", "replaced by job 2")
     cluster.client.delete_job("1")
     assert [(event["user"], event["action"], event["detail"]) for event in ben.get_events("1")] == [
