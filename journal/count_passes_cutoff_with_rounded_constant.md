@@ -9,7 +9,7 @@ objective excluded its point.
 a solution is summed in twice the working precision, which misses the last digit if terms of 1e15 cancel to cents.
 
 **Fix.** A count is not reduced if the constant has an error above 1e-7 (count_trusts_widened_row.md). An objective whose terms cancel to under 1e-10 of their
-magnitude is summed exactly, which replaces a special case for 0. The offset of the unit lattice is now only the decimal fraction of the constant, because the
+magnitude is summed exactly, which replaces a special case for 0. The offset of the unit lattice is now, if binary64 misses it by over 1e-9, only the decimal fraction of the constant, because the
 binary value of 3008151087300.667 had put the bound 8e-6 above the optimum.
 
 **Cost.** One more pass over the costs for each objective.

@@ -18,5 +18,5 @@ read it too. one-completion.md had rejected this search for its time.
 
 **Cost.** That search can take 20 s once in a process. If it does not end, the job is `failed` with its solution and a valid bound.
 
-**Test.** The case of this name in `tests/numerics/cases/large_values.toml`, whose last variant has inexact products, and the kind `epoch_slots` of the
-differential test.
+**Test.** The case of this name in `tests/numerics/cases/large_values.toml`, the case `completion_is_worse_than_presolved_bound`, which needs that search, and
+the kind `epoch_slots` of the differential test. None of the 542 public models started that search within 1.5 to 4 s on one thread.

@@ -1,12 +1,12 @@
 //! Converts the working problem to the result.
 
-use shunter_model::{Problem, SparseMatrix, add_decimals};
+use shunter_model::{Problem, SparseMatrix, add_decimals, compute_shortest_residual};
 use shunter_parallel::update_elements;
 use shunter_tree::ObjectiveLattice;
 
 use crate::{
     CliqueTable, Implication, Literal, Mode, Postsolve, Presolved,
-    activity::EXACT_LIMIT,
+    activity::{ERROR_LIMIT, EXACT_LIMIT},
     cliques::extract_cliques,
     cost_totals::list_floored_totals,
     lattice::{find_integer_lattice, find_objective_lattice},
@@ -18,11 +18,13 @@ use crate::{
 /// A tenth of the absolute optimality tolerance.
 const MAX_OFFSET_ERROR: f64 = 1e-7;
 
-/// Returns [`find_integer_lattice`] with the decimal fraction of its offset. The binary value of a large
-/// offset would put each lattice point beside its objective.
+/// Returns [`find_integer_lattice`] with only the decimal fraction of an offset whose binary value
+/// would put each lattice point beside its objective.
 fn find_unit_lattice(problem: &Problem) -> Option<ObjectiveLattice> {
     let ObjectiveLattice { step, offset } = find_integer_lattice(problem)?;
-    Some(ObjectiveLattice { step, offset: add_decimals(offset, -offset.trunc()) })
+    let is_accurate = compute_shortest_residual(offset).abs() <= ERROR_LIMIT;
+    let offset = if is_accurate { offset } else { add_decimals(offset, -offset.trunc()) };
+    Some(ObjectiveLattice { step, offset })
 }
 
 impl Presolved {

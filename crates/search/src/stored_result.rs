@@ -14,6 +14,8 @@ const RELATIVE_ROW_ERROR: f64 = 1e-15;
 const MIN_INEXACT_DIGIT_COUNT: i32 = 14;
 /// The last decimal place of an allowance. No margin of the canonical model is finer.
 const MAX_PLACE_COUNT: i32 = 9;
+/// A count verified the points within the optimality tolerance of its cutoff.
+const MAX_COST_PLACE_COUNT: i32 = 6;
 /// Presolve capped the magnitude of a column here when it replaced a long coefficient by a fraction.
 const SCALING_MAGNITUDE_CAP: f64 = 1e9;
 const MIN_LONG_PLACE_COUNT: i32 = 13;
@@ -90,7 +92,15 @@ pub fn may_have_hidden_rounding_error(
                 || solution.is_some() && error_cost > get_optimality_tolerance(objective))
             || entries.iter().any(is_scaled)
     };
+    // A count with a cutoff trusted the rounded objective constant.
+    let is_cost_affected = |(&cost, magnitude): (&f64, &f64)| {
+        let place_count = count_places(cost).min(MAX_COST_PLACE_COUNT);
+        (cost * magnitude).abs() >= 10f64.powi(MIN_INEXACT_DIGIT_COUNT - place_count)
+    };
+    let mut terms =
+        problem.objective.iter().zip(&magnitudes).chain([(&problem.objective_offset, &1.0)]);
     (0..problem.row_count()).any(is_row_affected)
+        || is_counting && terms.any(is_cost_affected)
         || solution
             .is_some_and(|values| !is_counting && is_objective_affected(problem, values, objective))
 }
@@ -126,6 +136,8 @@ mod tests {
             assert_eq!(is_affected(&margin, false, Some(&[0.0, 0.0001, time, time])), expected);
             assert_eq!(is_affected(&margin, true, None), expected);
             assert!(!is_affected(&margin.replace("0.0001", "1"), true, None));
+            let constant = format!("min 203.39 t\nst\n x >= 1\nbounds\n t = {time}\nend");
+            assert_eq!(is_affected(&constant, true, None), expected);
             let thirds = format!("min t\nst\n 0.3333333333333333 t <= {time}\ngen\n t\nend");
             assert_eq!(is_affected(&thirds, false, None), expected);
             let cancelling = format!("min 7 t - 7 u\nst\n t - u >= 0\nbounds\n u = {time}\nend");
