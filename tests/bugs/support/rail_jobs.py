@@ -41,12 +41,26 @@ def read_thread_names(process):
     return names
 
 
+def find_borrower(workers):
+    """Returns the only searching process, if it has a search thread for each of `workers`."""
+    searching = list_searching_workers(workers)
+    names = read_thread_names(searching[0]).values() if len(searching) == 1 else []
+    return f"search-{len(workers) - 1}" in names and searching[0]
+
+
 def wait_for_borrower(workers):
-    """Returns the only searching process, once it has a search thread for each of `workers`."""
+    """For two workers, which join each other also if one of them is late."""
+    return wait_until(lambda: find_borrower(workers), 120, "one process with the threads of all")
 
-    def find_borrower():
-        searching = list_searching_workers(workers)
-        names = read_thread_names(searching[0]).values() if len(searching) == 1 else []
-        return f"search-{len(workers) - 1}" in names and searching[0]
 
-    return wait_until(find_borrower, 120, "one process with the threads of all")
+def start_lending_job(cluster, workers):
+    """Returns the borrower. A late worker searches alone, so this submits jobs until none is late."""
+    model_path = generate_rail_model(cluster)
+
+    def try_job():
+        job_id = cluster.submit_job(model_path)
+        if not (borrower := wait_until(lambda: find_borrower(workers), 30)):
+            require_success(cluster.run_command("cancel", job_id))
+        return borrower
+
+    return wait_until(try_job, 300, "one process with the threads of all")

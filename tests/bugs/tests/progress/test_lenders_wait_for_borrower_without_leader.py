@@ -7,7 +7,7 @@ from pathlib import Path
 from support.base import find_free_ports, wait_until
 from support.cluster import Cluster
 from support.proxies import DelayProxy
-from support.rail_jobs import generate_rail_model, list_searching_workers, wait_for_borrower
+from support.rail_jobs import list_searching_workers, start_lending_job, wait_for_borrower
 
 
 def list_tcp_ports(process):
@@ -48,8 +48,7 @@ def test_lenders_wait_for_borrower_without_leader(directory):
         proxy = ProcessFilter(cluster.ports[1], cluster.listen_ports[1])
         cluster.bootstrap_cluster()
         workers = cluster.start_workers(3)
-        cluster.submit_job(generate_rail_model(cluster))
-        borrower = wait_for_borrower(workers)
+        borrower = start_lending_job(cluster, workers)
         workers.remove(borrower)
 
         def has_new_borrower():

@@ -5,12 +5,7 @@ import time
 
 from support.base import wait_until
 from support.cluster import Cluster
-from support.rail_jobs import (
-    generate_rail_model,
-    list_searching_workers,
-    wait_for_borrower,
-    wait_for_workers,
-)
+from support.rail_jobs import list_searching_workers, start_lending_job, wait_for_workers
 
 WORKER_COUNT, PAUSE_COUNT = 4, 3
 
@@ -19,8 +14,7 @@ def test_paused_machine_ends_thread_lending(directory, is_control):
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()
         workers = cluster.start_workers(WORKER_COUNT)
-        cluster.submit_job(generate_rail_model(cluster))
-        borrower = wait_for_borrower(workers)
+        borrower = start_lending_job(cluster, workers)
         lenders = [worker for worker in workers if worker is not borrower]
         for _ in range(PAUSE_COUNT):
             # The lenders stop after reading the last heartbeat, and continue before the next one.
