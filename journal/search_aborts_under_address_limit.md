@@ -5,9 +5,10 @@ of 450 MB, and aborted in an allocation under 400 MB of data.
 
 **Cause.** The worker fitted only its resident memory, to the machine and the cgroup. These limits also count reservations: arenas of 1 GiB, the C library's 64 MiB for each thread, and stacks of 16 MiB.
 
-**Fix.** Under either limit, a process reserves arenas of 32 MiB and uses one arena of the C library. A worker runs one thread for each 128 MiB, and fits its resident memory to half of the limit, as a coordinator does.
+**Fix.** Under either limit, a process executes itself again with settings for arenas of 32 MiB and one arena of the C library. A worker runs one thread for each 128 MiB, and fits its resident memory to half of the limit, as a coordinator does.
 
 **Tried.** The smaller reservations alone: the same solve then had a peak of 725 MB of address space and passed under 1.2 GB, but still aborted under 600 MB.
+Setting those options in `main`: the first arena is reserved before it, so 600 MB passed, where 1 GiB does not fit, and 1.2 GB failed.
 
 **Not covered.** As under a cgroup, the default limit never refuses presolve or one thread, so a model that needs more than the whole limit still ends its worker. A stated `--memory-limit` refuses it.
 

@@ -1,11 +1,13 @@
 //! Fits a process to `ulimit -v` and `ulimit -d`. They also count memory that is only reserved, and an
 //! allocation beyond them aborts the process.
-#![allow(unsafe_code)]
+
+use std::{env, os::unix::process::CommandExt, process::Command};
 
 use rustix::process::{Resource, getrlimit};
 
-/// The default is 1 GiB.
-const ARENA_KIB: std::ffi::c_long = 32 << 10;
+/// By default, mimalloc reserves arenas of 1 GiB, and the C library 64 MiB for each thread.
+const ALLOCATOR_SETTINGS: [(&str, &str); 2] =
+    [("MIMALLOC_ARENA_RESERVE", "32MiB"), ("MALLOC_ARENA_MAX", "1")];
 /// A search thread and the helper of a parallel step have stacks of up to 16 MiB each. With this share for
 /// each thread, they take at most a quarter of the limit.
 const BYTES_PER_THREAD: u64 = 128 << 20;
@@ -14,16 +16,17 @@ fn find_address_limit() -> Option<u64> {
     [Resource::As, Resource::Data].into_iter().filter_map(|limit| getrlimit(limit).current).min()
 }
 
-/// Makes the allocators reserve little more than they use. Call it before the first thread starts.
+/// Under a limit, executes this program again with allocators that reserve little more than they use. Their
+/// first reservation precedes `main`.
 pub fn limit_reservations() {
-    if find_address_limit().is_some() {
-        mimalloc::option_set(mimalloc::sys::mi_option_arena_reserve, ARENA_KIB);
-        // The C library would reserve 64 MiB for each thread.
-        #[cfg(target_env = "gnu")]
-        // SAFETY: The call takes no pointer, and no other thread exists.
-        unsafe {
-            nix::libc::mallopt(nix::libc::M_ARENA_MAX, 1);
-        }
+    let settings = ALLOCATOR_SETTINGS.into_iter().filter(|(name, _)| env::var_os(name).is_none());
+    let mut arguments = env::args_os();
+    if find_address_limit().is_some()
+        && settings.clone().next().is_some()
+        && let (Ok(program), Some(name)) = (env::current_exe(), arguments.next())
+    {
+        // After an error, the process continues with the default reservations.
+        _ = Command::new(program).arg0(name).args(arguments).envs(settings).exec();
     }
 }
 

@@ -34,15 +34,15 @@ def test_borrower_keeps_cores_of_lenders(directory, is_mask_changed):
         if is_mask_changed:
             expected[borrower] = set(cores) - expected[borrower]
             os.sched_setaffinity(borrower.pid, expected[borrower])
+
+        def count_loaded_runs():
+            return cluster.get_log_path("worker-1").read_text().count("has the model")
+
         # A new gap starts a new run.
-        for run_count, gap in enumerate([] if is_mask_changed else GAPS, start=2):
+        for gap in [] if is_mask_changed else GAPS:
+            run_count = count_loaded_runs()
             require_success(cluster.run_command("update", job_id, "--gap", gap))
-            log_path = cluster.get_log_path("worker-1")
-
-            def has_new_run(count=run_count, log_path=log_path):
-                return log_path.read_text().count("has the model") >= count
-
-            wait_until(has_new_run, 60, "a new run")
+            wait_until(lambda count=run_count: count_loaded_runs() > count, 60, "a new run")
             wait_for_borrower(workers)
         require_success(cluster.run_command("cancel", job_id))
 

@@ -8,7 +8,7 @@ from support.cpu_time import wait_within_cpu_limit
 from support.rail_jobs import generate_rail_model
 
 
-@pytest.mark.parametrize("limit", ["--as=700000000", "--data=450000000"])
+@pytest.mark.parametrize("limit", ["--as=700000000", "--as=1200000000", "--data=450000000"])
 def test_search_aborts_under_address_limit(directory, limit):
     require_programs("prlimit")
     with Cluster(directory, replica_count=1) as cluster:
