@@ -17,6 +17,16 @@ Every repair of a start reports through one object, and a later success corrects
 **Other options.** Choosing another worker is not enough: the first ready worker is often the only one when the start is assigned, and it gets its role afterwards.
 Waiting for a second worker would let small jobs end before their start is tried.
 
+**Full size.** `generate rail --variables 400000`, week 1 from a plan of week 0. All workers had one thread, and shared 4 cores of a loaded machine, in a debug build.
+Each run ended as `repaired`. The table has the seconds from the submit, one run each. "Killed" is SIGKILL of the worker that had begun the repair.
+
+| Workers | Isolated | Isolated, killed | Lending | Lending, killed |
+|---:|---:|---:|---:|---:|
+| 1 | 15 | | | 20 |
+| 4 | 16 | 23 | | 16 |
+| 9 | | 32 | 15 | |
+| 32 | | 484 | | 35 |
+
 **Test.** `test_cluster_never_repairs_start_of_large_model.py`, and the unit tests `overdue_or_abandoned_start_goes_to_another_worker`, `start_precedes_an_interrupted_dive` and `repair_of_a_start_calls_its_callback`.
 
 **Cost.** While a start is pending, the other tasks of its worker lose one thread, or 70% of the only one. A slow repair runs on several workers: on 4 after 70 s.

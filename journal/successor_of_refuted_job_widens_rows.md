@@ -7,6 +7,7 @@
 **Cause.** `resume` always converted the stored model to the canonical one, with the default allowances. Only a model of storage formats 2 to 4 needs that.
 
 **Fix.** The successor of any other job has the same model blob, and keeps the solution as it is.
+The upgrade retires such a successor of 0.3.0 (`test_upgraded_successors.py`).
 
 **Test.** `test_successors_of_refuted_jobs.py`, under this name.
 

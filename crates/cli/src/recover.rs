@@ -114,8 +114,11 @@ async fn check_earlier_job(offline: &OfflineState<LedgerMachine>, record: &mut J
         );
     }
     if record.needs_upgrade(Rules::LATEST) {
-        let upgrade = (load_job_data(offline, record).await)
-            .and_then(|(model_blob, values)| judge_upgraded_job(record, model_blob, values));
+        let has_hash =
+            offline.state.0.get_job(record.id).is_ok_and(|job| job.submission_hash.is_some());
+        let upgrade = (load_job_data(offline, record).await).and_then(|(model_blob, values)| {
+            judge_upgraded_job(record, has_hash, model_blob, values)
+        });
         if let JobUpgrade::Retire { is_model_reusable } =
             upgrade.unwrap_or(JobUpgrade::Retire { is_model_reusable: false })
         {

@@ -19,6 +19,9 @@ use super::{
 const RESTART_WARNING: &str = "the search has restarted from its solution after an upgrade, because \
     the earlier version's bound, count or level limits for this model may be wrong";
 
+/// The end of the warning that 0.3.0 gave each successor.
+const EARLIER_SUCCESSOR_WARNING: &str = "whose results of an earlier version may be wrong";
+
 /// Returns whether 0.2.0 may have moved a side or scaled a row of `problem` before it stored it.
 pub(super) fn may_be_normalized(problem: &Problem) -> bool {
     (0..problem.row_count()).map(|row| problem.get_row(row)).any(|entries| {
@@ -27,16 +30,32 @@ pub(super) fn may_be_normalized(problem: &Problem) -> bool {
     })
 }
 
+/// Returns whether `resume` of 0.3.0 may have given this successor another model than its files have. It dropped the
+/// objective levels, and added allowances also to a model that had them, or that 0.2.0 had normalized.
+fn may_be_altered_successor(metadata: &JobMetadata, model: &JobModel) -> bool {
+    let is_successor = |warning: &String| warning.ends_with(EARLIER_SUCCESSOR_WARNING);
+    metadata.warnings.last().is_some_and(is_successor)
+        && (model.is_reformulated()
+            || !metadata.levels.is_empty()
+            || metadata.options.feasibility_tolerance.is_some()
+            || metadata.model.allowance_count + metadata.model.fixed_count > 0
+            || may_be_normalized(&model.linear.problem))
+}
+
 /// Returns [`JobUpgrade::Keep`] or [`JobUpgrade::Retire`]. `values` is the solution of `record`, if it has one.
+/// Of the jobs of 0.3.0, only a successor from `resume` lacks [`shunter_ledger::Job::submission_hash`].
 pub fn judge_upgraded_job(
     record: &JobRecord,
+    has_submission_hash: bool,
     model_blob: Array<u8>,
     values: Option<Vec<f64>>,
 ) -> Result<JobUpgrade, ApiError> {
     let model = JobModel::decode_blob(model_blob).map_err(ApiError::failed)?;
     let (problem, options) = (&model.linear.problem, &record.spec.options);
-    let has_fixings = JobMetadata::decode(record)?.model.fixed_count > 0;
+    let metadata = JobMetadata::decode(record)?;
+    let has_fixings = metadata.model.fixed_count > 0;
     if has_literal_model(record) && may_be_normalized(problem)
+        || !has_submission_hash && may_be_altered_successor(&metadata, &model)
         || model.may_discount_violation(has_fixings)
         || model.may_have_rounded_penalty(options.objective_limit.is_some() && values.is_none())
     {
@@ -54,8 +73,12 @@ impl Service {
         let Some(record) = self.find_unchecked_record(id).await? else { return Ok(()) };
         let mut upgrade = JobUpgrade::Retire { is_model_reusable: false };
         if let Some((model_blob, values)) = self.load_judged_data(&record).await? {
+            let has_hash = self.coordinator.get_replica().with_state(|state| {
+                state.0.get_job(id).is_ok_and(|job| job.submission_hash.is_some())
+            });
             let record = record.clone();
-            let result = run_blocking(move || judge_upgraded_job(&record, model_blob, values));
+            let result =
+                run_blocking(move || judge_upgraded_job(&record, has_hash, model_blob, values));
             upgrade = result.await.unwrap_or(upgrade);
         }
         tracing::info!(job = id.0, ?upgrade, "checked a job of an earlier version");
