@@ -25,6 +25,7 @@ The ledger only stores levels and switches between them. A task of the leader de
 An accepted solution may violate rows by rounding error, so its value can lie just below the exact optimum, and a row at that value can exclude every exact point.
 A constant margin of 1e-9 would be spent by the next level, and give plans such as 6.999999997. The margin is therefore 1,000 times the
 solution's own residuals, at most 1e-9 of the value. It is 0 for an exact solution, for integer columns, and for a violation of 0.
+That rule left levels empty, and [another one](level-limit.md) replaces it.
 
 A fractional violation is weighted by 1,024. Otherwise the absolute optimality tolerance would call a violation of 9e-7 optimal where 0 is possible.
 

@@ -164,6 +164,11 @@ pub fn presolve_with_bounds(
     reduce_problem(problem, (lower, upper), &[], options, stop)
 }
 
+/// As [`presolve_with_bounds`], without any reduction. The result has exactly the points of `problem`.
+pub fn skip_presolve(problem: &Problem, lower: &[f64], upper: &[f64]) -> Presolved {
+    Presolved::without_reductions(problem, (lower, upper), &[])
+}
+
 fn reduce_problem(
     problem: &Problem,
     (lower, upper): (&[f64], &[f64]),

@@ -46,14 +46,14 @@ impl JobModel {
             let margin = if is_discrete && has_fractional_cost { ABSOLUTE_TIE_MARGIN } else { 0.0 };
             (next.compute_activity_ceiling(row, &values), margin)
         } else {
-            let mut value = bound_exact_value(level, solution.objective);
+            let mut value = bound_exact_value(problem, level, solution, activity);
             if *solution.literal_sides == LiteralSides::default()
                 && is_exact(problem, solution.values)
             {
                 value = value.min(activity);
             }
-            let reported = solution.objective / level.scale.abs() - level.offset;
-            (value, self.compute_tie_margin(level, solution) - (value - reported).max(0.0))
+            let least = activity.min(solution.objective / level.scale.abs() - level.offset);
+            (value, self.compute_tie_margin(level, solution) - (value - least).max(0.0))
         };
         match tolerance.max(tie_margin) {
             0.0 => value,
@@ -91,12 +91,23 @@ fn round_to_bounds(
         .then_some(values)
 }
 
-/// Returns an activity of the row of `level` that an exact point meets, given a solution with `objective`.
-fn bound_exact_value(level: &ObjectiveLevel, objective: f64) -> f64 {
+/// Returns an activity of the row of `level` that an exact point meets. `activity` is that of `solution`.
+fn bound_exact_value(
+    problem: &Problem,
+    level: &ObjectiveLevel,
+    solution: LevelSolution,
+    activity: f64,
+) -> f64 {
+    let LevelSolution { objective, values, .. } = solution;
     let margin = (RELATIVE_COMPLETION_MARGIN * objective.abs().max(1.0)).min(MAX_COMPLETION_MARGIN);
-    let activity = objective / level.scale.abs() - level.offset;
-    let rounding_error = 4.0 * f64::EPSILON * (activity.abs() + level.offset.abs());
-    activity + margin / level.scale.abs() + rounding_error
+    // The objective is the more accurate if terms cancel, and the activity if the offset is large.
+    let reported = objective / level.scale.abs() - level.offset;
+    let reported_error = 4.0 * f64::EPSILON * (reported.abs() + level.offset.abs());
+    let terms =
+        iterate_continuous_entries(problem, level).map(|(column, cost)| cost * values[column]);
+    let activity_error =
+        compute_rounding_tolerance(terms.map(f64::abs).sum::<f64>() + activity.abs());
+    (reported + reported_error).min(activity + activity_error) + margin / level.scale.abs()
 }
 
 /// Returns whether `values` satisfy each row of `problem` without rounding error.

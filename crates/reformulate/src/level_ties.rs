@@ -55,7 +55,9 @@ impl JobModel {
         level: &ObjectiveLevel,
         solution: LevelSolution,
     ) -> f64 {
-        let value = (solution.objective / level.scale.abs()).abs();
+        let objective = solution.objective / level.scale.abs();
+        // The offset widens no margin.
+        let value = objective.abs().min((objective - level.offset).abs());
         let max_margin = (RELATIVE_TIE_MARGIN * value).max(ABSOLUTE_TIE_MARGIN);
         let has_gain = self.can_gain_from_allowances(level, solution.literal_sides);
         let is_violation =

@@ -13,7 +13,7 @@ use rand::Rng;
 use shunter_clock::Instant;
 use shunter_engine::SearchContext;
 use shunter_model::Problem;
-use shunter_presolve::{Mode, Options, presolve_with_bounds};
+use shunter_presolve::{Mode, Options, presolve_with_bounds, skip_presolve};
 use shunter_relax::CertifiedBound;
 use shunter_task::{SubMip, SubMipEffort, SubMipTree};
 use shunter_tree::{Cutoff, CutoffRule, LeafId, Selection, Subtree, Tolerances};
@@ -35,7 +35,7 @@ pub(crate) struct SubMipSearch<'a> {
     pub is_general_proof: bool,
     /// Whether its solutions are completed like those of the job. A general proof implies that.
     pub is_exact: bool,
-    /// Whether its presolve makes no dual reduction.
+    /// Whether it searches without presolve.
     pub keeps_every_point: bool,
     /// Maps the columns of `sub_mip` to those of the pool, whose pseudocosts the search then inherits.
     pub pool_columns: Option<&'a Restriction>,
@@ -114,6 +114,10 @@ impl<'a> SubMipSearch<'a> {
             (Tolerances::DEFAULT, if self.is_general_proof { 0.5 } else { 1.0 });
         tolerances.absolute_gap *= share;
         tolerances.relative_gap *= share;
+        if self.keeps_every_point {
+            // The parent refuses a solution above its threshold, which must then lower no cutoff here.
+            tolerances.limit_allowance = 0.0;
+        }
         let config = PoolConfig {
             job: None,
             original: problem.clone(),
@@ -208,12 +212,12 @@ impl<'a> SubMipSearch<'a> {
     fn prepare_problem(&self, stop: &AtomicBool) -> Option<Prepared> {
         let SubMip { problem, lower, upper, effort, sums, .. } = self.sub_mip;
         let is_proof = effort == SubMipEffort::Proof;
+        if self.keeps_every_point {
+            // Even a reduction that keeps every point can drop a row that one violates by a rounding error.
+            return Some(skip_presolve(problem, lower, upper).into());
+        }
         let options =
-            Options::new(match (self.keeps_every_point, is_proof || self.is_general_proof) {
-                (true, _) => Mode::ColumnPreserving,
-                (false, true) => Mode::Full,
-                (false, false) => Mode::Fast,
-            });
+            Options::new(if is_proof || self.is_general_proof { Mode::Full } else { Mode::Fast });
         let mut presolved = presolve_with_bounds(problem, lower, upper, &options, stop).ok()?;
         append_sum_columns(&mut presolved, sums);
         Some(if is_proof { declare_slacks_integer(presolved) } else { presolved }.into())
@@ -245,6 +249,11 @@ impl<'a> SubMipSearch<'a> {
             is_approximate: parent_settings.is_approximate
                 || !(self.is_exact || self.is_general_proof),
             keeps_every_point: self.keeps_every_point,
+            // Both presolve again.
+            uses_restarts: parent_settings.uses_restarts && !self.keeps_every_point,
+            local_root_work_factor: parent_settings
+                .local_root_work_factor
+                .filter(|_| !self.keeps_every_point),
             searches_neighbourhoods: self.sub_mip.start.is_some(),
             heuristic_share: if is_quick {
                 0.1

@@ -1,9 +1,7 @@
-"""`--relax-rows` without a penalty is slow to prove a model with 3 wide integer columns.
+"""`--relax-rows` without a penalty must prove the least violation of a model with 3 wide integer columns.
 
 With --control, the penalty is 1e4.
 """
-
-import pytest
 
 from support.cpu_time import solve_within_cpu_limit
 
@@ -26,9 +24,6 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="The proof of the least violation takes 8 to 26 s", raises=AssertionError, strict=False
-)
 def test_default_penalty_stalls_wide_integers(directory, is_control):
     model_path = directory / "model.lp"
     model_path.write_text(MODEL)

@@ -1,0 +1,15 @@
+# A start changed the optimum of a later level
+
+**Found by** the planner tester.
+
+**How it showed.** All plans had 14.833334 hours in the numbers of the file. The second level was `optimal` at 200 without a start, and at 5,100 with one.
+
+**Cause.** Each tight row gains 4.99e-7, so the plans differed by less than the optimality tolerance, and any of them could end the level. The limit was much tighter than that proof.
+
+**Fix.** If allowances can separate the plans of a level, its limit adds the optimality tolerance. With rounded numbers the level is also proven to 1.25e-7, so that the limit does not follow the start: see [the limit of a level](level-limit.md).
+
+**What failed.** The margin alone passes two crews, but not four: a start two allowances above the optimum moved the limit by two. A weight of 1,024 for all levels would make a proof enumerate allowances of 1e-8.
+
+**What remains.** From a value of 500 on, the relative tolerance of 1e-9 exceeds one allowance. A start can then decide whether a plan between one and two tolerances above the optimum is admitted.
+
+**Test.** The case of this name, and `start_changes_limit_of_rounded_level`, in `tests/numerics/cases/levels.toml`.
