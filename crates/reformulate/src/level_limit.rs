@@ -115,6 +115,9 @@ fn is_exact(problem: &Problem, values: &[f64]) -> bool {
     (0..problem.row_count()).all(|row| {
         let (lower_distance, upper_distance) = problem.compute_side_distances(row, values);
         let (_, magnitude) = problem.compute_activity_and_magnitude(row, values);
-        lower_distance.max(-upper_distance) <= RELATIVE_DISTANCE_ERROR * magnitude
+        let error = RELATIVE_DISTANCE_ERROR * magnitude;
+        let compare_activity = |sides: &[f64]| problem.compare_activity(row, values, sides[row]);
+        (lower_distance < -error || compare_activity(&problem.row_lower).is_ge())
+            && (upper_distance > error || compare_activity(&problem.row_upper).is_le())
     })
 }
