@@ -10,4 +10,4 @@
 
 **Cost.** Such variables get two columns for their distance instead of one.
 
-**Test.** The case of this name, and `large_constant_loses_integral_optimum`, in `tests/numerics/cases/changes.toml`.
+**Test.** The case of this name in `tests/numerics/cases/changes.toml`. Two files with such a constant of their own did not show the bug.

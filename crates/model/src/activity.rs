@@ -11,7 +11,7 @@ use crate::{
 
 /// A dot product of decimal numbers in twice the working precision (Ogita, Rump and Oishi's Dot2).
 #[derive(Clone, Copy, Default)]
-pub(crate) struct DecimalSum {
+pub struct DecimalSum {
     sum: f64,
     error: f64,
 }

@@ -27,6 +27,7 @@ mod validate;
 mod violation;
 mod write;
 
+pub use activity::DecimalSum;
 pub use allowances::{
     AllowanceOptions, AllowanceSummary, MAX_ALLOWANCE, MAX_FEASIBILITY_TOLERANCE, apply_allowances,
 };

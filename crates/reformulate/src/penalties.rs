@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use shunter_acceptance::accept_solution;
-use shunter_model::{Array, DecodeError, MAX_ALLOWANCE, Problem, decode_attachment};
+use shunter_model::{Array, DecimalSum, DecodeError, MAX_ALLOWANCE, Problem, decode_attachment};
 use shunter_propagate::get_rounding_error_factor;
 
 use crate::{
@@ -120,7 +120,7 @@ impl Mapping {
 }
 
 impl RelaxedSide {
-    /// Also returns the rounding error of the amount. The amount is 0 if that error explains it and it
+    /// Also returns what the rounding of the values can add to the amount. The amount is 0 if that error explains it and it
     /// is within the tolerance of `check`, and NaN if it depends on an undecided column.
     fn measure_violation(&self, problem: &Problem, user_values: &[f64]) -> (RowViolation, f64) {
         let &Self { row, direction, limit, penalty, condition, .. } = self;
@@ -128,11 +128,12 @@ impl RelaxedSide {
         let own_entry = condition.map(|condition| (condition.column, self.condition_coefficient));
         let entries =
             entries.filter(|entry| own_entry.is_none_or(|own| own.0 != entry.0)).chain(own_entry);
-        let terms = entries.filter_map(|(column, value)| Some(value * user_values.get(column)?));
-        let (activity, magnitude) =
-            (terms.clone().sum::<f64>(), terms.clone().map(f64::abs).sum::<f64>());
-        let rounding_error = get_rounding_error_factor(terms.count() + 2) * magnitude;
-        let excess = direction * (activity - limit);
+        let entries = entries.filter(|entry| entry.0 < user_values.len());
+        let terms = entries.clone().map(|(column, value)| (value * user_values[column]).abs());
+        let rounding_error =
+            get_rounding_error_factor(terms.clone().count() + 2) * terms.sum::<f64>();
+        let sum = DecimalSum::from_terms(entries, user_values);
+        let (activity, excess) = (sum.get_value(), -direction * sum.compute_distance(limit));
         let amount = match condition {
             Some(condition) if user_values[condition.column].is_nan() => f64::NAN,
             Some(condition) if !condition.is_met(user_values) => 0.0,
