@@ -13,3 +13,4 @@
 **What remains.** A solution file omits zeros, so those variables stay free. If the other rows do not show that a row is violated, as with `--relax-rows "*"`, it keeps the allowance: rounded fixings of a feasible model need it, and telling the cases apart takes a search. Free variables can also use the allowances that fixed values give the other rows, as the canonical model specifies.
 
 **Test.** `round_trip_of_short_transport` in `tests/numerics/cases/round_trips.toml`, which allows no gain again.
+`fixing_lowers_charge_if_all_rows_are_relaxed` is expected to fail: with `*`, 29 of the 60 models still gain up to 15,000.

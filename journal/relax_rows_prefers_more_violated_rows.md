@@ -14,4 +14,4 @@
 
 **Cost.** The objective of a job with penalties rises by the penalty times the allowance for each violated row of integer variables. The submit enumerates up to 1,000 sums for each distinct coefficient of such a row.
 
-**Test.** The case of this name, and `relaxed_continuous_rows_prefer_more_violations`, in `tests/numerics/cases/levels.toml`.
+**Test.** The case of this name, and `relaxed_continuous_rows_prefer_more_violations`, in `tests/numerics/cases/levels.toml`. `rounded_classes_prefer_more_violated_rows` is expected to fail.

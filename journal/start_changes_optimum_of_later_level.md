@@ -12,4 +12,4 @@
 
 **What remains.** From a value of 500 on, the relative tolerance of 1e-9 exceeds one allowance. A start can then decide whether a plan between one and two tolerances above the optimum is admitted.
 
-**Test.** The case of this name, and `start_changes_limit_of_rounded_level`, in `tests/numerics/cases/levels.toml`.
+**Test.** The case of this name, and `start_changes_limit_of_rounded_level`, in `tests/numerics/cases/levels.toml`. `start_changes_limit_of_large_level` is expected to fail.
