@@ -30,4 +30,5 @@ now restarts the later ones, with their presolve. The rules need protocol versio
 (a debug build on four shared cores). The leader was killed once. None of 829 fetches was worse than an earlier one, and HiGHS confirms the last plan's violation of 255,477 in the relaxed model.
 The violation fell twice after the first level's share of the time. Each time discarded the level `cost`, whose last search had only 65 s of about 200.
 
-**Tests.** The fault scenario `plans` has 138 worse plans with 0.3.0 (seed 2). The simulation `levels` runs the ledger's part under all faults. `plan_order` in `crates/ledger/tests`, whose first test compares 300 random orders of commands with the least offered plan.
+**Tests.** The fault scenario `plans` has 138 worse plans with 0.3.0 (seed 2), and none in 14 seeds now. The simulation `levels` runs the ledger's part under all faults:
+none of 200 seeds fails, and 180 do with the seeded defect `IgnoreLaterLevels`, which selects the rules of 0.3.0. `plan_order` in `crates/ledger/tests`, whose first test compares 300 random orders of commands with the least offered plan.
