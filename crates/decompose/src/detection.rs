@@ -41,33 +41,81 @@ const MIN_BLOCK_FRACTION: f64 = 1.0 / 4000.0;
 
 /// Returns the blocks of `problem`, or `None` if it has no block structure.
 pub fn detect_partition(problem: &Problem) -> Option<Partition> {
-    let components = Clustering::from_components(problem);
-    if components.compute_entropy() >= COMPONENT_ENTROPY {
-        return Some(components.convert_to_partition(problem));
-    }
-    let is_useful = |partition: &Partition| {
-        let summary = partition.summarize_blocks(problem);
-        let link_count = summary.linking_row_count + summary.shared_column_count;
-        summary.block_count > 1
-            && summary.max_block_column_count as f64
-                <= MAX_BLOCK_FRACTION * problem.column_count() as f64
-            && link_count as f64 <= MAX_LINK_FRACTION * problem.row_count() as f64
-    };
-    let clustering = find_stable_clustering(&Graph::new(problem));
-    let partition = clustering.map(|clustering| clustering.convert_to_partition(problem));
-    partition.filter(is_useful).or_else(|| {
-        (components.compute_entropy() >= MIN_ENTROPY)
-            .then(|| components.convert_to_partition(problem))
-            .filter(is_useful)
-    })
+    let mut detector = PartitionDetector::new(problem);
+    while detector.advance_level() {}
+    detector.build_partition(problem)
 }
 
-fn find_stable_clustering(graph: &Graph) -> Option<Clustering> {
-    let mut clustering = Clustering::from_labels(graph.iter_initial_labels());
-    let (mut resolution, mut entropy) = (INITIAL_RESOLUTION, f64::INFINITY);
-    let mut best: Option<(f64, Clustering)> = None;
-    for _ in 0..MAX_LEVEL_COUNT {
-        let quotient = graph.contract_clusters(&clustering);
+/// A detection that can pause after each level, which takes a few passes over the nonzeros.
+pub(crate) struct PartitionDetector {
+    components: Clustering,
+    /// `None` if the components are the blocks.
+    search: Option<LevelSearch>,
+}
+
+impl PartitionDetector {
+    pub fn new(problem: &Problem) -> Self {
+        let components = Clustering::from_components(problem);
+        let is_divided = components.compute_entropy() >= COMPONENT_ENTROPY;
+        Self { components, search: (!is_divided).then(|| LevelSearch::new(Graph::new(problem))) }
+    }
+
+    /// Returns whether another level follows.
+    pub fn advance_level(&mut self) -> bool {
+        self.search.as_mut().is_some_and(LevelSearch::advance_level)
+    }
+
+    pub fn build_partition(self, problem: &Problem) -> Option<Partition> {
+        let components = self.components;
+        let Some(search) = self.search else {
+            return Some(components.convert_to_partition(problem));
+        };
+        let is_useful = |partition: &Partition| {
+            let summary = partition.summarize_blocks(problem);
+            let link_count = summary.linking_row_count + summary.shared_column_count;
+            summary.block_count > 1
+                && summary.max_block_column_count as f64
+                    <= MAX_BLOCK_FRACTION * problem.column_count() as f64
+                && link_count as f64 <= MAX_LINK_FRACTION * problem.row_count() as f64
+        };
+        let clustering = search.build_clustering();
+        let partition = clustering.map(|clustering| clustering.convert_to_partition(problem));
+        partition.filter(is_useful).or_else(|| {
+            (components.compute_entropy() >= MIN_ENTROPY)
+                .then(|| components.convert_to_partition(problem))
+                .filter(is_useful)
+        })
+    }
+}
+
+/// The search for a stable level.
+struct LevelSearch {
+    graph: Graph,
+    clustering: Clustering,
+    resolution: f64,
+    entropy: f64,
+    level_count: usize,
+    /// The clustering with the lowest loss, after that loss.
+    best: Option<(f64, Clustering)>,
+}
+
+impl LevelSearch {
+    fn new(graph: Graph) -> Self {
+        let clustering = Clustering::from_labels(graph.iter_initial_labels());
+        Self {
+            graph,
+            clustering,
+            resolution: INITIAL_RESOLUTION,
+            entropy: f64::INFINITY,
+            level_count: 0,
+            best: None,
+        }
+    }
+
+    /// Returns whether another level follows.
+    fn advance_level(&mut self) -> bool {
+        let Self { ref graph, ref clustering, resolution, entropy, .. } = *self;
+        let quotient = graph.contract_clusters(clustering);
         let link_count = quotient.sum_weights() / 2.0;
         let parents = quotient.merge_until_stable(&clustering.sizes, resolution);
         let next = clustering.merge_clusters(graph, &parents);
@@ -81,20 +129,26 @@ fn find_stable_clustering(graph: &Graph) -> Option<Clustering> {
         let is_candidate = link_count <= MAX_LINK_FRACTION * graph.row_count as f64
             && typical_size >= MIN_TYPICAL_SIZE
             && (typical_size <= MAX_UNSTABLE_SIZE || entropy - next_entropy < STABLE_ENTROPY_LOSS);
-        let best_loss = best.as_ref().map_or(f64::INFINITY, |best| best.0);
+        let best_loss = self.best.as_ref().map_or(f64::INFINITY, |best| best.0);
         if best_loss < STABLE_ENTROPY_LOSS && loss >= 0.5 * best_loss {
-            break;
-        } else if is_candidate && loss < best_loss {
-            best = Some((loss, clustering));
+            return false;
         }
-        (clustering, entropy, resolution) = (next, next_entropy, resolution * RESOLUTION_FACTOR);
-        if entropy < MIN_ENTROPY {
-            break;
+        let clustering = std::mem::replace(&mut self.clustering, next);
+        if is_candidate && loss < best_loss {
+            self.best = Some((loss, clustering));
         }
+        (self.entropy, self.resolution) = (next_entropy, resolution * RESOLUTION_FACTOR);
+        self.level_count += 1;
+        !(self.entropy < MIN_ENTROPY || self.level_count == MAX_LEVEL_COUNT)
     }
-    best.map(|(_, clustering)| {
-        merge_split_networks(graph, merge_fragments(graph, merge_fragments(graph, clustering)))
-    })
+
+    fn build_clustering(self) -> Option<Clustering> {
+        let (graph, (_, clustering)) = (&self.graph, self.best?);
+        Some(merge_split_networks(
+            graph,
+            merge_fragments(graph, merge_fragments(graph, clustering)),
+        ))
+    }
 }
 
 /// Merges the clusters that an unbounded column in an equation connects, unless such links are the rule.

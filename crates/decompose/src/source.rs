@@ -21,7 +21,7 @@ use crate::{
     Partition,
     bundle::Bundle,
     combiner::Combiner,
-    detect_partition,
+    detection::PartitionDetector,
     neighbourhood::TaskLimits,
     protocol::{ContentHash, Message, Report, Request, Response, Task, TaskResult, send_message},
     root_cuts::solve_first_relaxation,
@@ -62,7 +62,8 @@ struct Queue {
 
 /// The search for the partition of a first combiner.
 enum Detection {
-    Pending,
+    /// It has a detector after an interrupted task.
+    Pending(Option<Box<PartitionDetector>>),
     /// With links, it waits for the root duals.
     Found {
         partition: Partition,
@@ -96,7 +97,7 @@ impl DecomposeSource {
         let control = Control {
             structure: None,
             combiner: None,
-            detection: Detection::Pending,
+            detection: Detection::Pending(None),
             partition_version: None,
             snapshot_version: None,
             is_structure_outdated: false,
@@ -152,7 +153,7 @@ impl DecomposeSource {
         self.get_state_after(control.snapshot_version).is_some()
             || match (&control.combiner, &control.detection) {
                 (Some(combiner), _) => Instant::now() >= combiner.poll_timeout(),
-                (None, Detection::Pending) => true,
+                (None, Detection::Pending(_)) => true,
                 (None, Detection::Found { .. }) => {
                     control.read_at.elapsed() >= RELAXATION_POLL_INTERVAL
                         && self.job.get_relaxation().is_some()
@@ -203,8 +204,8 @@ impl DecomposeSource {
         if control.combiner.is_some() {
             return;
         }
-        if matches!(control.detection, Detection::Pending) {
-            control.detection = self.find_partition();
+        if let Detection::Pending(detector) = &mut control.detection {
+            control.detection = self.find_partition(detector.take(), context);
         }
         let Detection::Found { partition, has_links } = &control.detection else { return };
         let relaxation = self.job.get_relaxation().filter(|relaxation| {
@@ -235,12 +236,23 @@ impl DecomposeSource {
         }
     }
 
-    fn find_partition(&self) -> Detection {
-        let partition = self
-            .given_partition
-            .clone()
-            .map(|partition| partition.absorb_linking_rows(&self.problem));
-        let partition = partition.or_else(|| detect_partition(&self.problem));
+    fn find_partition(
+        &self,
+        detector: Option<Box<PartitionDetector>>,
+        context: &dyn TaskContext,
+    ) -> Detection {
+        let partition = if let Some(partition) = self.given_partition.clone() {
+            Some(partition.absorb_linking_rows(&self.problem))
+        } else {
+            let mut detector =
+                detector.unwrap_or_else(|| PartitionDetector::new(&self.problem).into());
+            while detector.advance_level() {
+                if context.should_stop() {
+                    return Detection::Pending(Some(detector));
+                }
+            }
+            detector.build_partition(&self.problem)
+        };
         let Some(partition) = partition.filter(|partition| partition.block_count > 0) else {
             return Detection::NoStructure;
         };

@@ -14,6 +14,9 @@ const USABLE_VIOLATION_FRACTION: f64 = 1.0 - 1e-6;
 /// Shortening a conflict reads at most this many row entries, plus a multiple of those that finding it took.
 const BASE_SHORTENING_ENTRY_COUNT: usize = 4000;
 const SHORTENING_ENTRY_FACTOR: usize = 3;
+/// A row can imply all its terms, and each explanation takes a pass over it. A resolution that has read this many
+/// entries ends before its implication point.
+const MAX_RESOLUTION_ENTRY_COUNT: usize = 20_000_000;
 
 /// What the analyses since the last [`Domain::take_learned_conflicts`] have produced.
 #[derive(Clone, Default)]
@@ -108,6 +111,7 @@ impl Domain {
             let entry = self.trail[position as usize];
             let is_unique = analysis.heap.peek().is_none_or(|&next| next < entry.level_start);
             if entry.reason == Reason::Decision
+                || analysis.entry_count > MAX_RESOLUTION_ENTRY_COUNT
                 || (is_unique && self.problem.is_integer[entry.change.column as usize])
             {
                 return analysis.heap.push(position);

@@ -18,6 +18,13 @@ use crate::{Slack, derive_bound};
 
 /// Derived bounds of larger magnitude harm the simplex method more than they help.
 const MAX_DERIVED_BOUND: f64 = 1e9;
+/// A heuristic fixes all columns in turn, and each fixing can start a pass over a long row. So those passes have
+/// a budget of entries, which each fixing raises.
+const MAX_SHORT_ROW_LENGTH: usize = 1000;
+const MAX_FIXING_BUDGET: usize = 50_000_000;
+const BUDGET_PER_FIXING: usize = 1000;
+/// A row that the budget excludes still refuses a fixing if its slack is below the negative of this.
+const UNVERIFIED_SLACK_TOLERANCE: f64 = 1e-6;
 
 /// The region holds no feasible point of interest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -137,6 +144,9 @@ pub struct Domain {
     analysis: Option<Box<Analysis>>,
     derived_bounds: Vec<BoundChange>,
     visited_entry_count: u64,
+    /// The entries of long rows that [`Self::try_fix_column`] may still visit.
+    fixing_budget: usize,
+    is_in_trial: bool,
     /// Whether to propagate small changes of wide domains too, for a search without an LP.
     pub accepts_small_steps: bool,
 }
@@ -154,6 +164,8 @@ impl Domain {
             analysis: None,
             derived_bounds: Vec::new(),
             visited_entry_count: 0,
+            fixing_budget: MAX_FIXING_BUDGET,
+            is_in_trial: false,
             accepts_small_steps: false,
             problem: problem.clone(),
             lower: problem.column_lower.to_vec(),
@@ -296,10 +308,15 @@ impl Domain {
         self.apply_change(BoundChange::upper(column, value))
     }
 
-    /// Fixes `column` unless that is infeasible, and returns whether it did.
+    /// Fixes `column` unless that appears infeasible, and returns whether it did. It is for heuristics: a refusal
+    /// proves nothing.
     pub fn try_fix_column(&mut self, column: usize, value: f64) -> bool {
         let trail_length = self.trail.len();
-        self.fix_column(column, value).inspect_err(|_| self.backtrack(trail_length)).is_ok()
+        self.fixing_budget = (self.fixing_budget + BUDGET_PER_FIXING).min(MAX_FIXING_BUDGET);
+        self.is_in_trial = true;
+        let result = self.fix_column(column, value);
+        self.is_in_trial = false;
+        result.inspect_err(|_| self.backtrack(trail_length)).is_ok()
     }
 
     pub fn backtrack(&mut self, trail_length: usize) {
@@ -328,10 +345,25 @@ impl Domain {
             self.propagate_conflicts()?;
             let Some(side) = self.queue.pop_front() else { return Ok(()) };
             self.sides[side as usize].is_queued = false;
-            self.propagate_side(side as usize)?;
+            if !self.is_in_trial || self.charge_fixing_budget(side as usize) {
+                self.propagate_side(side as usize)?;
+            } else if let RowSide { slack, infinite_term_count: 0, .. } = self.sides[side as usize]
+                && slack < -UNVERIFIED_SLACK_TOLERANCE
+            {
+                // This reason is not analyzed, so no conflict rests on the unverified slack.
+                return Err(Reason::Decision);
+            }
         }
         self.clear_queue();
         Ok(())
+    }
+
+    /// Returns whether a pass over `side` is within the budget.
+    fn charge_fixing_budget(&mut self, side: usize) -> bool {
+        let length = self.get_side(side).0.len();
+        let cost = if length > MAX_SHORT_ROW_LENGTH { length.min(MAX_FIXING_BUDGET) } else { 0 };
+        let remainder = self.fixing_budget.checked_sub(cost);
+        remainder.inspect(|&remainder| self.fixing_budget = remainder).is_some()
     }
 
     fn clear_queue(&mut self) {
@@ -475,6 +507,25 @@ mod tests {
     use shunter_model::ProblemBuilder;
 
     use super::*;
+
+    #[test]
+    fn fixing_all_columns_of_long_rows_takes_linear_work() {
+        const COLUMN_COUNT: usize = 40_000;
+        let mut builder = ProblemBuilder::default();
+        let terms = Vec::from_iter(
+            (0..COLUMN_COUNT).map(|_| (builder.add_column(0.0, 0.0, 1.0, true), 1.0)),
+        );
+        let excess = builder.add_column(1.0, 0.0, f64::INFINITY, false);
+        builder.add_row(f64::NEG_INFINITY, 10.0, terms.iter().copied().chain([(excess, -1.0)]));
+        builder.add_row(f64::NEG_INFINITY, 30_000.0, terms);
+        let mut domain = Domain::new(&builder.build());
+        domain.propagate().unwrap();
+        let fixed_count =
+            (0..COLUMN_COUNT).filter(|&column| domain.try_fix_column(column, 1.0)).count();
+        assert_eq!(fixed_count, 30_000);
+        let entry_count = domain.get_visited_entry_count();
+        assert!(entry_count < 200_000_000, "{entry_count} entries");
+    }
 
     #[test]
     fn propagation_chains_through_rows_and_backtracks() {

@@ -3,11 +3,11 @@
 //! Without an incumbent, a ray that raises the objective only raises the bound. Without the objective it has
 //! no cost, so that presolve restricts it to one period.
 
-use std::cell::Cell;
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering::Relaxed},
 };
+use std::{cell::Cell, collections::VecDeque};
 
 use shunter_model::Problem;
 use shunter_presolve::{Mode, Options, presolve};
@@ -21,6 +21,10 @@ use crate::{
 
 /// The root of a larger system would exceed the work limit.
 const MAX_NONZERO_COUNT: usize = 5_000;
+/// A larger system is searched in windows of this size. Any subset of its rows is a relaxation.
+const WINDOW_NONZERO_COUNT: usize = 200;
+/// Most large systems are feasible, so they get few windows.
+const MAX_WINDOW_COUNT: usize = 8;
 /// In estimated microseconds: for one system, for all, and what the setup of one costs.
 const WORK_LIMIT: f64 = 1e5;
 const TOTAL_WORK_LIMIT: f64 = 3e5;
@@ -88,8 +92,8 @@ fn has_integer_ray(problem: &Problem) -> bool {
     RayColumns::from_problem(problem).iterate_columns().any(|column| problem.is_integer[column])
 }
 
-/// Returns the rows of a small problem, or each small group of rows that unbounded columns connect. A system
-/// has at least two unbounded integer columns.
+/// Returns the rows of a small problem, or each small group of rows that unbounded columns connect, and some
+/// windows of the larger groups. A system has at least two unbounded integer columns.
 fn list_unbounded_systems(problem: &Problem) -> Vec<Vec<usize>> {
     let has_infinite_range =
         |column: usize| (problem.column_upper[column] - problem.column_lower[column]).is_infinite();
@@ -108,6 +112,7 @@ fn list_unbounded_systems(problem: &Problem) -> Vec<Vec<usize>> {
     }
     let (mut has_column, mut has_row) =
         (vec![false; problem.column_count()], vec![false; problem.row_count()]);
+    let mut large_rows = Vec::new();
     let collect_rows = |seed: usize| {
         let (mut pending, mut rows, mut integer_count) = (vec![seed], Vec::new(), 0);
         while let Some(column) = pending.pop() {
@@ -130,7 +135,37 @@ fn list_unbounded_systems(problem: &Problem) -> Vec<Vec<usize>> {
         }
         rows.sort_unstable();
         let nonzero_count: usize = rows.iter().map(|&row| problem.get_row(row).len()).sum();
+        if integer_count >= 2 && nonzero_count > MAX_NONZERO_COUNT {
+            large_rows.extend_from_slice(&rows);
+        }
         (integer_count >= 2 && nonzero_count <= MAX_NONZERO_COUNT).then_some(rows)
     };
-    seeds.filter_map(collect_rows).collect()
+    let mut systems = Vec::from_iter(seeds.filter_map(collect_rows));
+    let seed_rows = large_rows.iter().step_by(large_rows.len().div_ceil(MAX_WINDOW_COUNT).max(1));
+    systems.extend(seed_rows.filter_map(|&row| grow_window(problem, row, is_unbounded)));
+    systems
+}
+
+/// Returns the rows that are nearest to `seed_row` through unbounded columns, in ascending order.
+fn grow_window(
+    problem: &Problem,
+    seed_row: usize,
+    is_unbounded: impl Fn(usize) -> bool,
+) -> Option<Vec<usize>> {
+    let (mut queue, mut rows, mut nonzero_count) = (VecDeque::from([seed_row]), Vec::new(), 0);
+    while let Some(row) = queue.pop_front() {
+        let entries = problem.get_row(row);
+        if nonzero_count + entries.len() > WINDOW_NONZERO_COUNT || rows.contains(&row) {
+            continue;
+        }
+        nonzero_count += entries.len();
+        rows.push(row);
+        for (column, _) in entries.iter().filter(|entry| is_unbounded(entry.0)) {
+            queue.extend(
+                problem.get_column(column).iter().map(|entry| entry.0).take(WINDOW_NONZERO_COUNT),
+            );
+        }
+    }
+    rows.sort_unstable();
+    (rows.len() > 1).then_some(rows)
 }
