@@ -21,6 +21,8 @@ pub(crate) struct BlockingRows<'a> {
     is_permanently_blocked: FxHashMap<usize, bool>,
     /// By column: the number of its leading rows that no longer block it.
     passed_counts: FxHashMap<usize, usize>,
+    /// The entries of all rows that have been scanned for a relieving column.
+    pub scanned_entry_count: usize,
 }
 
 impl<'a> BlockingRows<'a> {
@@ -32,6 +34,7 @@ impl<'a> BlockingRows<'a> {
             is_relievable: FxHashMap::default(),
             is_permanently_blocked: FxHashMap::default(),
             passed_counts: FxHashMap::default(),
+            scanned_entry_count: 0,
         }
     }
 
@@ -87,7 +90,10 @@ impl<'a> BlockingRows<'a> {
                 && (problem.get_column(column).len() == 1
                     || structure.has_row_in_classes(column, classes))
         };
-        let scan_row = || entries.iter().any(can_relieve);
+        let mut scan_row = || {
+            self.scanned_entry_count += entries.len();
+            entries.iter().any(can_relieve)
+        };
         match entries.len() > MAX_UNCACHED_LENGTH {
             true => *self.is_relievable.entry((row, is_rising)).or_insert_with(scan_row),
             false => scan_row(),
@@ -97,4 +103,31 @@ impl<'a> BlockingRows<'a> {
 
 fn is_violated(point: &WorkingPoint, row: usize, activity_change: f64) -> bool {
     point.measure_violation(row, point.activities[row] + activity_change) > TOLERANCE
+}
+
+#[cfg(test)]
+mod tests {
+    use shunter_model::ProblemBuilder;
+
+    use super::*;
+
+    #[test]
+    fn long_row_is_scanned_once_for_all_its_columns() {
+        const COLUMN_COUNT: usize = 5000;
+        let mut builder = ProblemBuilder::default();
+        let columns =
+            Vec::from_iter((0..COLUMN_COUNT).map(|_| builder.add_column(1.0, 0.0, 1.0, true)));
+        builder.add_row(f64::NEG_INFINITY, 1.0, columns.iter().map(|&column| (column, 1.0)));
+        // Each odd column exceeds the capacity, and no column is in use to relieve it.
+        let uses = columns.iter().map(|&column| (column, 2.0 + 2.0 * (column % 2) as f64));
+        builder.add_row(f64::NEG_INFINITY, 3.0, uses);
+        let problem = builder.build();
+        let (point, structure) =
+            (WorkingPoint::new(&problem, vec![0.0; COLUMN_COUNT]), RowStructure::new(&problem));
+        let mut rows = BlockingRows::new(&point, &structure, ClassSet::CHOICES);
+        for column in columns {
+            assert_eq!(rows.is_permanently_blocked(column), column % 2 == 1);
+        }
+        assert_eq!(rows.scanned_entry_count, COLUMN_COUNT);
+    }
 }

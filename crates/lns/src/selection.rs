@@ -157,7 +157,8 @@ fn grow_region(
         // Independent components of a useful size are easier one at a time.
         if growth.size >= target_size
             || seed.is_some()
-            || growth.seed_entry_count > MAX_SCAN_FACTOR * (structure.entry_count + target_size)
+            || growth.seed_entry_count + growth.blocking_rows.scanned_entry_count
+                > MAX_SCAN_FACTOR * (structure.entry_count + target_size)
             || (!is_repairing
                 && growth.size - previous_size >= MIN_COMPONENT_SIZE.max(target_size / 64))
         {

@@ -424,7 +424,7 @@ def build_grid_flow_lp(m, s, r, add_flow=None):
             if other in balance:
                 flow = (add_flow or m.add_continuous)(r.randint(1, 100), 0, r.randint(30, 90))
                 balance[i, j].append(flow), balance[other].append((flow, -1))
-    for (i, j), terms in balance.items():
+    for (i, _), terms in balance.items():
         m.add_row(terms, "=", 20 * ((i == 0) - (i == n - 1)))
 
 

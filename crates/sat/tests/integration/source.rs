@@ -71,11 +71,12 @@ fn source_prices_an_objective_that_needs_counting() {
 fn rounded_costs_beside_penalties_give_a_bound_within_the_tolerance() {
     const UNIT_COST: f64 = 1.14017;
     // Each of the odd cycles needs two of its three columns, or a penalty column.
-    let (mut builder, cycle_count) = (shunter_model::ProblemBuilder::default(), 200);
+    let (mut builder, cycle_count) = (shunter_model::ProblemBuilder::default(), 5);
+    (0..3000).for_each(|_| _ = builder.add_column(UNIT_COST, 0.0, 1.0, true));
     for _ in 0..cycle_count {
         let columns = [(); 3].map(|()| builder.add_column(UNIT_COST, 0.0, 1.0, true));
         for (first, second) in [(0, 1), (1, 2), (0, 2)] {
-            let penalty = builder.add_column(1e7, 0.0, 1.0, true);
+            let penalty = builder.add_column(1e8, 0.0, 1.0, true);
             builder.add_row(
                 1.0,
                 f64::INFINITY,
@@ -91,5 +92,5 @@ fn rounded_costs_beside_penalties_give_a_bound_within_the_tolerance() {
     )
     .unwrap();
     assert!((result.objective - optimum).abs() < 1e-9, "{}", result.objective);
-    assert!((optimum - 1e-5..=optimum).contains(&result.get_bound()), "{}", result.get_bound());
+    assert!((optimum - 1e-6..=optimum).contains(&result.get_bound()), "{}", result.get_bound());
 }

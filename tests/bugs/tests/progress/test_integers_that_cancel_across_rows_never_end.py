@@ -42,15 +42,24 @@ CHAINS = {
 
 
 def solve_chains(
-    directory, is_control, copy_count=1, binary_count=0, cpu_seconds=300, is_connected=False
+    directory,
+    is_control,
+    copy_count=1,
+    binary_count=0,
+    cpu_seconds=300,
+    is_connected=False,
+    infeasible_copy=None,
 ):
-    """Returns the status of `copy_count` copies of `CHAINS`, beside a cover with `binary_count` columns."""
+    """Returns the status of `copy_count` copies of `CHAINS`, beside a cover with `binary_count` columns.
+
+    With `infeasible_copy`, every other copy has only its first chain, and is feasible.
+    """
     rows, bounds, integers = [], [], []
     for copy in range(copy_count):
         integers += [f"x{copy}_{index}" for index in range(4)]
         if is_connected and copy > 0:
             rows.append(f" link{copy}: x{copy}_0 - x{copy - 1}_1 <= 5")
-        for chain, links in CHAINS.items():
+        for chain, links in list(CHAINS.items())[: 2 if infeasible_copy in (None, copy) else 1]:
             name = f"{chain}{copy}_"
             bounds += [f" {name}{index} free" for index in range(3)]
             for index, (factor, lower, upper) in enumerate(links):
@@ -82,7 +91,14 @@ def test_many_contradicting_sums_never_end(directory, is_control):
     assert solve_chains(directory, is_control, copy_count, cpu_seconds=20) == "infeasible"
 
 
-@pytest.mark.xfail(reason="A connected system of over 5,000 nonzeros gets no sums and no search")
 def test_large_connected_system_of_unbounded_integers_never_ends(directory, is_control):
     status = solve_chains(directory, is_control, 300, cpu_seconds=8, is_connected=True)
+    assert status == "infeasible"
+
+
+@pytest.mark.xfail(reason="A system of over 5,000 nonzeros is searched only in 8 windows")
+def test_local_contradiction_in_large_system_never_ends(directory, is_control):
+    status = solve_chains(
+        directory, is_control, 300, cpu_seconds=8, is_connected=True, infeasible_copy=20
+    )
     assert status == "infeasible"
