@@ -16,5 +16,5 @@ system; neither was tried.
 **Cost.** Up to 8 small searches before the root of a large model with unbounded integers and no start, within the existing limit of 0.3 s of counted
 work.
 
-**Tests.** `test_large_connected_system_of_unbounded_integers_never_ends` passes. `test_local_contradiction_in_large_system_never_ends` is expected to
+**Tests.** `test_contradictions_throughout_large_system_never_end` passes. `test_large_connected_system_of_unbounded_integers_never_ends` is expected to
 fail.

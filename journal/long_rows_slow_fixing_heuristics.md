@@ -15,3 +15,5 @@ a later task continues it.
 **Cost.** Beyond the budget, a heuristic sees the implications of long rows later.
 
 **Tests.** `fixing_all_columns_of_long_rows_takes_linear_work`, which counts entries, and `tests/bugs/shapes`.
+
+**Also found.** On `regression_lp`, the rational tableau converted a million entries after `cancel`, without a poll. It now polls every 20,000 entries.

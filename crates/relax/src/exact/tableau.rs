@@ -12,6 +12,9 @@ use crate::Basis;
 /// The nonzero coefficients of nonbasic variables that are not fixed.
 type Row = BTreeMap<usize, RBig>;
 
+/// The conversion of the rows polls for a stop after this many entries.
+const POLL_ENTRY_COUNT: usize = 20_000;
+
 /// A column, or the activity of a row. `None` is an infinite bound.
 struct Variable {
     lower: Option<RBig>,
@@ -69,20 +72,24 @@ impl<'a> Tableau<'a> {
         if columns.chain(rows).any(|(lower, upper)| lower > upper) {
             return (ExactResult::Infeasible, 0.0);
         }
-        let mut tableau = Self::new(problem, basis, is_omitted, remaining_work, should_stop);
+        let Some(mut tableau) = Self::new(problem, basis, is_omitted, remaining_work, should_stop)
+        else {
+            return (ExactResult::Interrupted, 0.0);
+        };
         let result = (tableau.install_basis(basis))
             .and_then(|()| tableau.restore_feasibility())
             .and_then(|()| tableau.minimize_objective());
         result.map_or_else(|result| (result, 0.0), |()| tableau.round_optimum(problem))
     }
 
+    /// Returns `None` once `should_stop` holds.
     fn new(
         problem: &Problem,
         basis: &Basis,
         is_omitted: &[bool],
         remaining_work: &'a mut usize,
         should_stop: &'a dyn Fn() -> bool,
-    ) -> Self {
+    ) -> Option<Self> {
         let create_column = |column: usize| {
             let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
             let variable = Variable::new(lower, upper, RBig::ZERO);
@@ -92,12 +99,16 @@ impl<'a> Tableau<'a> {
         let convert_entry = |(column, value): (usize, f64)| {
             convert_to_rational(value).filter(|_| value != 0.0).map(|value| (column, value))
         };
-        let mut rows: Vec<Row> = Vec::new();
+        let (mut rows, mut entry_count) = (Vec::<Row>::new(), 0);
         for (row, &is_omitted) in is_omitted.iter().enumerate() {
             if is_omitted {
                 variables.push(Variable::new(f64::NEG_INFINITY, f64::INFINITY, RBig::ZERO));
                 rows.push(Row::new());
                 continue;
+            }
+            entry_count += problem.get_row(row).len();
+            if entry_count >= POLL_ENTRY_COUNT {
+                entry_count = (!should_stop()).then_some(0)?;
             }
             let entries: Row = problem.get_row(row).iter().filter_map(convert_entry).collect();
             let activity = (entries.iter())
@@ -112,7 +123,7 @@ impl<'a> Tableau<'a> {
             row.retain(|&column, _| problem.column_lower[column] < problem.column_upper[column]);
         }
         let basic_variables = (problem.column_count()..variables.len()).collect();
-        Self { variables, basic_variables, rows, remaining_work, should_stop }
+        Some(Self { variables, basic_variables, rows, remaining_work, should_stop })
     }
 
     fn column_count(&self) -> usize {

@@ -91,13 +91,13 @@ def test_many_contradicting_sums_never_end(directory, is_control):
     assert solve_chains(directory, is_control, copy_count, cpu_seconds=20) == "infeasible"
 
 
-def test_large_connected_system_of_unbounded_integers_never_ends(directory, is_control):
+def test_contradictions_throughout_large_system_never_end(directory, is_control):
     status = solve_chains(directory, is_control, 300, cpu_seconds=8, is_connected=True)
     assert status == "infeasible"
 
 
 @pytest.mark.xfail(reason="A system of over 5,000 nonzeros is searched only in 8 windows")
-def test_local_contradiction_in_large_system_never_ends(directory, is_control):
+def test_large_connected_system_of_unbounded_integers_never_ends(directory, is_control):
     status = solve_chains(
         directory, is_control, 300, cpu_seconds=8, is_connected=True, infeasible_copy=20
     )
