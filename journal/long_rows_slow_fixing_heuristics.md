@@ -17,3 +17,5 @@ a later task continues it.
 **Tests.** `fixing_all_columns_of_long_rows_takes_linear_work`, which counts entries, and `tests/bugs/shapes`.
 
 **Also found.** On `regression_lp`, the rational tableau converted a million entries after `cancel`, without a poll. It now polls every 20,000 entries.
+On `stocks_with_budget`, fixings with long propagations outlasted `cancel`, at 1,024 fixings between two polls. The four loops of the search crate are now
+`try_fix_columns`, which counts and polls by visited entries, and ends at 200 million of them plus 4,000 for each fixing.

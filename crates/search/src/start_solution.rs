@@ -15,6 +15,7 @@ use crate::{
     SearchEvent, StartOutcome,
     completion::get_negligible_gap,
     domain::Domain,
+    heuristics::fixing::try_fix_columns,
     pool::{Heuristic, Shared, ThreadContext},
     sources,
     sub_mip::SubMipSearch,
@@ -226,7 +227,7 @@ impl StartRepair {
         domain: &mut Domain,
         (zero_probability, nonzero_probability): (f64, f64),
     ) {
-        let problem = &context.shared.original;
+        let (problem, mut fixings) = (&context.shared.original, Vec::new());
         for (is_zero, probability) in [(false, nonzero_probability), (true, zero_probability)] {
             for (column, value) in self.values.iter().enumerate() {
                 if let Some(value) = value.filter(|value| value.is_finite()).map(f64::round)
@@ -234,10 +235,11 @@ impl StartRepair {
                     && (value == 0.0) == is_zero
                     && context.random.random_bool(probability)
                 {
-                    domain.try_fix_column(column, value);
+                    fixings.push((column, value));
                 }
             }
         }
+        try_fix_columns(domain, fixings, &|| context.should_stop());
     }
 
     /// Any feasible point of `domain` repairs the start, better than the incumbent or not.

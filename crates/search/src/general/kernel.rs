@@ -11,6 +11,7 @@ use rand::Rng;
 use shunter_engine::SearchContext;
 
 use crate::{
+    heuristics::fixing::try_fix_columns,
     pool::{Shared, ThreadContext},
     relaxation::{INTEGRALITY_TOLERANCE, Relaxation, compute_reduced_costs},
     restriction::Restriction,
@@ -124,9 +125,9 @@ fn search_kernel(
         OrderedFloat(priority * context.random.random_range(1.0..1.5))
     });
     let free_count = (free_fraction * candidates.len() as f64) as usize;
-    for &column in candidates[free_count..].iter().rev() {
-        domain.try_fix_column(column, values[column].round());
-    }
+    let fixings =
+        candidates[free_count..].iter().rev().map(|&column| (column, values[column].round()));
+    try_fix_columns(domain, fixings, &|| context.should_stop());
     let (lower, upper) = domain.get_integer_bounds();
     context.columns = Some(columns.clone());
     let submit_solution = context.create_solution_sink();

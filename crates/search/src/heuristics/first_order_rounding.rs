@@ -14,6 +14,7 @@ use shunter_tree::Side;
 use super::locks::Locks;
 use crate::{
     domain::Domain,
+    heuristics::fixing::try_fix_columns,
     pool::{Heuristic, ThreadContext},
     relaxation::{Fractional, price_columns},
     sub_mip::SubMipSearch,
@@ -134,12 +135,7 @@ fn restrict_domain(
     integral_columns.sort_by_key(|&column| reduced_costs[column].abs().to_bits());
     let fixings = (integral_columns.iter().skip(variant.kernel_factor * fractionals.len()).rev())
         .map(|&column| (column, root.values[column]));
-    for (index, (column, value)) in roundings.chain(fixings).enumerate() {
-        if index % 1024 == 0 && should_stop() {
-            return;
-        }
-        domain.try_fix_column(column, value);
-    }
+    try_fix_columns(domain, roundings.chain(fixings), should_stop);
 }
 
 #[cfg(test)]

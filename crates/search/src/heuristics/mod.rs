@@ -3,6 +3,7 @@
 mod conflict_search;
 mod diving;
 mod first_order_rounding;
+pub(crate) mod fixing;
 mod jump;
 mod locks;
 mod neighbourhood;

@@ -13,6 +13,7 @@ use shunter_engine::SearchContext;
 use crate::{
     atomic_float::AtomicFloat,
     domain::Domain,
+    heuristics::fixing::try_fix_columns,
     pool::{Heuristic, Shared, ThreadContext},
     relaxation::{INTEGRALITY_TOLERANCE, apply_reduced_costs},
     restriction::Restriction,
@@ -111,7 +112,10 @@ impl Heuristic for NeighbourhoodSearch {
         let free_count =
             if size.load() > 0.0 { size.load() } else { self.get_initial_free_count() };
         let (reference, priorities) = self.rank_columns(context, call_index);
-        let free_count = self.fix_columns(&mut domain, &reference, &priorities, free_count);
+        let free_count =
+            self.fix_columns(&mut domain, &reference, &priorities, free_count, &|| {
+                context.should_stop()
+            });
         let (lower, upper) = domain.get_integer_bounds();
         let growth = (1.0 + call_index as f64 / 4.0).sqrt();
         let work_limit = growth * ITERATION_BUDGET * root.relaxation.get_iteration_work();
@@ -244,6 +248,7 @@ impl NeighbourhoodSearch {
         reference: &[f64],
         priorities: &[f64],
         free_count: f64,
+        should_stop: &dyn Fn() -> bool,
     ) -> f64 {
         let problem = &self.root.relaxation.problem;
         let is_free = |&column: &usize| problem.is_integer[column] && !domain.is_fixed(column);
@@ -252,12 +257,10 @@ impl NeighbourhoodSearch {
             .sort_unstable_by(|&first, &second| priorities[second].total_cmp(&priorities[first]));
         let free_count = free_count.min(MAX_FREE_FRACTION * columns.len() as f64);
         let fixed_count = columns.len() - free_count as usize;
-        for &column in &columns[..fixed_count] {
-            if self.kind == Neighbourhood::Rens && priorities[column] < 0.0 {
-                break;
-            }
-            domain.try_fix_column(column, reference[column].round());
-        }
+        let fixings = (columns[..fixed_count].iter())
+            .take_while(|&&column| !(self.kind == Neighbourhood::Rens && priorities[column] < 0.0))
+            .map(|&column| (column, reference[column].round()));
+        try_fix_columns(domain, fixings, should_stop);
         free_count
     }
 }
