@@ -17,7 +17,8 @@ workers and clients have seen the lost commits.
 
 The ledger counts commands itself, from the first `BeginTerm` on. Replicas that converted their snapshots at different log indices then agree.
 The leader puts `BeginTerm` before each proposal until it has applied one. An id in every command would cost bytes in each entry, and
-one entry at the election could be dropped or overtaken. If it is lost and the next command is not, a rollback by that one command could pass.
+one entry at the election could be dropped or overtaken. If it is lost and the next command is not, a rollback by that one command could pass
+(fixed since: `lost_term_entry_hides_rollback.md`).
 No such order can cause a false pause, since a mark is read from applied state.
 
 ## False pauses
@@ -42,7 +43,8 @@ A flag in the leader's memory would be lost with the leader, perhaps after the o
 | **The user's state directory** | Chosen. The command line and Python share the file. It is not synced: a lost mark costs only a witness. |
 
 A client cannot order the marks of two histories. It sends both the one in its memory and the one in the file, and replaces only a mark
-that the leader has checked, or that has a lower index.
+that the leader has checked, or that has a lower index. `restore_rehearsal_erases_commit_mark.md`, `concurrent_client_lowers_commit_mark.md`
+and `power_loss_erases_commit_mark.md` have replaced that design.
 
 ## Limits
 

@@ -23,7 +23,7 @@ const LOCAL_SOLVE_JOB_ID: &str = "1";
 
 enum Source {
     Cluster(Client),
-    Directory(Service),
+    Directory(Box<Service>),
 }
 
 /// Calls a method that the client and the service share, with the job id of `$target`.
@@ -82,7 +82,7 @@ async fn open_source(
     {
         job = latest.job_id;
     }
-    Ok((Source::Directory(service), job))
+    Ok((Source::Directory(Box::new(service)), job))
 }
 
 enum Export {

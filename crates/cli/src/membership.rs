@@ -67,13 +67,17 @@ fn check_planned_stop(id: u64, mut replicas: Vec<ReplicaStatus>) -> Result<(), A
         return Err(ApiError::bad_input(format!("replica {id} is not a member")));
     }
     replicas.retain(|replica| replica.role != "learner");
-    let (healthy, unhealthy): (Vec<_>, Vec<_>) =
-        replicas.iter().filter(|replica| replica.id != id).partition(|replica| replica.is_healthy);
+    let (healthy, unhealthy): (Vec<_>, Vec<_>) = (replicas.iter())
+        .filter(|replica| replica.id != id)
+        .partition(|replica| replica.is_healthy && !replica.is_disk_full);
     if 2 * healthy.len() > replicas.len() {
         return Ok(());
     }
     let remedy = match Vec::from_iter(unhealthy.iter().map(|replica| replica.id)) {
         ids if ids.is_empty() => "only a cluster of three or more tolerates that".to_owned(),
+        ids if unhealthy.iter().all(|replica| replica.is_healthy) => {
+            format!("first free space on the full disks of replicas {ids:?}")
+        }
         ids => format!("first repair or replace replicas {ids:?}"),
     };
     let message = format!("stopping replica {id} would pause the cluster; {remedy}");
@@ -87,7 +91,7 @@ pub async fn change_membership(command: ReplicaCommand, output: Output) -> Comma
     let (id, mut config) = (*id, ClusterConfig::load(&cluster.path)?);
     let client = Client::new(&config)?;
     if matches!(command, ReplicaCommand::CheckStop { .. }) {
-        check_planned_stop(id, client.get_cluster().await?.replicas)?;
+        check_planned_stop(id, client.poll_cluster().await?.replicas)?;
         return output.print_result(&json!({ "id": id }), &format!("Replica {id} may stop."));
     }
     let listed_address = config.find_member(id).map(|member| member.address.clone());

@@ -97,10 +97,19 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
             )));
         }
         let data_dir = data_dir.display();
-        return Err(ApiError::failed(format!(
-            "{error}; repair or empty {data_dir}, then start the replica again"
-        )));
+        // The other disks may be full too, and emptying them all would lose every job.
+        let is_disk_full = [rustix::io::Errno::NOSPC, rustix::io::Errno::DQUOT]
+            .iter()
+            .any(|errno| error.to_string().contains(&errno.to_string()));
+        return Err(ApiError::failed(match is_disk_full {
+            true => format!(
+                "{error}; keep {data_dir}, and free space on its disk, or start the replica again \
+                 and remove jobs with `shunter delete`"
+            ),
+            false => format!("{error}; repair or empty {data_dir}, then start the replica again"),
+        }));
     }
+    coordinator.get_replica().announce_stop();
     if coordinator.get_replica().with_state(|state| state.0.iter_running_jobs().next().is_some()) {
         tokio::time::sleep(STOP_DELAY).await;
     }

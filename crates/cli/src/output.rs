@@ -35,8 +35,10 @@ impl Output {
         }
     }
 
+    /// The exit code is 1 for a failed job.
     pub fn print_job(self, job: &JobStatus) -> Result<ExitCode, ApiError> {
-        self.print_result(job, &describe_job(job))
+        self.print_result(job, &describe_job(job))?;
+        Ok(ExitCode::from(u8::from(job.status == JobState::Failed)))
     }
 
     /// Prints the result of `solve` or `wait`.
@@ -45,12 +47,12 @@ impl Output {
         job: &JobStatus,
         require_solution: bool,
     ) -> Result<ExitCode, ApiError> {
-        self.print_job(job)?;
-        let lacks_solution = require_solution && !job.has_solution();
-        if lacks_solution {
+        let exit_code = self.print_job(job)?;
+        if require_solution && !job.has_solution() {
             print_notice(&format!("error: job {} has no solution ({})", job.job_id, job.status));
+            return Ok(ExitCode::FAILURE);
         }
-        Ok(ExitCode::from(u8::from(lacks_solution || job.status == JobState::Failed)))
+        Ok(exit_code)
     }
 
     /// Prints progress on stderr, unless `--quiet` is given.
@@ -109,9 +111,10 @@ pub fn quote_path(path: &Path) -> String {
     shlex::try_quote(&text).map_or_else(|_| text.to_string(), Into::into)
 }
 
-/// Aligns `rows` in columns.
+/// Aligns `rows` in columns. Each row is one line, whatever its cells contain.
 pub fn format_table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
-    let rows: Vec<_> = rows.into_iter().collect();
+    let escape_cell = |cell: String| escape_controls(&cell).replace('\n', "\\n");
+    let rows: Vec<_> = rows.into_iter().map(|row| row.map(escape_cell)).collect();
     let widths: [usize; N] = std::array::from_fn(|index| {
         rows.iter().map(|row| row[index].chars().count()).max().unwrap_or(0)
     });
@@ -205,7 +208,11 @@ fn join_versions(machines: &[shunter_client::MachineStatus]) -> String {
 
 pub fn describe_cluster(cluster: &ClusterStatus) -> String {
     let replicas = cluster.replicas.iter().map(|replica| {
-        let health = if replica.is_healthy { "healthy" } else { "unavailable" };
+        let health = match replica.is_healthy {
+            true if replica.is_disk_full => "disk full",
+            true => "healthy",
+            false => "unavailable",
+        };
         let version = replica.version.as_deref().unwrap_or("-");
         [&replica.id.to_string(), &replica.address, &replica.role, health, version]
             .map(String::from)

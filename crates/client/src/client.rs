@@ -342,6 +342,11 @@ impl Client {
         self.get_json("/v1/cluster").await
     }
 
+    /// As [`Self::get_cluster`], but the leader polls each replica for its health.
+    pub async fn poll_cluster(&self) -> Result<ClusterStatus, ApiError> {
+        self.get_json("/v1/cluster?poll_replicas=true").await
+    }
+
     /// Adds a voter, and returns when it has caught up.
     pub async fn add_replica(&self, replica: &NewReplica) -> Result<(), ApiError> {
         let member = Member { id: replica.id, address: replica.address.clone() };

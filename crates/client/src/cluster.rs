@@ -14,6 +14,9 @@ pub struct ReplicaStatus {
     pub role: String,
     /// The replica has recently acknowledged the leader.
     pub is_healthy: bool,
+    /// It still votes, but a search needs a majority with free space.
+    #[serde(default)]
+    pub is_disk_full: bool,
     /// Log entries that the replica has not acknowledged.
     pub lag_entry_count: Option<u64>,
     /// The software version, once the replica has connected to the leader.
@@ -78,6 +81,9 @@ pub struct ClusterStatus {
     pub leader_id: u64,
     pub term: u64,
     pub replicas: Vec<ReplicaStatus>,
+    /// No majority has free space, so the cluster admits no workers.
+    #[serde(default)]
+    pub is_out_of_space: bool,
     /// Connected worker processes.
     pub worker_count: usize,
     pub thread_count: usize,

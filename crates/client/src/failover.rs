@@ -25,7 +25,7 @@ use shunter_transport::{ClusterConfig, Credentials, Member, Reloading, run_block
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
-    ApiError, COMMIT_MARK_HEADER, ErrorCode, MEMBERS_HEADER, NO_FORWARD_HEADER,
+    ApiError, COMMIT_MARK_HEADER, ErrorCode, MEMBERS_HEADER, NO_FORWARD_HEADER, USER_TOKEN_PREFIX,
     commit_marks::MarkStore,
     format_error_chain, send_with_timeout,
     timeouts::{MAX_SHORT_BODY_BYTES, report_progress},
@@ -105,10 +105,17 @@ impl HttpTransport {
             .header(NO_FORWARD_HEADER, "1")
     }
 
+    fn get_token(&self) -> String {
+        self.0.get_current().token.clone()
+    }
+
+    fn build_probe(&self, base_url: &str) -> RequestBuilder {
+        self.build_request(Method::GET, base_url, "/v1/leader").timeout(PROBE_TIMEOUT)
+    }
+
     /// Succeeds if the replica at `base_url` is the leader and a quorum confirms it.
     pub async fn probe_leader(&self, base_url: &str) -> Result<(), ApiError> {
-        let request = self.build_request(Method::GET, base_url, "/v1/leader");
-        send_request(request.timeout(PROBE_TIMEOUT)).await.map(drop)
+        send_request(self.build_probe(base_url)).await.map(drop)
     }
 
     /// Returns when the replica at `base_url` fails a probe. The connection and the request of a
@@ -241,6 +248,7 @@ impl LeaderRouter {
                 },
             };
             attempt_count += 1;
+            let token = self.transport.get_token();
             let request = self.transport.build_request(method.clone(), &leader_url, path);
             let may_extend = attempt_count <= MAX_EXTENDING_ATTEMPT_COUNT;
             let attempt = complete_request(request);
@@ -252,6 +260,10 @@ impl LeaderRouter {
                     has_unknown_attempt |= is_write && error.code == ErrorCode::OutcomeUnknown;
                     sleep(PROBE_RETRY_INTERVAL).await;
                 }
+                // A rotation has replaced the token during the attempt.
+                Err(error)
+                    if error.code == ErrorCode::Unauthorized
+                        && token != self.transport.get_token() => {}
                 // Neither is the result that the cluster stores for all attempts.
                 Err(error) if error.code == ErrorCode::Unauthorized || !has_reply.load(Relaxed) => {
                     break error;
@@ -359,13 +371,32 @@ impl LeaderRouter {
         }
     }
 
+    /// A rollback may have lost the token, so a refused probe is repeated with the commit marks.
+    async fn probe_leader(&self, url: &str) -> Result<(), ApiError> {
+        match self.transport.probe_leader(url).await {
+            Err(error) if self.is_user_token_refusal(&error) => {
+                let marks = self.marks.clone();
+                let marks = run_blocking(move || marks.load_marks()).await.join(",");
+                let probe = self.transport.build_probe(url).header(COMMIT_MARK_HEADER, marks);
+                send_request(probe).await.map(drop)
+            }
+            result => result,
+        }
+    }
+
+    /// Only a leader refuses a user's token, and only after a read with a quorum.
+    fn is_user_token_refusal(&self, error: &ApiError) -> bool {
+        error.code == ErrorCode::Unauthorized
+            && self.transport.get_token().starts_with(USER_TOKEN_PREFIX)
+    }
+
     /// Probes all replicas concurrently, so that an unresponsive one delays nothing.
     async fn find_leader(&self, deadline: Instant) -> Result<String, ApiError> {
         let probe_after = async |url: String, delay: Duration| {
             if !delay.is_zero() {
                 sleep(delay).await;
             }
-            let result = self.transport.probe_leader(&url).await;
+            let result = self.probe_leader(&url).await;
             (url, result)
         };
         let base_urls = self.base_urls.lock().clone();
@@ -386,6 +417,7 @@ impl LeaderRouter {
                     causes.insert(url, error.message);
                     continue;
                 }
+                Err(error) if self.is_user_token_refusal(&error) => return Err(error),
                 // One replica may have an outdated token. If a majority refuses, the client has.
                 Err(error)
                     if error.code == ErrorCode::Unauthorized

@@ -44,7 +44,9 @@ pub use plan::{
     ViolatedRow,
 };
 pub use timeouts::{BODY_STALL_TIMEOUT, MAX_POLL_TIMEOUT, MAX_SHORT_BODY_BYTES, send_with_timeout};
-pub use tokens::{NewToken, Role, TokenList, TokenStatus, USER_TOKEN_PREFIX, generate_token};
+pub use tokens::{
+    CurrentToken, NewToken, Role, TokenList, TokenStatus, USER_TOKEN_PREFIX, generate_token,
+};
 
 /// The limit on the body of a submit: over ten times the MPS file of a full-size weekly model.
 pub const MAX_UPLOAD_BYTES: usize = 2 << 30;

@@ -56,6 +56,18 @@ pub struct TokenStatus {
     pub token: Option<String>,
 }
 
+/// The token of a request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged, deny_unknown_fields)]
+pub enum CurrentToken {
+    User(TokenStatus),
+    /// The cluster's own token has no record.
+    Cluster {
+        user: String,
+        role: Role,
+    },
+}
+
 /// All tokens but the cluster's own, oldest first.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TokenList {

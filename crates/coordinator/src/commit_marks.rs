@@ -1,8 +1,12 @@
 //! Commit marks, with which workers and clients witness the rollback of a majority of the disks.
 //!
-//! A mark is the text `INDEX.TERM_ID.HISTORY_IDS.SIGNATURE`. It names an applied, and so committed,
-//! command. Every later leader of that history has applied it before it answers a read, so a
-//! cluster that has lost nothing never pauses. See `journal/commit-marks.md`.
+//! A mark is the text `INDEX.TERM_ID.HISTORY_IDS[.KEY_ID.ENDORSEMENT].SIGNATURE`. It names an applied,
+//! and so committed, command. Every later leader of that history has applied it before it answers a
+//! read, so a cluster that has lost nothing never pauses. See `journal/commit-marks.md`.
+//!
+//! Only a client gets the optional fields. `KEY_ID` lets it tell a copy of the cluster that has other
+//! credentials. `ENDORSEMENT` depends on the cluster's token, so that the mark counts without a valid
+//! token of its user, and the key alone, which outlives a rotation, cannot pause the cluster.
 
 use shunter_ledger::{Action, CommitId, Rollback};
 use shunter_replication::HistoryId;
@@ -22,6 +26,10 @@ pub fn derive_mark_key(cluster: &ClusterConfig) -> Result<MarkKey, ConfigError> 
     Ok(blake3::derive_key("shunter commit mark 1", &material))
 }
 
+fn compute_endorsement(content: &str, key: &MarkKey, cluster_token: &str) -> blake3::Hash {
+    blake3::keyed_hash(key, format!("endorsement {content} {cluster_token}").as_bytes())
+}
+
 #[derive(Debug, PartialEq)]
 struct CommitMark {
     commit: CommitId,
@@ -30,10 +38,14 @@ struct CommitMark {
 }
 
 impl CommitMark {
-    fn sign_mark(&self, key: &MarkKey) -> String {
+    fn sign_mark(&self, key: &MarkKey, cluster_token: Option<&str>) -> String {
         let history_ids =
             Vec::from_iter(self.history_ids.iter().map(HistoryId::to_string)).join("-");
-        let content = format!("{}.{:x}.{history_ids}", self.commit.index, self.commit.term_id);
+        let mut content = format!("{}.{:x}.{history_ids}", self.commit.index, self.commit.term_id);
+        if let Some(token) = cluster_token {
+            content = format!("{content}.{:.16}", blake3::keyed_hash(key, b"key id").to_hex());
+            content = format!("{content}.{}", compute_endorsement(&content, key, token));
+        }
         format!("{content}.{}", blake3::keyed_hash(key, content.as_bytes()))
     }
 
@@ -55,11 +67,30 @@ impl CommitMark {
 impl Coordinator {
     /// Returns the mark of the last command that this replica has applied.
     pub fn create_commit_mark(&self) -> Option<String> {
+        self.sign_last_commit(None)
+    }
+
+    /// As [`Self::create_commit_mark`], with the fields for a client.
+    pub fn create_endorsed_mark(&self, cluster_token: &str) -> Option<String> {
+        self.sign_last_commit(Some(cluster_token))
+    }
+
+    /// Returns whether the mark `text` was created with `cluster_token`.
+    pub fn is_mark_endorsed(&self, text: &str, cluster_token: &str) -> bool {
+        let compare_endorsement = || {
+            let (content, given) = text.rsplit_once('.')?.0.rsplit_once('.')?;
+            let expected = compute_endorsement(content, &self.shared.mark_key?, cluster_token);
+            Some(expected == blake3::Hash::from_hex(given).ok()?)
+        };
+        compare_endorsement() == Some(true)
+    }
+
+    fn sign_last_commit(&self, cluster_token: Option<&str>) -> Option<String> {
         let key = self.shared.mark_key.as_ref()?;
         let mut history_ids = self.get_replica().list_history_ids()?;
         history_ids.truncate(MAX_HISTORY_COUNT);
         let commit = self.read_local(|ledger| ledger.commits.get_last_commit())?;
-        Some(CommitMark { commit, history_ids }.sign_mark(key))
+        Some(CommitMark { commit, history_ids }.sign_mark(key, cluster_token))
     }
 
     /// Pauses the cluster if it lacks the command of the mark `text`, which `witness` has sent.
@@ -98,16 +129,14 @@ impl Coordinator {
             .map_or(Ok(()), |rollback| Err(CoordinatorError::RolledBack(rollback.evidence)))
     }
 
-    /// Returns the action that has to precede the next proposal, until it has been applied.
-    pub(crate) fn find_term_action(&self) -> Option<Action> {
+    /// Returns the id of this leader's term, until a command has applied it.
+    pub(crate) fn find_new_term_id(&self) -> Option<u64> {
         self.shared.mark_key?;
         // Boot ids are random, so the sums of two boots do not meet.
         let term_id =
             self.shared.boot_id.wrapping_add(self.get_replica().watch_leadership().borrow().term);
         let last_commit = self.read_local(|ledger| ledger.commits.get_last_commit());
-        last_commit
-            .is_none_or(|commit| commit.term_id != term_id)
-            .then_some(Action::BeginTerm(term_id))
+        last_commit.is_none_or(|commit| commit.term_id != term_id).then_some(term_id)
     }
 
     /// A mark of a descendant shows a rollback to before an override. The operator has given up any
@@ -131,7 +160,7 @@ mod tests {
     fn only_an_unchanged_mark_of_the_same_key_is_valid() {
         let commit = CommitId { term_id: u64::MAX, index: 12 };
         let mark = CommitMark { commit, history_ids: vec![HistoryId(3), HistoryId(0)] };
-        let text = mark.sign_mark(&[1; 32]);
+        let text = mark.sign_mark(&[1; 32], Some("token"));
         assert_eq!(CommitMark::verify_mark(&text, &[1; 32]), Some(mark));
         assert_eq!(CommitMark::verify_mark(&text, &[2; 32]), None);
         for index in 0..text.len() {

@@ -132,7 +132,7 @@ impl Workload {
 
 fn apply_action(ledger: &mut Ledger, action: Action) {
     ledger
-        .apply(Command { unix_ms: 0, run_id: None, clocks: Vec::new(), action })
+        .apply(Command { unix_ms: 0, term_id: None, run_id: None, clocks: Vec::new(), action })
         .expect("the job is running");
 }
 

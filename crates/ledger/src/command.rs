@@ -21,6 +21,10 @@ pub struct Command {
     /// objective level since.
     #[serde(default)]
     pub run_id: Option<RunId>,
+    /// From cluster version 5 on, this replaces a preceding [`Action::BeginTerm`], which could be lost
+    /// alone. The command would then count as one of an earlier term.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub term_id: Option<u64>,
     pub action: Action,
 }
 

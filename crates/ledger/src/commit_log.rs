@@ -13,7 +13,7 @@ const MAX_TERM_COUNT: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitId {
     pub term_id: u64,
-    /// Counts the commands from the first [`crate::Action::BeginTerm`] on.
+    /// Counts the commands from the first one with a term id on.
     pub index: u64,
 }
 

@@ -78,6 +78,9 @@ impl Ledger {
     }
 
     pub fn apply(&mut self, command: Command) -> Result<Reply, LedgerError> {
+        if let Some(term_id) = command.term_id {
+            self.commits.begin_term(term_id);
+        }
         for clock in command.clocks {
             if let Ok(job) = self.get_running_job_mut(clock.job_id) {
                 job.advance_clock(clock);

@@ -10,6 +10,11 @@ use crate::{Author, BlobHash, JobId, JobRecord, Ledger, LedgerError, Reply, Requ
 /// against a clock that jumps.
 const RETENTION_MS: u64 = 7 * 24 * 3600 * 1000;
 const MIN_RETAINED_COUNT: usize = 10_000;
+/// From [`Rules::Version5`] on, one result adds at most this to the age of the others, so that a
+/// wrong clock cannot end their retention.
+const MAX_AGE_STEP_MS: u64 = 6 * 3600 * 1000;
+/// Under those rules, the retention is longer by this many steps.
+const TOLERATED_JUMP_COUNT: u64 = 12;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -20,6 +25,9 @@ pub(crate) struct RequestLog {
     order: VecDeque<(u64, BlobHash)>,
     /// The jobs that were deleted since the oldest request, whose replies include a status.
     deleted_jobs: VecDeque<DeletedJob>,
+    /// The wall clock of the last result. The other times lag behind it; see [`MAX_AGE_STEP_MS`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last_unix_ms: Option<u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,7 +60,7 @@ impl Ledger {
         unix_ms: u64,
     ) {
         let key = self.create_user_key(key, author).map_or(key, |(_, user_key)| user_key);
-        self.requests.record_result(key, result, unix_ms);
+        self.requests.record_result(key, result, unix_ms, self.get_rules());
     }
 
     /// Returns `None` while all users share the request ids.
@@ -83,13 +91,21 @@ impl RequestLog {
         &mut self,
         key: RequestKey,
         result: Result<Reply, LedgerError>,
-        unix_ms: u64,
+        wall_unix_ms: u64,
+        rules: Rules,
     ) {
+        let (mut unix_ms, mut retention_ms) = (wall_unix_ms, RETENTION_MS);
+        if rules >= Rules::Version5 {
+            self.last_unix_ms = self.last_unix_ms.or(self.order.back().map(|&(time, _)| time));
+            unix_ms = self.convert_time(wall_unix_ms);
+            self.last_unix_ms = Some(wall_unix_ms);
+            retention_ms += TOLERATED_JUMP_COUNT * MAX_AGE_STEP_MS;
+        }
         self.results.insert(key.id_hash, (key.content_hash, result));
         self.order.push_back((unix_ms, key.id_hash));
         while self.order.len() > MIN_RETAINED_COUNT
             && let Some((_, id_hash)) = (self.order).pop_front_if(|(recorded_ms, _)| {
-                unix_ms.saturating_sub(*recorded_ms) > RETENTION_MS
+                unix_ms.saturating_sub(*recorded_ms) > retention_ms
             })
         {
             self.results.remove(&id_hash);
@@ -98,8 +114,19 @@ impl RequestLog {
         while self.deleted_jobs.pop_front_if(|job| job.deleted_unix_ms < oldest_ms).is_some() {}
     }
 
+    /// Returns the time that `order` stores for a result at `unix_ms`.
+    fn convert_time(&self, unix_ms: u64) -> u64 {
+        match self.order.back().zip(self.last_unix_ms) {
+            Some((&(stored_ms, _), wall_ms)) => {
+                stored_ms + unix_ms.saturating_sub(wall_ms).min(MAX_AGE_STEP_MS)
+            }
+            None => unix_ms,
+        }
+    }
+
     /// Keeps `record` without the values of its solution.
     pub fn record_deletion(&mut self, mut record: JobRecord, unix_ms: u64) {
+        let unix_ms = self.convert_time(unix_ms);
         // The clock may have stepped back since a request for the job.
         let deleted_unix_ms =
             self.order.iter().map(|&(recorded_ms, _)| recorded_ms).fold(unix_ms, u64::max);

@@ -44,6 +44,9 @@ pub(crate) struct Report {
     pub is_leader: bool,
     pub is_disk_stalled: bool,
     pub is_disk_full: bool,
+    /// It has got a stop signal, and still runs.
+    #[serde(default)]
+    pub is_stopping: bool,
     #[serde(default)]
     pub sync_times: SyncTimes,
     /// This report answers a fence: the replica does not run Raft, and has discarded every plan.

@@ -48,6 +48,7 @@ pub struct PeerHealth {
     pub is_voter: bool,
     /// It answered the leader recently, so it is up and past the recovery barrier.
     pub is_reachable: bool,
+    pub is_disk_full: bool,
     pub matched_index: Option<u64>,
     /// The software version, once the member has connected to this replica.
     pub version: Option<String>,
@@ -108,6 +109,7 @@ pub(crate) fn list_peers(node: &Node, metrics: &Metrics) -> Vec<PeerHealth> {
             member: member.clone(),
             is_voter: membership.voter_ids().any(|voter| voter == *id),
             is_reachable: *id == metrics.id || is_recent(node, last_contact),
+            is_disk_full: node.full_disk_ids.lock().contains_key(id),
             version: node.peer_versions.lock().get(id).cloned(),
             matched_index: matched.map(|log_id| log_id.index),
         }

@@ -42,6 +42,7 @@ mod overlay_disk;
 mod peer_client;
 mod peer_link;
 mod peer_server;
+mod planned_stops;
 mod proposals;
 mod readiness;
 mod recovery;

@@ -106,6 +106,7 @@ pub(crate) struct Node {
     /// [`DecodedLog::replayable_image`], until the barrier is passed.
     pub replayable_image: Mutex<Option<LogImage>>,
     pub is_forced: AtomicBool,
+    pub is_stopping: AtomicBool,
     /// The override continues from this replica's log, even if others are more recent.
     pub is_restoring: bool,
     /// The restore has met a running cluster, so this boot never passes the barrier.
@@ -272,6 +273,7 @@ impl Node {
             is_damaged: log.is_damaged.into(),
             replayable_image: log.replayable_image.into(),
             is_forced: is_forced.into(),
+            is_stopping: false.into(),
             is_restoring,
             is_restore_refused: Default::default(),
             fenced_boot_ids: Default::default(),
@@ -404,6 +406,7 @@ impl Node {
             sync_times: *self.disk.sync_times.lock(),
             is_disk_stalled: *self.disk.is_stalled.borrow(),
             is_disk_full: self.is_disk_full(),
+            is_stopping: self.is_stopping.load(Ordering::SeqCst),
             is_fenced: false,
             restarted_logs: BTreeMap::new(),
             fenced_boot_ids: fenced_boot_ids.clone(),

@@ -90,7 +90,7 @@ impl ReplicaOptions {
 /// override ([`Self::is_restart_required`]).
 #[derive(Clone)]
 pub struct Replica<M> {
-    node: Arc<Node>,
+    pub(crate) node: Arc<Node>,
     state: Arc<RwLock<M>>,
     proposals: mpsc::Sender<QueuedProposal>,
     workers: Arc<Mutex<mpsc::Receiver<Connection>>>,

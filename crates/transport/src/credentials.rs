@@ -4,7 +4,7 @@
 //! |---|---|
 //! | client | `ca.pem`, `api.token` |
 //! | worker | `ca.pem`, `worker.pem` |
-//! | coordinator | `ca.pem`, `ca.key`, `api.token`, `coordinator.pem` |
+//! | coordinator | `ca.pem`, `ca.key`, `api.token`, `coordinator.pem`, `mark.key` |
 
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
@@ -21,6 +21,7 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::config::{PRIVATE_MODE, PUBLIC_MODE, write_file};
+use crate::mark_key::{MARK_KEY_FILE, format_mark_key};
 use crate::revocation::TrustPeriod;
 use crate::tls::{NodeTls, get_crypto_provider, get_role_host_name};
 use crate::{ConfigError, Role};
@@ -30,8 +31,6 @@ pub(crate) const AUTHORITY_KEY_FILE: &str = "ca.key";
 pub(crate) const TOKEN_FILE: &str = "api.token";
 /// Further tokens that a coordinator accepts during a rotation, one in each line.
 pub(crate) const OTHER_TOKEN_FILE: &str = "rotation.tokens";
-/// The first key of the authority, which keeps commit marks valid through a rotation.
-pub(crate) const MARK_KEY_FILE: &str = "mark.key";
 
 /// Explicit, because another crate in the build may enable TLS 1.2.
 pub(crate) const PROTOCOL_VERSIONS: &[&rustls::SupportedProtocolVersion] =
@@ -73,17 +72,6 @@ impl Credentials {
         let text = self.read_optional_file(OTHER_TOKEN_FILE)?.unwrap_or_default();
         let other_tokens = text.split_whitespace().map(String::from);
         Ok([self.read_api_token()?].into_iter().chain(other_tokens).collect())
-    }
-
-    pub(crate) fn read_mark_key(&self) -> Result<String, ConfigError> {
-        let pem = self.read_optional_file(MARK_KEY_FILE)?;
-        pem.map_or_else(|| self.read_file(AUTHORITY_KEY_FILE), Ok)
-    }
-
-    /// Returns a constant secret that only coordinators hold.
-    pub fn read_coordinator_secret(&self) -> Result<Vec<u8>, ConfigError> {
-        let pem = self.read_mark_key()?;
-        self.attribute_error(AUTHORITY_KEY_FILE, || Ok(KeyPair::from_pem(&pem)?.serialize_der()))
     }
 
     /// Returns a client configuration that trusts only this cluster's API servers.
@@ -135,6 +123,7 @@ impl Credentials {
                 (AUTHORITY_CERTIFICATE_FILE.to_owned(), certificate.pem()),
                 (AUTHORITY_KEY_FILE.to_owned(), key.serialize_pem()),
                 (TOKEN_FILE.to_owned(), token),
+                (MARK_KEY_FILE.to_owned(), format_mark_key(&key, &[&key])),
             ];
             let issuer = Issuer::new(describe_authority(), key);
             let usages = [ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];

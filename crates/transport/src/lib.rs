@@ -14,6 +14,7 @@ mod credentials;
 mod endpoint;
 mod frame;
 mod handshake;
+mod mark_key;
 mod memory;
 mod network;
 mod reloading;

@@ -5,9 +5,10 @@ use std::io::ErrorKind;
 
 use crate::config::{PRIVATE_MODE, write_file_with_template};
 use crate::credentials::{
-    AUTHORITY_CERTIFICATE_FILE, AUTHORITY_KEY_FILE, MARK_KEY_FILE, OTHER_TOKEN_FILE, TOKEN_FILE,
+    AUTHORITY_CERTIFICATE_FILE, AUTHORITY_KEY_FILE, OTHER_TOKEN_FILE, TOKEN_FILE,
     get_identity_file_name,
 };
+use crate::mark_key::MARK_KEY_FILE;
 use crate::{ConfigError, Credentials, Role};
 
 /// Holds the new credentials until the end of a rotation.
@@ -52,11 +53,13 @@ impl Credentials {
     }
 
     fn accept_credentials(&self, next: &Self) -> Result<(), ConfigError> {
-        self.write_secret(MARK_KEY_FILE, AUTHORITY_KEY_FILE, &self.read_mark_key()?)?;
+        // Fails where the credentials are incomplete, before anything is written.
+        self.read_coordinator_secret()?;
         if next.read_optional_file("stage")?.is_none() {
             next.remove_directory()?;
             next.generate_files()?;
         }
+        self.write_secret(MARK_KEY_FILE, AUTHORITY_KEY_FILE, &self.extend_mark_key(next)?)?;
         let certificates = self.read_authority_certificate()?;
         let certificate = next.read_authority_certificate()?;
         if !certificates.contains(&certificate) {

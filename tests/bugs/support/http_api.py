@@ -67,6 +67,26 @@ class HttpApi:
             except (OSError, http.client.HTTPException) as error:
                 return None, repr(error).encode()
 
+    @contextlib.contextmanager
+    def start_post(self, replica_id, path, body, token):
+        """Sends the headers, and yields a function that sends `body` and returns the HTTP status.
+
+        The replica has accepted `token` by then, since it asks for the body only afterwards.
+        """
+        content = json.dumps(body).encode()
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        headers |= {"Content-Length": str(len(content)), "Expect": "100-continue"}
+        with contextlib.closing(self.open_connection(replica_id)) as connection:
+            connection.request("POST", path, headers=headers)
+            reply = connection.sock.recv(1024)
+            require(b" 100 " in reply, f"the headers were refused: {reply}")
+
+            def send_body():
+                connection.send(content)
+                return connection.getresponse().status
+
+            yield send_body
+
     def request_json(self, *arguments, **options):
         """Like `send_request`, but decodes the body as JSON, or else as text."""
         status, body = self.send_request(*arguments, **options)

@@ -1,6 +1,42 @@
-"""Checks a cluster that has been shown the commit mark of a write that it lost."""
+"""Rolls the disks of a cluster back, and checks a cluster that has been shown a lost commit."""
+
+import shutil
+
+import shunter
 
 from support.base import wait_until
+from support.commands import require_success, run_shunter
+
+
+def copy_disks(cluster, source_suffix, target_suffix):
+    """Restarts all replicas, and shows no commit mark. A data directory has the suffix ""."""
+    for replica_id in cluster.get_coordinators():
+        cluster.stop_node(replica_id)
+    for replica_id in cluster.replica_ids:
+        path = cluster.get_data_directory(replica_id)
+        shutil.rmtree(path.with_suffix(target_suffix), ignore_errors=True)
+        shutil.copytree(path.with_suffix(source_suffix), path.with_suffix(target_suffix))
+        cluster.start_coordinator(replica_id)
+    cluster.api.wait_for_path("/readyz")
+
+
+def list_jobs_as(client, cluster, config_path=None):
+    """Returns the error code of a new "python" or "cli" client, or None."""
+    if client == "cli":
+        return cluster.run_command("jobs", config_path=config_path).get("error")
+    try:
+        shunter.Client(config_path or cluster.config_path).list_jobs()
+    except shunter.ShunterError as error:
+        return error.code
+    return None
+
+
+def restore_copy(cluster, backup):
+    """Starts the only replica of `cluster` from the data directory `backup`."""
+    data_directory = shutil.copytree(backup, cluster.get_data_directory(1))
+    require_success(run_shunter("recover", "--data-dir", data_directory, "--restore"))
+    cluster.start_coordinator(1)
+    cluster.api.wait_for_path("/readyz")
 
 
 def assert_paused_until_override(cluster):

@@ -10,7 +10,7 @@ class User:
         token = require_success(
             cluster.run_command("token", "create", "--user", name, "--role", role)
         )
-        self.cluster, self.token_id = cluster, token["token_id"]
+        self.cluster, self.token_id, self.token = cluster, token["token_id"], token["token"]
         directory = cluster.directory / f"user-{name}-{self.token_id}"
         shutil.copytree(cluster.config_path.parent, directory)
         (directory / "credentials/api.token").write_text(token["token"])

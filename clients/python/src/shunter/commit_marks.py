@@ -1,9 +1,12 @@
-"""Keeps the latest commit mark, with which a leader notices that it has lost acknowledged writes.
+"""Keeps the latest commit marks, with which a leader notices that it has lost acknowledged writes.
 
-All clients of one user share a file for each cluster, the command line included.
+All clients of one user share a directory, the command line included. Each mark has its own file,
+which is removed only after a mark that supersedes it is durable. So a concurrent or paused client
+can neither lower the stored marks nor block another client.
 """
 
 import contextlib
+import dataclasses
 import os
 import re
 import threading
@@ -13,44 +16,118 @@ from pathlib import Path
 from .errors import ShunterError
 from .output_files import write_file
 
-MARK_PATTERN = re.compile(r"[0-9]{1,20}\.[!-~]{1,1000}")
+MARK_PATTERN = re.compile(r"[0-9]{1,20}(\.[0-9a-f-]{1,300}){3,8}")
+# Limits the size of the header. Each restore, and each copy of the cluster, adds one mark.
+MAX_MARK_COUNT = 16
+MAX_LISTING_COUNT = 8
 
 
-def parse_index(mark: str) -> int:
-    return int(mark.partition(".")[0])
+@dataclasses.dataclass(frozen=True)
+class Mark:
+    """The text `INDEX.TERM_ID.HISTORY_IDS[.KEY_ID.ENDORSEMENT].SIGNATURE`."""
+
+    text: str
+    index: int
+    term_id: str
+    # The history of the commit, and then its ancestors.
+    history_ids: list[str]
+    key_id: str | None
+    signature: str
+
+    def supersedes_mark(self, other: "Mark", sent_marks: Collection[str] = ()) -> bool:
+        """Return whether this mark shows every rollback that `other` shows.
+
+        Its leader has checked those of `sent_marks` that have its key and its history.
+        """
+        if self.key_id != other.key_id:
+            return False
+        if self.history_ids[0] != other.history_ids[0]:
+            return other.history_ids[0] in self.history_ids
+        is_checked = self.term_id == other.term_id or other.text in sent_marks
+        return is_checked and self.index > other.index
+
+    def is_covered_by(self, others: Collection["Mark"]) -> bool:
+        return any(other == self or other.supersedes_mark(self) for other in others)
+
+
+def parse_mark(text: str) -> Mark | None:
+    if not MARK_PATTERN.fullmatch(text):
+        return None
+    index, term_id, history_ids, *key_fields, signature = text.split(".")
+    key_id = key_fields[0] if key_fields else None
+    return Mark(text, int(index), term_id, history_ids.split("-"), key_id, signature)
+
+
+def write_synced_file(path: Path, text: str) -> None:
+    missing_count = sum(not directory.exists() for directory in path.parents)
+    path.parent.mkdir(parents=True, exist_ok=True)
+    write_file(path, text)
+    for directory in path.parents[: missing_count + 1]:
+        # Some file systems cannot sync a directory.
+        with contextlib.suppress(OSError):
+            descriptor = os.open(directory, os.O_RDONLY)
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
 
 
 class MarkStore:
     def __init__(self, cluster_id: int) -> None:
         directory = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
-        self._path = Path(directory, "shunter", "commit-marks", f"{cluster_id:032x}")
-        # Suffices for one process that cannot write the file.
-        self._latest_mark: str | None = None
+        self._directory = Path(directory, "shunter", "commit-marks")
+        self._file_prefix = f"{cluster_id:032x}"
+        # Suffice for one process that cannot write the files. The latest is the first.
+        self._received_marks: list[Mark] = []
         self._lock = threading.Lock()
 
     def load_marks(self) -> set[str]:
-        """Return the marks to send. Only the leader can order them."""
-        return {mark for mark in (self._latest_mark, self._read_mark()) if mark}
+        """Return the marks to send."""
+        return {mark.text for mark in (*self._read_stored_marks().values(), *self._received_marks)}
 
-    def save_mark(self, mark: str, sent_marks: Collection[str]) -> None:
-        """Keep `mark`, from the reply to a request with `sent_marks`, unless it is outdated."""
-
-        def is_outdated(other: str | None) -> bool:
-            return other != mark and (
-                other is None or other in sent_marks or parse_index(other) < parse_index(mark)
-            )
-
+    def save_mark(self, text: str, sent_marks: Collection[str]) -> None:
+        """Keep the mark `text`, from the reply to a request with `sent_marks`."""
+        if not (mark := parse_mark(text)):
+            return
+        with self._lock:
+            if not mark.is_covered_by(marks := self._received_marks):
+                marks = [other for other in marks if not mark.supersedes_mark(other, sent_marks)]
+                self._received_marks = [mark, *marks][:MAX_MARK_COUNT]
         # The request has succeeded, whatever the state of the home directory.
-        with self._lock, contextlib.suppress(OSError, ShunterError):
-            if is_outdated(self._latest_mark):
-                self._latest_mark = mark
-            if is_outdated(self._read_mark()):
-                self._path.parent.mkdir(parents=True, exist_ok=True)
-                write_file(self._path, mark)
+        with contextlib.suppress(OSError, ShunterError):
+            self._store_mark(mark, sent_marks)
 
-    def _read_mark(self) -> str | None:
+    def _store_mark(self, mark: Mark, sent_marks: Collection[str]) -> None:
+        stored_marks = self._read_stored_marks()
+        if mark.is_covered_by(stored_marks.values()):
+            return
+        write_synced_file(self._directory / f"{self._file_prefix}.{mark.signature}", mark.text)
+        kept_count = 1
+        for path, other in stored_marks.items():
+            if mark.supersedes_mark(other, sent_marks) or kept_count == MAX_MARK_COUNT:
+                path.unlink(missing_ok=True)
+            else:
+                kept_count += 1
+
+    def _read_stored_marks(self) -> dict[Path, Mark]:
+        """Return the latest file first."""
+        files: list[tuple[int, Path, str]] = []
+        for _ in range(MAX_LISTING_COUNT):
+            files, has_removed_file = [], False
+            for path in self._list_paths():
+                try:
+                    files.append((path.stat().st_mtime_ns, path, path.read_text(errors="replace")))
+                except OSError as error:
+                    has_removed_file |= isinstance(error, FileNotFoundError)
+            # The mark that has superseded a removed one may be newer than the listing.
+            if not has_removed_file:
+                break
+        files.sort(reverse=True)
+        return {path: mark for _, path, text in files if (mark := parse_mark(text))}
+
+    def _list_paths(self) -> list[Path]:
         try:
-            text = self._path.read_text(errors="replace")
+            names = os.listdir(self._directory)
         except OSError:
-            return None
-        return text if MARK_PATTERN.fullmatch(text) else None
+            return []
+        return [self._directory / name for name in names if name.startswith(self._file_prefix)]

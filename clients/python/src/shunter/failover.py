@@ -44,6 +44,7 @@ JSON_CONTENT_TYPE = "application/json"
 ADDRESS_PATTERN = re.compile(r"[^\s\x00-\x1f\x7f]+:([0-9]{1,5})")
 MAX_PORT = 65535
 TOKEN_PATTERN = re.compile(r"[ -~]+")
+USER_TOKEN_PREFIX = "shunter_"
 
 T = TypeVar("T")
 
@@ -156,6 +157,7 @@ class LeaderRouter:
                 last_error = error
                 break
             attempt_count += 1
+            token = self._token
             may_extend = attempt_count <= MAX_EXTENDING_ATTEMPT_COUNT
             reply, deadline = self._send_while_leader(
                 leader, request, timeout, deadline, may_extend
@@ -172,8 +174,12 @@ class LeaderRouter:
                 # Only these two are not the result that the cluster stores for all attempts.
                 if error.code != "unauthorized" and not isinstance(error, CertificateError):
                     raise
-                last_error = error
-                break
+                # A rotation may have replaced the token during the attempt.
+                with contextlib.suppress(ShunterError):
+                    self._load_credentials()
+                if token == self._token:
+                    last_error = error
+                    break
             time.sleep(PROBE_RETRY_SECONDS)
         if not has_unknown_attempt:
             raise last_error
@@ -281,6 +287,9 @@ class LeaderRouter:
                 causes[address] = error.message
                 start_probe(address, PROBE_RETRY_SECONDS)
             except ShunterError as error:
+                # Only a leader refuses a user's token, and only after a read with a quorum.
+                if error.code == "unauthorized" and self._token.startswith(USER_TOKEN_PREFIX):
+                    raise
                 # One address may have passed to another cluster. All of them is a wrong setup.
                 foreign_addresses.add(address)
                 # One replica may have an outdated token. If a majority refuses, the client has.

@@ -13,18 +13,18 @@ use axum::{
     response::Response,
 };
 use shunter_client::{
-    ApiError, ErrorCode, HttpTransport, NO_FORWARD_HEADER, Role, TokenStatus, USER_TOKEN_PREFIX,
-    build_base_url,
+    ApiError, COMMIT_MARK_HEADER, ErrorCode, HttpTransport, NO_FORWARD_HEADER, Role, TokenStatus,
+    USER_TOKEN_PREFIX, build_base_url,
 };
 use shunter_ledger::{Author, BlobHash};
 use shunter_transport::Reloading;
-use subtle::ConstantTimeEq;
 
 use super::{
     ErrorResponse,
+    identity::list_commit_marks,
     middleware::{FORWARDED_HEADER, LEADER_TIMEOUT},
 };
-use crate::Service;
+use crate::{Service, service::ClusterToken};
 
 const CURRENT_TOKEN_PATH: &str = "/v1/token";
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -43,14 +43,21 @@ pub async fn authenticate_request(
         .and_then(|value| value.to_str().ok()?.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
         .map_or("", |(_, token)| token.trim());
-    let is_given = |token: &String| given.as_bytes().ct_eq(token.as_bytes()).into();
-    let (service, role) = if cluster_tokens.get_current().iter().any(is_given) {
-        (service, Role::Admin)
+    let cluster_token = ClusterToken { given: given.to_owned(), accepted: cluster_tokens.clone() };
+    let (service, role) = if cluster_token.is_accepted() {
+        (service.with_cluster_token(cluster_token), Role::Admin)
     } else if given.starts_with(USER_TOKEN_PREFIX) {
-        let service =
-            service.with_author(Author::UserToken(BlobHash::hash_bytes(given.as_bytes())));
-        let role = look_up_token(&service, &transport, headers).await?.role;
-        (service, role)
+        let hash = BlobHash::hash_bytes(given.as_bytes());
+        let token = look_up_token(&service, &transport, hash, headers).await;
+        if token.as_ref().is_err_and(|error| error.code == ErrorCode::Unauthorized)
+            && service.is_leader()
+        {
+            // A rollback may have lost the token.
+            for mark in list_commit_marks(headers) {
+                service.check_endorsed_mark(mark, &cluster_tokens.get_current()).await?;
+            }
+        }
+        (service.with_author(Author::UserToken(hash)), token?.role)
     } else {
         let message = "the API token is missing or wrong; use credentials/api.token from the directory \
                        that `shunter init` or `shunter up` wrote for this cluster, or one from `shunter token create`";
@@ -58,32 +65,32 @@ pub async fn authenticate_request(
     };
     request.extensions_mut().insert(service);
     request.extensions_mut().insert(role);
+    request.extensions_mut().insert(cluster_tokens);
     Ok(next.run(request).await)
 }
 
 /// Replaces the token of a follower, so that the leader sees the one of its client.
 pub fn copy_authorization(headers: &HeaderMap) -> HeaderMap {
-    let is_user_token = |value: &&header::HeaderValue| {
-        value.to_str().is_ok_and(|text| text.contains(USER_TOKEN_PREFIX))
-    };
-    let value = headers.get(header::AUTHORIZATION).filter(is_user_token);
+    let value = headers.get(header::AUTHORIZATION);
     HeaderMap::from_iter(value.map(|value| (header::AUTHORIZATION, value.clone())))
 }
 
 async fn look_up_token(
     service: &Service,
     transport: &HttpTransport,
+    hash: BlobHash,
     headers: &HeaderMap,
 ) -> Result<TokenStatus, ApiError> {
     let leader = match headers.contains_key(NO_FORWARD_HEADER) {
         true => None,
         false => service.wait_for_other_leader(LEADER_TIMEOUT).await?,
     };
-    let Some(leader) = leader else { return service.get_current_token().await };
+    let Some(leader) = leader else { return service.read_token(hash).await };
     let request =
         (transport.build_request(Method::GET, &build_base_url(&leader), CURRENT_TOKEN_PATH))
             .header(FORWARDED_HEADER, "1")
             .headers(copy_authorization(headers))
+            .header(COMMIT_MARK_HEADER, Vec::from_iter(list_commit_marks(headers)).join(","))
             .timeout(LOOKUP_TIMEOUT);
     let convert_error =
         |error| ApiError::new(ErrorCode::NoQuorum, format!("lost the leader, try again: {error}"));

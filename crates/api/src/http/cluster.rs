@@ -29,10 +29,24 @@ pub struct DashboardQuery {
     page: Option<usize>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ClusterQuery {
+    /// Ask each replica for its health now, instead of using its last heartbeat.
+    poll_replicas: Option<bool>,
+}
+
 /// Get the replicas, the workers by machine and the queue.
-#[utoipa::path(get, path = "/v1/cluster", responses((status = OK, body = ClusterStatus)))]
-pub async fn get_cluster(Extension(service): Extension<Service>) -> JsonResult<ClusterStatus> {
-    Ok(Json(service.get_cluster().await?))
+#[utoipa::path(get, path = "/v1/cluster", params(ClusterQuery),
+    responses((status = OK, body = ClusterStatus)))]
+pub async fn get_cluster(
+    Extension(service): Extension<Service>,
+    QueryString(query): QueryString<ClusterQuery>,
+) -> JsonResult<ClusterStatus> {
+    Ok(Json(match query.poll_replicas {
+        Some(true) => service.poll_cluster().await?,
+        _ => service.get_cluster().await?,
+    }))
 }
 
 /// Add a running coordinator as a voter. The reply comes when it has caught up.
@@ -85,7 +99,8 @@ pub async fn bootstrap_cluster(Extension(service): Extension<Service>) -> EmptyR
 }
 
 /// Get this replica's metrics in the OpenMetrics text format. Never forwarded.
-#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String)))]
+#[utoipa::path(get, path = "/metrics",
+    responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
 pub async fn get_metrics(
     Extension(service): Extension<Service>,
 ) -> Result<Response, ErrorResponse> {

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use axum::{
+    Extension,
     extract::{Request, State},
-    http::HeaderValue,
+    http::{HeaderMap, HeaderValue},
     middleware::Next,
     response::Response,
 };
@@ -12,6 +13,7 @@ use shunter_client::{
     ApiError, COMMIT_MARK_HEADER, ErrorCode, JOB_IDENTITY_HEADER, MEMBERS_HEADER,
     OTHER_JOB_IDENTITIES_HEADER, format_job_identity,
 };
+use shunter_transport::Reloading;
 
 use super::ErrorResponse;
 use crate::Service;
@@ -69,19 +71,25 @@ async fn check_identities<'a>(
     Ok(unknown_ids)
 }
 
+pub fn list_commit_marks(headers: &HeaderMap) -> impl Iterator<Item = &str> {
+    let marks = headers.get(COMMIT_MARK_HEADER).and_then(|value| value.to_str().ok());
+    marks.unwrap_or_default().split(',').map(str::trim)
+}
+
 /// Refuses a request that shows a rollback. A successful reply gets a mark that covers its content.
 pub async fn exchange_commit_marks(
     State(service): State<Service>,
+    Extension(cluster_tokens): Extension<Reloading<Vec<String>>>,
     request: Request,
     next: Next,
 ) -> Result<Response, ErrorResponse> {
-    let marks = request.headers().get(COMMIT_MARK_HEADER).and_then(|value| value.to_str().ok());
-    for mark in marks.unwrap_or_default().split(',') {
-        service.check_commit_mark(mark.trim()).await?;
+    for mark in list_commit_marks(request.headers()) {
+        service.check_commit_mark(mark).await?;
     }
     let mut response = next.run(request).await;
     if response.status().is_success()
-        && let Some(Ok(mark)) = service.create_commit_mark().map(HeaderValue::try_from)
+        && let Some(mark) = service.create_commit_mark(&cluster_tokens.get_current()[0])
+        && let Ok(mark) = HeaderValue::try_from(mark)
     {
         response.headers_mut().insert(COMMIT_MARK_HEADER, mark);
     }

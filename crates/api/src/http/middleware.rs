@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::{
     Json,
     body::Body,
-    extract::{Request, State},
+    extract::{RawPathParams, Request, State, rejection::RawPathParamsRejection},
     http::{HeaderMap, HeaderValue, StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
@@ -129,6 +129,20 @@ pub fn get_body_bytes(headers: &HeaderMap) -> Option<u64> {
         return None;
     }
     headers.get(header::CONTENT_LENGTH).map_or(Some(0), |value| value.to_str().ok()?.parse().ok())
+}
+
+/// The extractors of the handlers would refuse an id that is not UTF-8 with a plain text.
+pub async fn check_path_text(
+    parameters: Result<RawPathParams, RawPathParamsRejection>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ErrorResponse> {
+    match parameters {
+        Err(RawPathParamsRejection::InvalidUtf8InPathParam(error)) => {
+            Err(ApiError::bad_input(error).into())
+        }
+        _ => Ok(next.run(request).await),
+    }
 }
 
 /// Ends a request whose body stalls, so that it releases its connection and its upload permit.

@@ -102,6 +102,7 @@ fn build_api_routes(
         .routes(routes!(cluster::confirm_leader))
         .routes(routes!(cluster::bootstrap_cluster))
         .routes(routes!(cluster::get_metrics))
+        .route_layer(from_fn(middleware::check_path_text))
         .route_layer(from_fn(access::require_role))
         .route_layer(map_request(draining::drain_dropped_body))
         .route_layer(map_response_with_state(service.clone(), identity::add_members))

@@ -1,7 +1,7 @@
 //! The handlers for the tokens of users. Their comments are the OpenAPI descriptions.
 
 use axum::{Extension, Json, extract::Path, http::StatusCode};
-use shunter_client::{NewToken, TokenList, TokenStatus};
+use shunter_client::{CurrentToken, NewToken, TokenList, TokenStatus};
 
 use super::{ErrorResponse, JsonResult, upload::JsonBody};
 use crate::Service;
@@ -32,7 +32,7 @@ pub async fn revoke_token(
 }
 
 /// Get the user and the role of the token of this request.
-#[utoipa::path(get, path = "/v1/token", responses((status = OK, body = TokenStatus)))]
-pub async fn get_current_token(Extension(service): Extension<Service>) -> JsonResult<TokenStatus> {
+#[utoipa::path(get, path = "/v1/token", responses((status = OK, body = CurrentToken)))]
+pub async fn get_current_token(Extension(service): Extension<Service>) -> JsonResult<CurrentToken> {
     Ok(Json(service.get_current_token().await?))
 }

@@ -65,8 +65,27 @@ impl Service {
         self.coordinator.check_commit_mark(mark, "a client").await.map_err(convert_error)
     }
 
-    pub(crate) fn create_commit_mark(&self) -> Option<String> {
-        self.coordinator.create_commit_mark()
+    /// Checks the `mark` of a request without a valid token, if one of `cluster_tokens` has endorsed it.
+    pub(crate) async fn check_endorsed_mark(
+        &self,
+        mark: &str,
+        cluster_tokens: &[String],
+    ) -> Result<(), ApiError> {
+        match cluster_tokens.iter().any(|token| self.coordinator.is_mark_endorsed(mark, token)) {
+            true => self.check_commit_mark(mark).await,
+            false => Ok(()),
+        }
+    }
+
+    pub(crate) fn create_commit_mark(&self, cluster_token: &str) -> Option<String> {
+        self.coordinator.create_endorsed_mark(cluster_token)
+    }
+
+    /// As [`Self::get_cluster`], with the health that each replica reports now.
+    pub async fn poll_cluster(&self) -> Result<ClusterStatus, ApiError> {
+        let cluster = self.get_cluster().await?;
+        let health = self.coordinator.get_replica().poll_health().await;
+        Ok(ClusterStatus { replicas: describe_replicas(&health), ..cluster })
     }
 
     pub async fn get_cluster(&self) -> Result<ClusterStatus, ApiError> {
@@ -115,7 +134,8 @@ impl Service {
             cluster_version,
             leader_id: health.id,
             term: health.term,
-            replicas: health.peers.iter().map(|peer| describe_replica(peer, &health)).collect(),
+            replicas: describe_replicas(&health),
+            is_out_of_space: self.coordinator.get_replica().is_out_of_space(),
             worker_count: summary.worker_count,
             thread_count: summary.thread_count as usize,
             busy_thread_count: summary.busy_thread_count as usize,
@@ -143,7 +163,10 @@ impl Service {
             return Err(ApiError::bad_input(format!("address is {address:?}; expected HOST:PORT")));
         }
         let key = create_key(request_id, &[b"add replica", &id.to_le_bytes(), address.as_bytes()])?;
-        let change = self.coordinator.get_replica().add_member(Member { id, address });
+        let change = async {
+            let _watch = self.spawn_learner_watch(id);
+            self.coordinator.get_replica().add_member(Member { id, address }).await
+        };
         self.change_members_once(key, change).await
     }
 
@@ -161,7 +184,8 @@ impl Service {
         key: Option<RequestKey>,
         change: impl Future<Output = Result<(), ReplicaError>>,
     ) -> Result<(), ApiError> {
-        let Some(key) = key else { return change.await.map_err(convert_error) };
+        let change = self.run_while_authorized(async { change.await.map_err(convert_error) });
+        let Some(key) = key else { return change.await };
         self.confirm_leader().await?;
         let exclusive = self.get_membership_lock(key).lock_owned().await;
         let replica = self.coordinator.get_replica();
@@ -176,8 +200,11 @@ impl Service {
         let result = tokio::select! {
             biased;
             () = wait_for_result => Ok(()),
-            result = change => result.map_err(convert_error),
+            result = change => result,
         };
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::Unauthorized) {
+            return result;
+        }
         let is_changed = result.is_ok();
         let operation = result.map(|()| Operation::RecordResult(Ok(Reply::Done)));
         let service = self.clone();
@@ -201,6 +228,10 @@ impl Service {
     }
 }
 
+fn describe_replicas(leader: &Health) -> Vec<ReplicaStatus> {
+    leader.peers.iter().map(|peer| describe_replica(peer, leader)).collect()
+}
+
 fn describe_replica(peer: &PeerHealth, leader: &Health) -> ReplicaStatus {
     let role = match peer.is_voter {
         _ if peer.member.id == leader.id => "leader",
@@ -213,6 +244,7 @@ fn describe_replica(peer: &PeerHealth, leader: &Health) -> ReplicaStatus {
         address: peer.member.address.clone(),
         role: role.to_owned(),
         is_healthy: peer.is_reachable && peer.matched_index.is_some(),
+        is_disk_full: peer.is_disk_full,
         version: peer.version.clone(),
         lag_entry_count: indices.map(|(last, matched)| last.saturating_sub(matched)),
     }

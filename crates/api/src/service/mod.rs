@@ -23,6 +23,7 @@ mod plan;
 mod pool;
 mod request;
 mod resubmit;
+mod revocation;
 mod solution;
 mod solver_log;
 mod start;
@@ -50,6 +51,7 @@ use bytes::Bytes;
 pub use converted_jobs::judge_converted_job;
 pub(crate) use memory_estimates::JobPart;
 use parking_lot::Mutex;
+pub(crate) use revocation::ClusterToken;
 use shunter_client::{ApiError, JobHistory, JobList, JobState, JobStatus, PagePosition};
 use shunter_coordinator::{ClusterSummary, Coordinator};
 use shunter_ledger::{Author, BlobHash, Job, JobId, JobRecord, Ledger};
@@ -70,6 +72,8 @@ const FULL_DISKS_MESSAGE: &str = "the disks of the coordinators are full; free s
 pub struct Service {
     coordinator: Coordinator,
     author: Author,
+    /// That of the HTTP request, unless it has a user's token.
+    cluster_token: Option<ClusterToken>,
     /// The ids that no job had when the request arrived. Its client means no job that gets one of them later.
     unknown_ids: Arc<[JobId]>,
     /// That of the HTTP request, if this clone serves one.
@@ -100,6 +104,7 @@ impl Service {
         let service = Self {
             coordinator,
             author: Author::ClusterToken,
+            cluster_token: None,
             unknown_ids: Arc::default(),
             initial_members: initial_members.into(),
             cached_model: Arc::default(),

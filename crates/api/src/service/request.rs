@@ -149,6 +149,7 @@ impl Service {
             _ => None,
         };
         let guard = acquire_before_deadline(self.change_lock.lock(), self.get_round_trip()).await?;
+        self.check_cluster_token()?;
         if self.lacks_space_for(key, &operation) {
             return Ok((self.find_committed_reply(key, &operation).await?, guard));
         }

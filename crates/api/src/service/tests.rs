@@ -134,7 +134,15 @@ fn refuted_leaf_withdraws_the_bounds_of_all_levels() {
     };
     let mut apply_actions = |actions: Vec<Action>| {
         for action in actions {
-            ledger.apply(Command { unix_ms: 0, clocks: Vec::new(), run_id: None, action }).unwrap();
+            ledger
+                .apply(Command {
+                    unix_ms: 0,
+                    term_id: None,
+                    clocks: Vec::new(),
+                    run_id: None,
+                    action,
+                })
+                .unwrap();
         }
         describe_job(&ledger.get_job(job).unwrap().record).unwrap()
     };

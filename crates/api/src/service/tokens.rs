@@ -1,7 +1,8 @@
 //! Creates, lists and revokes the tokens of users.
 
 use shunter_client::{
-    ApiError, NewToken, Role, TokenList, TokenStatus, USER_TOKEN_PREFIX, generate_token,
+    ApiError, CurrentToken, NewToken, Role, TokenList, TokenStatus, USER_TOKEN_PREFIX,
+    generate_token,
 };
 use shunter_ledger::{
     self as ledger, Author, BlobHash, CLUSTER_USER, Ledger, LedgerError, Operation, Token,
@@ -107,12 +108,12 @@ impl Service {
         self.commit_request(None, Ok(Operation::RevokeToken(hash))).await.map(drop)
     }
 
-    pub(crate) async fn get_current_token(&self) -> Result<TokenStatus, ApiError> {
+    pub(crate) async fn get_current_token(&self) -> Result<CurrentToken, ApiError> {
         match self.author {
-            Author::UserToken(hash) => self.read_token(hash).await,
-            Author::ClusterToken => Err(ApiError::bad_input(
-                "this is the cluster's own token, which has the role admin and no record",
-            )),
+            Author::UserToken(hash) => self.read_token(hash).await.map(CurrentToken::User),
+            Author::ClusterToken => {
+                Ok(CurrentToken::Cluster { user: CLUSTER_USER.to_owned(), role: Role::Admin })
+            }
         }
     }
 
@@ -121,7 +122,7 @@ impl Service {
         self.coordinator.get_replica().get_history_id().map_or(0, |id| id.0)
     }
 
-    async fn read_token(&self, hash: BlobHash) -> Result<TokenStatus, ApiError> {
+    pub(crate) async fn read_token(&self, hash: BlobHash) -> Result<TokenStatus, ApiError> {
         let find_token = |ledger: &Ledger| ledger.tokens.find_valid_token(hash).cloned();
         let token = self.coordinator.read(find_token).await.map_err(convert_error)?;
         (token.map(|token| describe_token((hash, &token), self.get_token_history_id())))

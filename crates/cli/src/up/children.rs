@@ -65,10 +65,10 @@ pub fn spawn_node(
     Ok(Node { role, pid: child.id(), argv, data_dir, log_file, child })
 }
 
-pub async fn run_unless_node_exits(
+pub async fn run_unless_node_exits<T>(
     nodes: &mut [Node],
-    step: impl Future<Output = Result<(), ApiError>>,
-) -> Result<(), ApiError> {
+    step: impl Future<Output = Result<T, ApiError>>,
+) -> Result<T, ApiError> {
     tokio::select! {
         result = step => result,
         message = wait_for_exit(nodes) => Err(ApiError::failed(message)),

@@ -8,9 +8,10 @@ mod children;
 use std::{fs, io::ErrorKind, net::TcpListener, path::Path, time::Duration};
 
 use serde_json::json;
-use shunter_client::{ApiError, Client, ErrorCode};
+use shunter_client::{ApiError, Client, ClusterStatus, ErrorCode};
 use shunter_replication::FileDisk;
 use shunter_transport::ClusterConfig;
+use tokio::time::{Instant, sleep};
 
 use self::children::{Node, Role, run_unless_node_exits, spawn_node, stop_nodes, wait_for_exit};
 use crate::{
@@ -30,6 +31,9 @@ const DEFAULT_REPLICA_COUNT: u8 = 3;
 const PORT_RANGE: std::ops::Range<u16> = 10_000..32_000;
 const PORT_ATTEMPT_COUNT: usize = 1000;
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The time between two messages about what is not ready.
+const NOTICE_INTERVAL: Duration = Duration::from_secs(5);
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Another process can take a free port before the coordinator binds it.
 const START_ATTEMPT_COUNT: usize = 3;
 
@@ -41,12 +45,30 @@ pub async fn run_cluster(arguments: UpArguments, output: Output) -> CommandResul
     let mut nodes = Vec::new();
     let run = async {
         let config = start_coordinators(&directory, arguments.replicas, &mut nodes).await?;
-        start_workers(&arguments, &config, &mut nodes).await?;
+        let is_out_of_space = start_workers(&arguments, &config, &mut nodes).await?;
         publish_config(&directory, &config).map_err(ApiError::failed)?;
+        let processes = serde_json::to_vec_pretty(&nodes).map_err(ApiError::failed)?;
+        let write_processes = || write_file(&directory.join("processes.json"), &processes);
+        let mut is_written = match write_processes() {
+            Err(error) if !is_out_of_space => return Err(error),
+            result => result.is_ok(),
+        };
+        if is_out_of_space {
+            print_notice(&format!(
+                "warning: the disk of {} is full. The workers join after you free space on it, \
+                 or remove jobs with `shunter delete`.",
+                directory.display()
+            ));
+        }
         announce_cluster(&directory, &config, &nodes, output)?;
         loop {
-            // Reaps the children, so that their process ids disappear. None is restarted.
-            print_notice(&wait_for_exit(&mut nodes).await);
+            tokio::select! {
+                // Reaps the children, so that their process ids disappear. None is restarted.
+                message = wait_for_exit(&mut nodes) => print_notice(&message),
+                () = sleep(WRITE_RETRY_INTERVAL), if !is_written => {
+                    is_written = write_processes().is_ok();
+                }
+            }
         }
     };
     let result = stop.run_until_cancelled(run).await;
@@ -186,12 +208,13 @@ fn find_free_addresses(count: usize) -> Result<Vec<String>, ApiError> {
     Ok(listeners.into_iter().map(|(_, address)| address).collect())
 }
 
-/// Returns when the cluster has a leader, and all replicas and workers are connected to it.
+/// Returns when the cluster has a leader, and all replicas and workers are connected to it. The result
+/// is true if the disk is full: only a `delete` may then let the workers join.
 async fn start_workers(
     arguments: &UpArguments,
     config: &ClusterConfig,
     nodes: &mut Vec<Node>,
-) -> Result<(), ApiError> {
+) -> Result<bool, ApiError> {
     let client = Client::new(config)?;
     let shared_cores = (count_cores() / arguments.workers.max(1)).max(1);
     let threads = arguments.threads.map_or(shared_cores, Into::into).to_string();
@@ -200,21 +223,41 @@ async fn start_workers(
         nodes.push(spawn_node(Role::Worker, index, &options, config)?);
     }
     let wait_until_ready = async {
+        let mut notice_time = Instant::now() + NOTICE_INTERVAL;
         loop {
             match client.get_cluster().await {
-                Ok(cluster)
-                    if cluster.worker_count >= arguments.workers
-                        && cluster.replicas.iter().all(|replica| replica.is_healthy) =>
-                {
-                    return Ok(());
+                Ok(cluster) if cluster.is_out_of_space => return Ok(true),
+                Ok(cluster) => {
+                    let missing_nodes = list_missing_nodes(&cluster, arguments.workers);
+                    if missing_nodes.is_empty() {
+                        return Ok(false);
+                    }
+                    if Instant::now() >= notice_time {
+                        notice_time = Instant::now() + NOTICE_INTERVAL;
+                        print_notice(&format!(
+                            "Waiting: {}; the logs are in {}",
+                            missing_nodes.join("; "),
+                            arguments.data_dir.display()
+                        ));
+                    }
+                    sleep(READINESS_POLL_INTERVAL).await;
                 }
                 Err(error) if !error.is_transient() => return Err(error),
                 Err(error) => print_notice(&format!("Waiting: {error}")),
-                Ok(_) => tokio::time::sleep(READINESS_POLL_INTERVAL).await,
             }
         }
     };
     run_unless_node_exits(nodes, wait_until_ready).await
+}
+
+fn list_missing_nodes(cluster: &ClusterStatus, worker_count: usize) -> Vec<String> {
+    let replicas = cluster.replicas.iter().filter(|replica| !replica.is_healthy);
+    let workers = (cluster.worker_count < worker_count)
+        .then(|| format!("{} of {worker_count} workers have joined", cluster.worker_count));
+    replicas
+        .map(|replica| format!("replica {} is unavailable", replica.id))
+        .chain(workers)
+        .collect()
 }
 
 fn announce_cluster(
@@ -223,8 +266,6 @@ fn announce_cluster(
     nodes: &[Node],
     output: Output,
 ) -> CommandResult {
-    let processes_file = directory.join("processes.json");
-    write_file(&processes_file, &serde_json::to_vec_pretty(nodes).map_err(ApiError::failed)?)?;
     let dashboard_url = format!("https://{}/", config.replicas[0].address);
     let text = format!(
         "The cluster is ready: {} replicas, {} workers. Ctrl-C stops it.\n  \

@@ -128,6 +128,20 @@ async fn pause_outlasts_failovers_and_restarts_until_an_override() {
     assert!(!is_paused_after(&cluster, &lost_mark).await);
 }
 
+/// A separate entry for the term id could be lost alone, and the command would take a lost one's mark.
+#[tokio::test(start_paused = true)]
+async fn first_command_of_a_leader_carries_its_term_id() {
+    let (mut cluster, ..) = create_cluster().await;
+    maintain_disks(&mut cluster, Maintenance::Restart).await;
+    let leader = cluster.find_leader().await;
+    let read_commit = async || leader.read(|ledger| ledger.commits.get_last_commit()).await;
+    let previous = read_commit().await.unwrap().unwrap();
+    leader.propose(Action::Tick).await.unwrap();
+    let first = read_commit().await.unwrap().unwrap();
+    assert_ne!(first.term_id, previous.term_id);
+    assert_eq!(first.index, previous.index + 1);
+}
+
 #[tokio::test(start_paused = true)]
 async fn rollback_to_before_an_override_is_found() {
     let (mut cluster, ..) = create_cluster().await;

@@ -45,7 +45,7 @@ impl Fixture {
         action: Action,
     ) -> Result<Reply, LedgerError> {
         self.0 = Ledger::decode_snapshot(&self.0.encode_snapshot()).unwrap();
-        self.0.apply(Command { unix_ms: 0, run_id, clocks: Vec::new(), action })
+        self.0.apply(Command { unix_ms: 0, term_id: None, run_id, clocks: Vec::new(), action })
     }
 
     pub fn apply_action(&mut self, action: impl Into<Action>) -> Reply {

@@ -14,7 +14,9 @@ use shunter_tree::{Branch, Leaf, LeafId, Refinement, Subtree, SubtreeNode};
 const JOB: JobId = JobId(1);
 
 fn apply_action(ledger: &mut Ledger, action: Action) {
-    ledger.apply(Command { unix_ms: 0, run_id: None, clocks: Vec::new(), action }).unwrap();
+    ledger
+        .apply(Command { unix_ms: 0, term_id: None, run_id: None, clocks: Vec::new(), action })
+        .unwrap();
 }
 
 fn start_job() -> Ledger {

@@ -35,7 +35,13 @@ impl Fixture {
     /// Each command passes through a snapshot, so that each script also tests recovery.
     fn apply(&mut self, action: Action) -> Result<Reply, LedgerError> {
         self.0 = Ledger::decode_snapshot(&self.0.encode_snapshot()).unwrap();
-        self.0.apply(Command { unix_ms: 0, run_id: None, clocks: Vec::new(), action })
+        self.0.apply(Command {
+            unix_ms: 0,
+            term_id: None,
+            run_id: None,
+            clocks: Vec::new(),
+            action,
+        })
     }
 
     fn get_record(&self) -> &JobRecord {
@@ -337,7 +343,13 @@ fn audit_archive_is_kept_with_its_tree_and_applies_to_no_other() {
     let (archive, _) = get_log(&fixture).encode_archive();
     fixture.refine_best_leaf(&[Open { bound: 2.0 }], NO_CUTOFF);
     let action = Action::ArchiveAudit { job: JOB, tree_epoch: 0, archive };
-    let command = Command { unix_ms: 0, run_id: None, clocks: Vec::new(), action: action.clone() };
+    let command = Command {
+        unix_ms: 0,
+        term_id: None,
+        run_id: None,
+        clocks: Vec::new(),
+        action: action.clone(),
+    };
     assert_eq!(command.list_blobs(), [archive.blob]);
     assert_eq!(fixture.apply(action.clone()), Ok(Reply::Done));
     assert_eq!(fixture.apply(action.clone()), Ok(Reply::Ignored));

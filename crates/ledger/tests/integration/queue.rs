@@ -14,7 +14,13 @@ fn create_job(index: u64, deadline_unix_ms: Option<u64>) -> Operation {
 
 fn apply_operation(ledger: &mut Ledger, operation: Operation, unix_ms: u64) {
     ledger
-        .apply(Command { unix_ms, run_id: None, clocks: Vec::new(), action: operation.into() })
+        .apply(Command {
+            unix_ms,
+            term_id: None,
+            run_id: None,
+            clocks: Vec::new(),
+            action: operation.into(),
+        })
         .ok();
 }
 

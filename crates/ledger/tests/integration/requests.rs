@@ -65,7 +65,13 @@ impl Fixture {
     fn apply_directly(&mut self, action: Action) -> Result<Reply, LedgerError> {
         let running_seconds = self.running_seconds;
         let clocks = vec![JobClock { job_id: JOB, running_seconds, connected_thread_seconds: 0.0 }];
-        self.ledger.apply(Command { unix_ms: self.unix_ms, run_id: None, clocks, action })
+        self.ledger.apply(Command {
+            unix_ms: self.unix_ms,
+            term_id: None,
+            run_id: None,
+            clocks,
+            action,
+        })
     }
 
     fn send_request(&mut self, id: &str, operation: Operation) -> Result<Reply, LedgerError> {
@@ -196,6 +202,27 @@ fn result_is_forgotten_only_when_it_is_old_and_many_follow() {
         let result = fixture.send_request("first", Operation::RecordResult(Ok(Reply::Done)));
         assert_eq!(result == Ok(Reply::Ignored), is_remembered);
     }
+}
+
+#[test]
+fn clock_jumps_do_not_end_the_retention_of_a_result() {
+    let mut fixture = Fixture::default();
+    fixture.apply(Action::AdoptRules(shunter_ledger::Rules::LATEST)).unwrap();
+    fixture.send_request("first", Operation::RecordResult(Ok(Reply::Ignored))).unwrap();
+    let mut request_ids = 0..;
+    let mut is_remembered_after = |times: Vec<u64>| {
+        for (unix_ms, id) in times.into_iter().zip(&mut request_ids) {
+            fixture.unix_ms = unix_ms;
+            let operation = Operation::RecordResult(Ok(Reply::Done));
+            fixture.apply_directly(create_request(&id.to_string(), "", operation)).unwrap();
+        }
+        fixture.send_request("first", Operation::RecordResult(Ok(Reply::Done)))
+            == Ok(Reply::Ignored)
+    };
+    assert!(is_remembered_after(vec![0; 10_000]));
+    assert!(is_remembered_after([8 * DAY_MS, 0, 9_999 * DAY_MS, 0].repeat(6)));
+    assert!(is_remembered_after((0..=7 * 24).map(|hour| hour * DAY_MS / 24).collect()));
+    assert!(!is_remembered_after(vec![8 * DAY_MS]));
 }
 
 #[test]

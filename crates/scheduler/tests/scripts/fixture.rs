@@ -35,7 +35,9 @@ pub struct Fixture {
 }
 
 pub fn apply_action(ledger: &mut Ledger, action: Action) -> Option<Reply> {
-    ledger.apply(Command { unix_ms: 0, run_id: None, clocks: Vec::new(), action }).ok()
+    ledger
+        .apply(Command { unix_ms: 0, term_id: None, run_id: None, clocks: Vec::new(), action })
+        .ok()
 }
 
 pub fn get_model_hash() -> BlobHash {
@@ -131,6 +133,7 @@ impl Fixture {
                 Output::Propose(_, action) => {
                     _ = self.ledger.apply(Command {
                         unix_ms: 0,
+                        term_id: None,
                         run_id: None,
                         clocks: self.scheduler.iter_job_clocks().collect(),
                         action,

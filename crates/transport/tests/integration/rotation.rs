@@ -67,3 +67,15 @@ fn stages_are_ordered_and_keep_the_secret_of_commit_marks() {
         assert_eq!(credentials.read_coordinator_secret().unwrap(), secret);
     }
 }
+
+#[test]
+fn new_authority_ignores_the_mark_key_of_other_credentials() {
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [rotated, new] = [0, 1].map(|i| create_config(directories[i].path()).get_credentials());
+    let new_secret = new.read_coordinator_secret().unwrap();
+    STAGES.iter().for_each(|stage| rotated.enter_rotation_stage(*stage).unwrap());
+    let [source, target] = [0, 1].map(|i| directories[i].path().join("credentials/mark.key"));
+    std::fs::copy(source, target).unwrap();
+    assert_eq!(new.read_coordinator_secret().unwrap(), new_secret);
+    assert_ne!(rotated.read_coordinator_secret().unwrap(), new_secret);
+}
