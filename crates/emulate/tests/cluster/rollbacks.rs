@@ -131,15 +131,20 @@ async fn pause_outlasts_failovers_and_restarts_until_an_override() {
 /// A separate entry for the term id could be lost alone, and the command would take a lost one's mark.
 #[tokio::test(start_paused = true)]
 async fn first_command_of_a_leader_carries_its_term_id() {
-    let (mut cluster, ..) = create_cluster().await;
-    maintain_disks(&mut cluster, Maintenance::Restart).await;
-    let leader = cluster.find_leader().await;
-    let read_commit = async || leader.read(|ledger| ledger.commits.get_last_commit()).await;
-    let previous = read_commit().await.unwrap().unwrap();
-    leader.propose(Action::Tick).await.unwrap();
-    let first = read_commit().await.unwrap().unwrap();
-    assert_ne!(first.term_id, previous.term_id);
-    assert_eq!(first.index, previous.index + 1);
+    let mut cluster = Cluster::start(3, SchedulerConfig::default()).await;
+    let (mut term_ids, mut entry_counts) = (Vec::new(), Vec::new());
+    for _ in 0..2 {
+        let mark = commit_commands(&cluster, 3).await;
+        term_ids.push(mark.split('.').nth(1).unwrap().to_owned());
+        sleep_seconds(5.0).await;
+        let log = fs::read(cluster.directory.path().join("1/log")).unwrap();
+        entry_counts.push(log.windows(9).filter(|bytes| bytes == b"BeginTerm").count());
+        maintain_disks(&mut cluster, Maintenance::Restart).await;
+    }
+    assert_ne!(term_ids[0], term_ids[1]);
+    // Only the first term begins under the rules of cluster version 4.
+    assert!(entry_counts[0] > 0);
+    assert_eq!(entry_counts[1], entry_counts[0]);
 }
 
 #[tokio::test(start_paused = true)]
