@@ -251,10 +251,12 @@ def test_levels_and_the_plan_of_the_first_level_are_shown(page, cluster, tmp_pat
     solve_job(cluster, model, relax_rows="cover_*")
     open_dashboard(page, cluster)
     cells = page.locator("#levels td:not([data-label=Time])")
-    expect(cells).to_have_text(["1. violation", "1", "1", "proven", "2. cost", "2", "2", "proven"])
+    expect(cells).to_have_text(
+        ["1. violation", "1", "1", "1", "proven", "2. cost", "2", "2", "2", "proven"]
+    )
     page.click("#job-row-1 a")
     expect(cells).to_have_text(
-        ["1. violation", "2", "0", "not proven", "2. cost", "-", "-", "not proven"]
+        ["1. violation", "2", "2", "0", "not proven", "2. cost", "0", "-", "-", "not begun"]
     )
     assert download_file(page, "solution", tmp_path / "plan.sol").read_text() == "=obj= 0\n"
 

@@ -8,6 +8,8 @@ const DOWNLOAD_TIMEOUT_MS = 300_000;
 // Covers an election.
 const DOWNLOAD_RETRY_MS = 15_000;
 const MIN_MESSAGE_MS = 5000;
+// A longer interval without a leader is no ordinary election.
+const MAX_ELECTION_MS = 5000;
 
 const getElement = (id) => document.getElementById(id);
 const parseFragment = () => new URLSearchParams(location.hash.slice(1));
@@ -24,6 +26,8 @@ let refreshController = new AbortController();
 const downloadControllers = new Map();
 // Since when the page shows that a download found no replica with a quorum.
 let downloadFailedAt = Infinity;
+// Since when the refreshes get no figures because there is no leader.
+let leaderLostAt = Infinity;
 let isProbingOwnOrigin = false;
 // Whether the user has selected a job that is not shown yet.
 let isScrollPending = false;
@@ -76,7 +80,10 @@ function showError(error) {
   getElement("content").classList.add("stale");
   showMessage("failover");
   const note = getElement("content").hasChildNodes() ? " The figures below are the last ones received." : "";
-  if (isQuorumError(error)) {
+  if (isQuorumError(error)) leaderLostAt = Math.min(leaderLostAt, performance.now());
+  if (isQuorumError(error) && performance.now() < leaderLostAt + MAX_ELECTION_MS) {
+    showMessage("banner", `Waiting for the election of a leader.${note}`);
+  } else if (isQuorumError(error)) {
     const causes = [...quorumMessages].map(([host, message]) => `\n${host}: ${message}`).sort();
     showMessage("banner", "Paused: the cluster has no quorum. The solve resumes when a majority of the " +
       "coordinators is connected and past the recovery barrier; `shunter status` shows what each " +
@@ -113,6 +120,7 @@ async function requestResource(path, jobIdentity, signal) {
       const body = await response.blob();
       activeOrigin = origin;
       quorumMessages.clear();
+      leaderLostAt = Infinity;
       return body;
     } catch (error) {
       if (signal?.aborted || !isTransientError(error)) throw error;
@@ -188,7 +196,8 @@ async function downloadFile({ path, file }, jobIdentity) {
     } catch (error) {
       if (!isTransientError(error) || performance.now() > deadline) {
         if (isTransientError(error)) downloadFailedAt = performance.now();
-        const cause = error.error ? error.message : "no coordinator answers";
+        let cause = error.error ? error.message : "no coordinator answers";
+        if (error.error === "unauthorized") cause = "the token is not valid; sign in again";
         return showMessage("download-status", `The download of ${file} failed: ${cause}`);
       }
       await sleep(REFRESH_INTERVAL_MS);
@@ -196,8 +205,11 @@ async function downloadFile({ path, file }, jobIdentity) {
   }
 }
 
-// A header value is limited to ASCII, and so is every valid token.
-const storeToken = (token) => sessionStorage.setItem("token", encodeURIComponent(token.trim()));
+function storeToken(token) {
+  // A header value is limited to ASCII, and so is every valid token.
+  sessionStorage.setItem("token", encodeURIComponent(token.trim()));
+  showMessage("download-status");
+}
 
 function applyFragment() {
   const fragment = parseFragment();

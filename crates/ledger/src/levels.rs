@@ -370,6 +370,9 @@ impl Job {
         if states[old_index].is_proven() && !is_guide {
             suspended.close_optimal_search();
             suspended.release_finished_search();
+            if has_plan_order {
+                states[old_index].bound = suspended.record.bound;
+            }
         }
         if is_guide {
             states[old_index].progress_distance = None;
@@ -463,10 +466,15 @@ impl Job {
 
     /// A bound without an incumbent would count as a result of the workers.
     pub(crate) fn apply_trivial_bound(&mut self) {
-        let JobRecord { levels, incumbent: Some(_), bound, .. } = &mut self.record else { return };
-        if let Some(level) = levels.get_searched_index().and_then(|index| levels.states.get(index))
-        {
-            *bound = bound.max(level.trivial_bound);
+        let JobRecord { levels, incumbent: Some(incumbent), .. } = &self.record else { return };
+        let level = levels.get_searched_index().and_then(|index| levels.states.get(index));
+        let Some(&Level { trivial_bound, .. }) = level else { return };
+        let is_proof = self.record.has_plan_order()
+            && self.record.get_cutoff_rule().proves_optimal(incumbent.objective, trivial_bound);
+        self.record.bound = self.record.bound.max(trivial_bound);
+        if is_proof {
+            // The lattice rounds this bound up, which an audit can check only as a claim of the tree.
+            self.raise_leaf_bounds(trivial_bound);
         }
     }
 }

@@ -62,6 +62,6 @@ pub use relations::RetainedPlan;
 pub use request::{ChangeKind, NewJob, Operation, Request, RequestKey};
 pub use root_state::{ConfirmedBound, RootPart, RootState};
 pub use solution_pool::PoolOptions;
-pub use solver_log::{FIRST_LINE_COUNT, LogLine, SolverLog};
+pub use solver_log::{FIRST_LINE_COUNT, GUIDE_LINE_PREFIX, LogLine, SolverLog};
 pub use starts::CheckedStart;
 pub use upgrade::{JobUpgrade, SearchRestart};

@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 const MAX_LINE_COUNT: usize = 1000;
 /// A full log keeps this many of its first lines, which describe presolve and the root.
 pub const FIRST_LINE_COUNT: usize = 300;
+/// Begins the text of a line whose value is of a guide's weighted objective, and not of its level.
+pub const GUIDE_LINE_PREFIX: &str = "guide: ";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -72,6 +72,14 @@ impl SolutionIntake {
         (!is_bound_undercut(offer.objective, objective)).then_some((&offer.source, objective))
     }
 
+    /// As [`Self::find_committed_offer`], before the result of the commit. `objective` is the ledger's.
+    pub fn match_committing_offer(&self, objective: f64) -> Option<(&str, f64)> {
+        let offer = self.committing.as_ref()?;
+        let is_different = is_bound_undercut(offer.objective, objective)
+            || is_bound_undercut(objective, offer.objective);
+        (!is_different).then_some((&offer.source, objective))
+    }
+
     /// The finder hears first, because its checkpoints wait for this commit.
     pub fn handle_result(&mut self, is_feasible: bool, outbox: &mut Outbox) {
         if let Some(Offer { connection, objective, .. }) = self.committing.take() {

@@ -16,18 +16,23 @@ NO_LATTICE = Export({"objective_lattice": None}, [], [])
 
 
 def list_block_checks(decomposition: Decomposition, is_result_bound: bool) -> Iterator[Check]:
+    def select_premise(name: str) -> str | None:
+        return name if is_result_bound else None
+
     for index, cut in enumerate(decomposition.cuts):
-        yield Check("cuts", partial(check_row, decomposition, f"cut {index}", cut))
+        name = f"cut {index}"
+        yield Check("cuts", partial(check_row, decomposition, name, cut), select_premise(name))
     old, new = decomposition.model.box, decomposition.box
     for column, (lower, upper) in enumerate(zip(new.lower, new.upper, strict=True)):
         if lower > old.lower[column] or upper < old.upper[column]:
             name, row = f"the bound of column {column}", Row(lower, upper, {column: 1.0})
-            yield Check("column bounds", partial(check_row, decomposition, name, row))
+            solve_claim = partial(check_row, decomposition, name, row)
+            yield Check("column bounds", solve_claim, select_premise(name))
     for block in decomposition.blocks:
         solve_claim = partial(check_block_bound, decomposition, block)
-        yield Check("block bounds", solve_claim, supports_result=is_result_bound)
+        yield Check("block bounds", solve_claim, select_premise(block.name))
         if block.tree:
-            yield from replay_block_tree(block, block.tree, is_result_bound)
+            yield from replay_block_tree(block, block.tree, select_premise(block.name))
 
 
 def check_row(decomposition: Decomposition, name: str, row: Row, time_limit: float) -> bool:
@@ -61,7 +66,7 @@ def check_block_bound(decomposition: Decomposition, block: Block, time_limit: fl
     return check_empty_region(NO_LATTICE, model, Claim(block.name, None, block.bound), time_limit)
 
 
-def replay_block_tree(block: Block, record: JsonObject, is_result_bound: bool) -> Iterator[Check]:
+def replay_block_tree(block: Block, record: JsonObject, premise: str | None) -> Iterator[Check]:
     model = read_presolved_model(record["presolved_mps"])
     header = {**NO_LATTICE.header, "root_leaf_id": record["root_leaf_id"]}
     tree = replay_refinements(Export(header, record["refinements"], record["open_leaves"]), model)
@@ -71,4 +76,4 @@ def replay_block_tree(block: Block, record: JsonObject, is_result_bound: bool) -
     for claim in tree.closed_claims + tree.bound_claims:
         named = Claim(f"{claim.description} of {block.name}", claim.region, claim.threshold)
         solve_claim = partial(check_empty_region, NO_LATTICE, model, named)
-        yield Check("block leaves", solve_claim, is_result_bound and claim.threshold >= claimed)
+        yield Check("block leaves", solve_claim, premise if claim.threshold >= claimed else None)

@@ -21,8 +21,9 @@ class Check:
 
     kind: str
     solve_claim: Callable[[float], bool]
-    #: Whether the reported result rests on this claim. It does not on a bound that it exceeds.
-    supports_result: bool = False
+    #: Names the statement that the reported result needs, and that the checks of this `kind` with
+    #: this name prove together. None for a bound that the result exceeds.
+    premise: str | None = None
 
 
 def compute_cutoff(export: Export, claim: Claim) -> float:

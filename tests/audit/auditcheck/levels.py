@@ -1,14 +1,18 @@
 """Ties the sections of a job with objective levels to its status, and to each other."""
 
 import math
+import sys
 from dataclasses import replace
+from fractions import Fraction
 from itertools import pairwise
 
-from .export import Export, get_optimality_tolerance, require
-from .model import SOLUTION_TOLERANCE, Model, read_model
+from .export import AuditError, Export, JsonObject, get_optimality_tolerance, require
+from .model import SOLUTION_TOLERANCE, Model, Row, read_model
 
 #: These statuses need a search of the last level.
 PROVEN_STATUSES = ("optimal", "gap_limit")
+#: These statuses state that the current level has no optimum.
+UNSOLVED_STATUSES = ("infeasible", "cutoff", "unbounded", "infeasible_or_unbounded")
 
 
 def list_level_exports(sections: list[Export]) -> list[Export]:
@@ -33,9 +37,44 @@ def list_level_exports(sections: list[Export]) -> list[Export]:
         require(
             all(level["is_proven"] for level in levels), "a level of an optimal job is unproven"
         )
-    for earlier, later in pairwise(sections):
-        check_successor(earlier, later)
+    check_final_status(job, len(sections))
+    models = [read_model(section.header["original_mps"]) for section in sections]
+    for earlier, (first, second) in zip(sections, pairwise(models), strict=False):
+        check_successor(earlier, first, second)
+    check_plan_objectives(sections, models)
     return [select_level(section, index) for index, section in enumerate(sections)]
+
+
+def check_final_status(job: JsonObject, section_count: int) -> None:
+    """Checks that the status is one of the current level, whose section then has to prove it."""
+    status, levels = job["status"], job["levels"]
+    indices = [index for index, level in enumerate(levels) if level["is_current"]]
+    require(len(indices) == 1, f"{len(indices)} levels are current, instead of 1")
+    require(status != "counted", "a job with levels has the status counted")
+    if status not in UNSOLVED_STATUSES:
+        return
+    require(not levels[indices[0]]["is_proven"], f"the status is {status} at a proven level")
+    if status == "infeasible":
+        require(section_count == 1, "the status is infeasible, but a later level has begun")
+    if status == "cutoff":
+        require(levels[-1]["is_current"], "the status is cutoff before the last level")
+        is_proven = all(level["is_proven"] for level in levels[:-1])
+        require(is_proven, "the status is cutoff, but an earlier level is unproven")
+
+
+def check_plan_objectives(sections: list[Export], models: list[Model]) -> None:
+    """Checks each `plan_objective` against the job's solution, which is the last one exported."""
+    solutions = [text for section in sections if (text := section.header["solution"]) is not None]
+    values = models[0].parse_solution(solutions[-1]) if solutions else None
+    for section, model, level in zip(sections, models, sections[0].job["levels"], strict=False):
+        if (reported := level.get("plan_objective")) is None:
+            continue
+        if values is None:
+            raise AuditError(f"the level {level['name']} has a plan_objective, but no solution")
+        scale, actual = section.header["level"]["scale"], model.compute_objective(values)
+        tolerance = get_optimality_tolerance(actual) + model.compute_text_error(values)
+        message = f"the plan gives {actual / scale} at the level {level['name']}, not {reported}"
+        require(abs(actual - scale * reported) <= tolerance, message)
 
 
 def select_level(section: Export, index: int) -> Export:
@@ -54,9 +93,8 @@ def select_level(section: Export, index: int) -> Export:
     return replace(section, header={**section.header, "job": job})
 
 
-def check_successor(earlier: Export, later: Export) -> None:
-    """Checks that `later` only adds the limit that the solution of `earlier` gives."""
-    first, second = (read_model(section.header["original_mps"]) for section in (earlier, later))
+def check_successor(earlier: Export, first: Model, second: Model) -> None:
+    """Checks that `second` only adds to `first` the limit that the solution of `earlier` gives."""
     *rows, limit_row = second.list_rows()
     require(
         (first.box, first.is_integer, first.list_rows()) == (second.box, second.is_integer, rows),
@@ -71,15 +109,37 @@ def check_successor(earlier: Export, later: Export) -> None:
     values = first.parse_solution(earlier.header["solution"])
     excess = limit_row.upper + first.offset / scale - objective
     tolerance = compute_tolerance(earlier.header["level"], objective, values)
-    tolerance += get_optimality_tolerance(limit_row.upper)
-    require(excess <= tolerance, f"a level may worsen by {excess}, which is beyond its tolerance")
+    is_within = excess <= tolerance + get_optimality_tolerance(limit_row.upper)
+    require(is_within, f"a level may worsen by {excess}, which is beyond its tolerance")
     violation = second.find_violation(values, SOLUTION_TOLERANCE)
     require(violation is None, f"a level excludes the solution of the previous one: {violation}")
+    minimum = compute_lowest_limit(limit_row, second, values, tolerance)
+    message = f"a level may worsen by only {excess}, but its tolerance is {tolerance}"
+    require(limit_row.upper >= minimum, message)
 
 
-def compute_tolerance(level: dict, objective: float, values: list[float]) -> float:
+def compute_lowest_limit(row: Row, model: Model, values: list[float], tolerance: float) -> float:
+    """Returns the lowest upper side of `row` that admits `tolerance` more than at `values`."""
+    costs = {column: Fraction(str(cost)) for column, cost in row.entries.items()}
+    activity = sum(cost * Fraction(str(values[column])) for column, cost in costs.items())
+    limit = activity + Fraction(str(tolerance))
+    error = get_optimality_tolerance(float(limit))
+    if not costs:
+        return 0.0
+    if all(model.is_integer[column] for column in costs):
+        # The activities are multiples of `step`, and the error may not cover one of them.
+        denominator = math.lcm(*(cost.denominator for cost in costs.values()))
+        step = Fraction(
+            math.gcd(*(int(cost * denominator) for cost in costs.values())), denominator
+        )
+        limit -= limit % step
+        error = min(error, max(float(step) / 2, get_optimality_tolerance(0)))
+    return float(limit) - error - 8 * sys.float_info.epsilon * abs(float(limit))
+
+
+def compute_tolerance(level: JsonObject, objective: float, values: list[float]) -> float:
     """Returns how much later levels may worsen `objective`, the value of `level` at `values`."""
-    tolerance, relative = level["tolerances"]
+    tolerance, relative = map(float, level["tolerances"])
     if not level.get("tolerance_terms"):
         return max(tolerance, relative * abs(objective))
     for term in level["tolerance_terms"]:

@@ -1,11 +1,11 @@
 """Checks audit exports. Exits with 1 if one is refuted, or if --strict leaves a claim unproven.
-Exits with 3 if nothing is confirmed that the result of an export rests on."""
+Exits with 3 if the result of an export rests on an undecided claim, or on no confirmed one."""
 
 import argparse
 import math
 import random
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, replace
 from functools import cache, partial
 from pathlib import Path
@@ -32,8 +32,10 @@ from .replay import Claim, replay_refinements
 #: These statuses claim no bound, and the ledger discards their trees.
 UNBOUNDED_STATUSES = ("unbounded", "infeasible_or_unbounded")
 UNCONFIRMED_EXIT_CODE = 3
-#: Counts the confirmed claims that the reported result rests on.
+#: Counts the confirmed claims of each proof of the reported result that has no undecided claim.
 SUPPORT_KEY = "claims behind results confirmed"
+#: The kinds of checks that prove a part of a bound. Cuts and column bounds only restrict its model.
+BOUND_KINDS = ("block bounds", "block leaves", "closed regions", "open bounds")
 
 
 @dataclass(frozen=True)
@@ -52,6 +54,7 @@ def check_export(export: Export, options: Options) -> Counter[str]:
     conclusions.check_solution(export, original)
     conclusions.check_status(export)
     if has_trivial_bound(export, original):
+        conclusions.check_status(remove_lattice(export))
         return +counts + Counter({"bounds implied by column bounds": 1, SUPPORT_KEY: 1})
     if export.header["presolved_mps"] is None:
         require(not export.refinements and not export.open_leaves, "a tree has no presolved model")
@@ -59,8 +62,7 @@ def check_export(export: Export, options: Options) -> Counter[str]:
         counts += check_tree(export, original, options)
     else:
         conclusions.check_result_without_tree(export)
-        # No lattice has been checked, so none may strengthen or weaken a claim.
-        export = replace(export, header={**export.header, "objective_lattice": None})
+        export = remove_lattice(export)
         if options.is_original_skipped and status in (*UNBOUNDED_STATUSES, *EMPTY_STATUSES):
             counts["original models undecided"] += 1
     if not options.is_original_skipped:
@@ -70,8 +72,13 @@ def check_export(export: Export, options: Options) -> Counter[str]:
     return +counts
 
 
+def remove_lattice(export: Export) -> Export:
+    """Only the check of a tree covers the lattice, which may otherwise not change a claim."""
+    return replace(export, header={**export.header, "objective_lattice": None})
+
+
 def describe_unconfirmed_result(export: Export, counts: Counter[str]) -> str | None:
-    """Returns None if the result rests on a confirmed claim, or claims nothing but a solution."""
+    """Returns None if a proof of the result is confirmed, or it claims nothing but a solution."""
     job = export.job
     has_claim = (
         job["status"] in (*UNBOUNDED_STATUSES, *EMPTY_STATUSES)
@@ -82,7 +89,7 @@ def describe_unconfirmed_result(export: Export, counts: Counter[str]) -> str | N
         return None
     fields = [name for name in ("status", "bound", "solution_count") if job[name] is not None]
     return (
-        f"no claim behind {', '.join(f'{name}={job[name]}' for name in fields)} is confirmed "
+        f"no proof of {', '.join(f'{name}={job[name]}' for name in fields)} is confirmed "
         f"({'; '.join(f'{name}: {counts[name]}' for name in list_open_kinds(counts))}); "
         "raise --time-limit or --sample"
     )
@@ -114,16 +121,20 @@ def check_tree(export: Export, original: Model, options: Options) -> Counter[str
     def reaches_result(bound: float) -> bool:
         return conclusions.is_at_least(export, export.round_up(bound), result_bound)
 
+    is_certified, is_sum_undecided, confirmed_sum_count = False, False, 0
     for certificate in certificates:
         is_decided = certificate.check_bound()
-        is_result_bound = reaches_result(certificate.reported_bound)
+        is_result_bound = reaches_result(certificate.reported_bound) and not export.is_counting
+        is_certified |= is_result_bound
+        is_sum_undecided |= is_result_bound and not is_decided
         counts[f"certificate sums {'confirmed' if is_decided else 'undecided'}"] += 1
         counts["results implied by certificates"] += is_decided and is_result_bound
         # A sum of block bounds is no evidence without one of them.
-        counts[SUPPORT_KEY] += is_decided and is_result_bound and not certificate.blocks
+        confirmed_sum_count += is_result_bound and not certificate.blocks
         checks += list_block_checks(certificate, is_result_bound)
     for record in export.dual_certificates:
         counts["relaxations undecided"] += record["relaxed_mps"] is not None
+    is_sum_undecided |= is_certified and counts["relaxations undecided"] > 0
     for name, claims, check_claim in (
         ("closed regions", tree.closed_claims, check_closed),
         ("open bounds", tree.bound_claims, check_empty),
@@ -138,13 +149,30 @@ def check_tree(export: Export, original: Model, options: Options) -> Counter[str
             else:
                 solve_claim = partial(check_claim, export, model, claim)
                 is_relevant = claims is tree.closed_claims or not export.is_counting
-                supports_result = is_relevant and reaches_result(claim.threshold)
-                checks.append(Check(name, solve_claim, supports_result))
-    return counts + run_sample(checks, options)
+                is_premise = is_relevant and not is_certified and reaches_result(claim.threshold)
+                checks.append(Check(name, solve_claim, name if is_premise else None))
+    sample_counts, outcomes = run_sample(checks, options)
+    if not is_sum_undecided and is_each_premise_confirmed(outcomes):
+        counts[SUPPORT_KEY] += confirmed_sum_count + sum(
+            is_decided and check.kind in BOUND_KINDS for check, is_decided in outcomes
+        )
+    return counts + sample_counts
 
 
-def run_sample(checks: list[Check], options: Options) -> Counter[str]:
-    counts, generator = Counter[str](), random.Random(options.seed)
+def is_each_premise_confirmed(outcomes: list[tuple[Check, bool]]) -> bool:
+    """A block's bound needs either its own check, or those of its leaves."""
+    proofs = defaultdict[str | None, dict[str, bool]](dict)
+    for check, is_decided in outcomes:
+        kinds = proofs[check.premise]
+        kinds[check.kind] = kinds.get(check.kind, True) and is_decided
+    return all(any(kinds.values()) for kinds in proofs.values())
+
+
+def run_sample(
+    checks: list[Check], options: Options
+) -> tuple[Counter[str], list[tuple[Check, bool]]]:
+    """Returns the counts, and whether each sampled check with a premise was decided."""
+    counts, generator, outcomes = Counter[str](), random.Random(options.seed), []
     for kind in dict.fromkeys(check.kind for check in checks):
         population = [check for check in checks if check.kind == kind]
         sample = generator.sample(population, min(len(population), options.sample_size))
@@ -152,8 +180,9 @@ def run_sample(checks: list[Check], options: Options) -> Counter[str]:
         for check in sample:
             is_decided = check.solve_claim(options.time_limit_seconds)
             counts[f"{kind} {'confirmed' if is_decided else 'undecided'}"] += 1
-            counts[SUPPORT_KEY] += is_decided and check.supports_result
-    return counts
+            if check.premise is not None:
+                outcomes.append((check, is_decided))
+    return counts, outcomes
 
 
 def check_original(export: Export, original: Model, time_limit_seconds: float) -> bool:

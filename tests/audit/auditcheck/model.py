@@ -7,6 +7,7 @@ import tempfile
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
+from decimal import Decimal
 from fractions import Fraction
 from pathlib import Path
 
@@ -88,6 +89,41 @@ def list_dropped_entries(mps_text: str, lp: highspy.HighsLp) -> list[Entry]:
     ]
 
 
+def count_digits(value: float) -> int:
+    return len(Decimal(str(value)).normalize().as_tuple().digits)
+
+
+def add_range(side: float, width: float) -> float:
+    """Adds decimals, unless a number of over 15 digits and a shorter sum show binary arithmetic."""
+    decimal_sum, binary_sum = float(Fraction(str(side)) + Fraction(str(width))), side + width
+    terms = (term for term in (side, width) if term % 1 and count_digits(term) > sys.float_info.dig)
+    is_near = abs(binary_sum - decimal_sum) <= sys.float_info.epsilon * sum(map(abs, terms))
+    is_binary = is_near and count_digits(binary_sum) < count_digits(decimal_sum)
+    return binary_sum if is_binary else decimal_sum
+
+
+def split_section(mps_text: str, name: str) -> list[list[str]]:
+    """Returns the fields of each line of the section `name`."""
+    section = re.split(r"\n(?! )", mps_text.partition(f"\n{name}\n")[2])[0]
+    return [line.strip(" ").split(" ") for line in re.sub(" +", " ", section).split("\n") if line]
+
+
+def correct_ranges(mps_text: str, lp: highspy.HighsLp) -> None:
+    """HiGHS adds a row's side and width in binary, so that 6.1 + 2.3 is below 8.4."""
+    widths = {name: abs(float(width)) for _, name, width in split_section(mps_text, "RANGES")}
+    if not widths:
+        return
+    kinds = {name: kind for kind, name in split_section(mps_text, "ROWS")}
+    lower, upper = list(lp.row_lower_), list(lp.row_upper_)
+    for row, name in enumerate(lp.row_names_):
+        if name in widths and math.isfinite(lower[row] + upper[row]):
+            if kinds[name] == "G":
+                upper[row] = add_range(lower[row], widths[name])
+            elif kinds[name] == "L":
+                lower[row] = add_range(upper[row], -widths[name])
+    lp.row_lower_, lp.row_upper_ = lower, upper
+
+
 def read_model(mps_text: str) -> "Model":
     highs = create_highs()
     with tempfile.TemporaryDirectory() as directory:
@@ -96,6 +132,7 @@ def read_model(mps_text: str) -> "Model":
         is_read = highs.readModel(str(path)) != highspy.HighsStatus.kError
     require(is_read, "HiGHS cannot read a model of the export")
     lp = highs.getLp()
+    correct_ranges(mps_text, lp)
     return Model(lp, list_dropped_entries(mps_text, lp))
 
 

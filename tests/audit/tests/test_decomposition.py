@@ -74,13 +74,18 @@ def create_decomposition():
     }
 
 
-def check_decomposition(decomposition, directory):
+def create_proof(decomposition):
     proof = Proof("running")
     proof.set_fields(original_mps=MPS, presolved_mps=MPS, lattice=None, bound=3.5)
     proof.set_fields(objective=None, solution=None, decompositions=[decomposition])
     proof.refinements = [{"leaf_id": "root", "cutoff": "inf", "nodes": [create_open("root", 3.5)]}]
     proof.open_leaves = [{"leaf_id": "root", "bound": 3.5}]
-    return check_export(read_export(proof.write(directory / "audit.jsonl")), Options())
+    return proof
+
+
+def check_decomposition(decomposition, directory):
+    path = create_proof(decomposition).write(directory / "audit.jsonl")
+    return check_export(read_export(path), Options())
 
 
 #: The path of a field, its new value, and the expected message.

@@ -1,9 +1,11 @@
-"""The checker exits with 0 only if it has confirmed a claim that the result rests on."""
+"""Exit code 0 needs a confirmed claim behind the result, and no undecided one."""
 
 import pytest
+import test_decomposition
+import test_dual_certificate
 from test_tampering import Proof, create_closed, create_open, remove_tree
 
-from auditcheck import main
+from auditcheck import block_claims, main
 
 
 @pytest.fixture
@@ -45,3 +47,41 @@ def test_job_without_a_bound_has_nothing_to_confirm(run_checker):
     remove_tree(proof)
     proof.bound = None
     assert run_checker(proof, "--skip-original") == (0, "")
+
+
+@pytest.mark.parametrize(
+    "undecided_names, expected_exit_code",
+    [
+        (["block 1"], 3),
+        (["cut 0"], 3),
+        (["the bound of column 3"], 3),
+        (["block 0", "refinement 2 of block 0"], 3),
+        # Either check of a block with a tree suffices.
+        (["block 0"], 0),
+        (["refinement 2 of block 0"], 0),
+    ],
+)
+def test_sum_needs_each_of_its_terms(run_checker, monkeypatch, undecided_names, expected_exit_code):
+    def decide_claim(export, model, claim, time_limit):
+        return claim.description not in undecided_names and not any(
+            name.startswith("refinement") and name in claim.description for name in undecided_names
+        )
+
+    monkeypatch.setattr(block_claims, "check_empty_region", decide_claim)
+    monkeypatch.setattr(block_claims, "check_row", lambda _, name, *__: name not in undecided_names)
+    proof = test_decomposition.create_proof(test_decomposition.create_decomposition())
+    assert run_checker(proof, "--skip-original")[0] == expected_exit_code
+    assert run_checker(proof) == (0, "")
+
+
+def test_sum_over_a_relaxed_model_is_unconfirmed(run_checker):
+    proof = test_dual_certificate.create_proof(relaxed_mps=test_decomposition.MPS)
+    exit_code, message = run_checker(proof, "--skip-original")
+    assert exit_code == main.UNCONFIRMED_EXIT_CODE and "relaxations undecided: 1" in message
+
+
+def test_one_confirmed_leaf_does_not_confirm_a_tree(run_checker, monkeypatch):
+    outcomes = iter([True])
+    monkeypatch.setattr(main, "check_empty_region", lambda *_, **__: next(outcomes, False))
+    exit_code, message = run_checker(Proof("optimal"), "--skip-original")
+    assert exit_code == main.UNCONFIRMED_EXIT_CODE and "closed regions undecided" in message

@@ -1,5 +1,6 @@
 """The export of a job with objective levels proves each level, and how they are connected."""
 
+import copy
 import json
 import os
 import subprocess
@@ -26,10 +27,15 @@ XPRESS_PRIORITIES = "\\FICO Xpress\n" + PRIORITIES.replace("AbsTol=1", "AbsTol=1
 
 
 def export_job(directory, objective, demand, *options):
-    (directory / "model.lp").write_text(MODEL.format(objective=objective, demand=demand))
     (directory / "start.sol").write_text("=obj= 0\nown 3\n")
+    text = MODEL.format(objective=objective, demand=demand)
+    return export_model(directory, text, "--relax-rows", "demand", *options)
+
+
+def export_model(directory, text, *options):
+    (directory / "model.lp").write_text(text)
     for command in [
-        ["solve", "model.lp", "--relax-rows", "demand", "--audit", "--threads", "1", *options],
+        ["solve", "model.lp", "--audit", "--threads", "1", *options],
         ["audit", "1", "--output", "audit.jsonl"],
     ]:
         arguments = [os.environ["SHUNTER_BINARY"], *command, "--data-dir", "state"]
@@ -92,3 +98,88 @@ def test_tampered_levels_are_refuted(tmp_path):
         header["job"]["levels"][0].update(is_proven=True, bound=1.0)
     first["bound"] = 1.0
     assert_refuted(records, "the status is optimal")
+
+
+TRAIN_MODEL = """Minimize multi-objectives
+ uncovered: Priority=2 AbsTol={}
+  5000 skip
+ cost: Priority=1
+  400 duty_1 + 650 duty_2
+Subject To
+ train: duty_1 + duty_2 + skip >= 1
+Binaries
+ duty_1 duty_2 skip
+End
+"""
+
+
+@pytest.fixture(scope="module")
+def train_exports(tmp_path_factory):
+    """Has the true export for each tolerance of the first level."""
+    exports = {}
+    for tolerance in 0, 5000:
+        directory = tmp_path_factory.mktemp("train")
+        exports[tolerance] = export_model(directory, TRAIN_MODEL.format(tolerance))
+        assert run_checker(directory, exports[tolerance]).returncode == 0
+    return exports
+
+
+def edit_job(records, level_index=None, **fields):
+    for header in list_headers(records):
+        job = header["job"]
+        (job if level_index is None else job["levels"][level_index]).update(fields)
+
+
+@pytest.mark.parametrize("current_index", [None, 0])
+@pytest.mark.parametrize("is_proven", [False, True])
+@pytest.mark.parametrize("status", ["infeasible", "cutoff", "unbounded", "infeasible_or_unbounded"])
+def test_false_status_of_the_first_level_is_refuted(
+    train_exports, tmp_path, status, is_proven, current_index
+):
+    records = copy.deepcopy(train_exports[0])
+    del records[records.index(list_headers(records)[1]) :]
+    edit_job(records, status=status, objective=None, bound=None, gap=None)
+    edit_job(records, 1, objective=None, bound=None, is_proven=False, is_current=False)
+    edit_job(records, 0, is_proven=is_proven, is_current=current_index == 0)
+    result = run_checker(tmp_path, records)
+    assert result.returncode == 1 and "refuted" in result.stderr, result.stderr
+
+
+@pytest.mark.parametrize(
+    "level_index, fields",
+    [
+        *((None, {"status": name}) for name in ("infeasible", "cutoff", "unbounded", "counted")),
+        *((None, {name: 399.0}) for name in ("objective", "bound")),
+        *(
+            (index, {name: 1.0})
+            for index in (0, 1)
+            for name in ("objective", "bound", "plan_objective")
+        ),
+        *((index, {"is_proven": False}) for index in (0, 1)),
+        *((index, {"is_maximization": True}) for index in (0, 1)),
+        (0, {"is_current": True}),
+        (1, {"is_current": False}),
+    ],
+)
+def test_each_edited_claim_is_refuted(train_exports, tmp_path, level_index, fields):
+    records = copy.deepcopy(train_exports[0])
+    edit_job(records, level_index, **fields)
+    result = run_checker(tmp_path, records)
+    assert result.returncode == 1 and "refuted" in result.stderr, result.stderr
+
+
+def test_unchecked_lattice_proves_no_level(train_exports, tmp_path):
+    records = copy.deepcopy(train_exports[5000])
+    edit_job(records, 0, objective=5000.0)
+    records[0].update(objective=5000.0, solution="=obj= 5000\nskip 1\n")
+    records[0]["objective_lattice"] = {"step": 1e6, "offset": 1e20}
+    records[0]["level"]["tolerances"] = [0.0, 0.0]
+    assert "refuted: the status is optimal" in run_checker(tmp_path, records).stderr
+
+
+@pytest.mark.parametrize("tolerance, is_refuted", [(5000, True), (4999.999, False)])
+def test_limit_must_admit_the_tolerance(train_exports, tmp_path, tolerance, is_refuted):
+    records = copy.deepcopy(train_exports[0])
+    records[0]["level"]["tolerances"] = [tolerance, 0.0]
+    result = run_checker(tmp_path, records)
+    assert (result.returncode, "may worsen by only" in result.stderr) == (is_refuted, is_refuted)

@@ -15,8 +15,8 @@ const GAP_EXPONENT_RANGE: (f64, f64) = (-4.0, 4.0);
 /// With relaxed rows, the axis covers objectives up to this multiple of the best one.
 const MAX_PENALIZED_RATIO: f64 = 3.0;
 
-/// A value that holds from one time, in seconds, until the next sample.
-type Sample = (f64, f64);
+/// A value that holds from one time, in seconds, until the next sample. `None` withdraws the previous one.
+type Sample = (f64, Option<f64>);
 /// The label, the CSS class and the samples of a line.
 type Series = (&'static str, &'static str, Vec<Sample>);
 
@@ -35,7 +35,9 @@ struct Tick {
 #[derive(Template)]
 #[template(path = "chart.html")]
 pub struct Chart {
-    title: &'static str,
+    title: String,
+    /// Replaces the lines if there are none.
+    empty_text: &'static str,
     note: Option<String>,
     lines: Vec<Line>,
     end_seconds: f64,
@@ -77,40 +79,72 @@ fn select_progress(
     get_value: fn(&ProgressPoint) -> Option<f64>,
 ) -> Vec<Sample> {
     let points = history.progress.iter();
-    points.filter_map(|point| Some((point.elapsed_seconds, get_value(point)?))).collect()
+    points.map(|point| (point.elapsed_seconds, get_value(point))).collect()
+}
+
+fn iterate_values(samples: &[Sample]) -> impl DoubleEndedIterator<Item = f64> {
+    samples.iter().filter_map(|sample| sample.1)
+}
+
+/// The history has the objective and the bound of the last level.
+fn append_level_name(text: &str, job: &JobStatus) -> String {
+    match job.levels.last() {
+        Some(level) => format!("{text} of the last level ({})", level.name),
+        None => text.to_owned(),
+    }
+}
+
+/// Returns the SVG path of `points`, which are in percent. It has a gap from each `None` to the next value.
+fn format_path(points: &[(f64, Option<f64>)]) -> String {
+    let (mut path, mut is_drawing) = (String::new(), false);
+    for &(x, y) in points {
+        path += &match (is_drawing, y) {
+            (true, Some(y)) => format!("H{x}V{y}"),
+            (true, None) => format!("H{x}"),
+            (false, Some(y)) => format!("M{x} {y}"),
+            (false, None) => String::new(),
+        };
+        is_drawing = y.is_some();
+    }
+    path + if is_drawing { "H100" } else { "" }
 }
 
 impl Chart {
     pub fn plot_progress(job: &JobStatus, history: &JobHistory) -> Self {
         let objectives = select_progress(history, |point| point.objective);
-        let note = objectives.first().map(|&(seconds, objective)| {
-            let objective = format_objective(Some(objective));
-            format!("First solution: {objective} at {}", format_duration(seconds))
-        });
+        let note =
+            objectives.iter().find(|sample| sample.1.is_some()).map(|&(seconds, objective)| {
+                let (label, objective) =
+                    (append_level_name("First solution", job), format_objective(objective));
+                format!("{label}: {objective} at {}", format_duration(seconds))
+            });
+        let last_objective = iterate_values(&objectives).next_back();
         // A bound from before the first solution is often so weak that it would flatten the rest.
         // So would the penalties of an early solution that violates relaxed rows.
-        let max_magnitude = match objectives.last() {
-            Some(&(_, last)) if !job.options.relax_rows.is_empty() => {
+        let max_magnitude = match last_objective {
+            Some(last) if !job.options.relax_rows.is_empty() => {
                 MAX_PENALIZED_RATIO * last.abs().max(1.0)
             }
             _ => f64::INFINITY,
         };
         let is_plotted = |objective: f64| objective.abs() <= max_magnitude;
         let bounds = select_progress(history, |point| point.bound);
+        let last_bound = iterate_values(&bounds).next_back();
         // A start, or a plan that violates relaxed rows, can precede the first useful bound.
         let is_near = |&bound: &f64| {
-            bounds.last().zip(objectives.last()).is_none_or(|(&(_, last), &(_, objective))| {
+            last_bound.zip(last_objective).is_none_or(|(last, objective)| {
                 (bound - last).abs() <= last.abs().max(objective.abs()).max(1.0)
             })
         };
         let points = history.progress.iter();
         let values = points
-            .filter(|point| point.objective.is_some_and(is_plotted) || objectives.is_empty())
+            .filter(|point| point.objective.is_some_and(is_plotted) || last_objective.is_none())
             .flat_map(|point| point.objective.into_iter().chain(point.bound.filter(is_near)));
         let axis = Axis::enclose_values(values, 2e-7);
         let series = [("objective", "primary", objectives), ("bound", "secondary", bounds)];
         let format_value = |value| format_objective(Some(value));
-        Self { note, ..Self::plot_series("Objective and bound", job, &series, &axis, format_value) }
+        let title = append_level_name("Objective and bound", job);
+        Self { note, ..Self::plot_series(title, job, &series, &axis, format_value) }
     }
 
     /// Plots the gap on a logarithmic axis. If the gap closes, the lowest tick stands for 0.
@@ -119,20 +153,21 @@ impl Chart {
             select_progress(history, |point| compute_gap(point.objective, point.bound));
         let compute_exponent =
             |gap: f64| (100.0 * gap).log10().clamp(GAP_EXPONENT_RANGE.0, GAP_EXPONENT_RANGE.1);
-        let target = Some(job.options.gap).filter(|&gap| gap > 0.0 && !samples.is_empty());
-        let gaps = samples.iter().map(|&(_, gap)| gap).filter(|&gap| gap > 0.0);
+        let has_gap = iterate_values(&samples).next().is_some();
+        let target = Some(job.options.gap).filter(|&gap| gap > 0.0 && has_gap);
+        let gaps = iterate_values(&samples).filter(|&gap| gap > 0.0);
         let mut axis = Axis::enclose_values(gaps.chain(target).map(compute_exponent), 1.0);
-        let is_closed = samples.iter().any(|&(_, gap)| gap == 0.0);
+        let is_closed = iterate_values(&samples).any(|gap| gap == 0.0);
         if is_closed {
             axis.first_multiple -= 1.0;
             axis.interval_count += 1.0;
         }
-        for (_, gap) in &mut samples {
+        for gap in samples.iter_mut().flat_map(|sample| &mut sample.1) {
             *gap = if *gap == 0.0 { axis.get_minimum() } else { compute_exponent(*gap) };
         }
-        let target = Vec::from_iter(target.map(|gap| (0.0, compute_exponent(gap))));
+        let target = Vec::from_iter(target.map(|gap| (0.0, Some(compute_exponent(gap)))));
         let series = [("gap", "primary", samples), ("target", "secondary", target)];
-        Self::plot_series("Gap", job, &series, &axis, |exponent| {
+        Self::plot_series(append_level_name("Gap", job), job, &series, &axis, |exponent| {
             let is_zero = is_closed && exponent == axis.get_minimum();
             format!("{}%", format_objective(Some(if is_zero { 0.0 } else { 10f64.powf(exponent) })))
         })
@@ -141,18 +176,20 @@ impl Chart {
     pub fn plot_utilization(job: &JobStatus, history: &JobHistory) -> Self {
         let select_samples = |get_fraction: fn(&UtilizationPoint) -> f64| {
             let points = history.utilization.iter();
-            points.map(|point| (point.elapsed_seconds, 100.0 * get_fraction(point))).collect()
+            points.map(|point| (point.elapsed_seconds, Some(100.0 * get_fraction(point)))).collect()
         };
         let series = [
             ("any work", "primary", select_samples(|point| point.working_fraction)),
             ("tree search", "secondary", select_samples(|point| point.search_fraction)),
         ];
         let axis = Axis { step: 20.0, first_multiple: 0.0, interval_count: 5.0 };
-        Self::plot_series("Thread time", job, &series, &axis, |percent| format!("{percent}%"))
+        Self::plot_series("Thread time".to_owned(), job, &series, &axis, |percent| {
+            format!("{percent}%")
+        })
     }
 
     fn plot_series(
-        title: &'static str,
+        title: String,
         job: &JobStatus,
         series: &[Series],
         axis: &Axis,
@@ -162,24 +199,19 @@ impl Chart {
         let convert_sample = |&(seconds, value): &Sample| {
             (
                 convert_to_percent(seconds / end_seconds),
-                convert_to_percent(axis.compute_fraction(value)),
+                value.map(|value| convert_to_percent(axis.compute_fraction(value))),
             )
         };
         let lines = Vec::from_iter(series.iter().filter_map(|&(label, css_class, ref samples)| {
             // Early values outside the axis are left out, since a clamped line would misstate them.
-            let is_outside =
-                |sample: &&Sample| (axis.compute_fraction(sample.1) - 0.5).abs() > 0.501;
+            let is_outside = |sample: &&Sample| {
+                sample.1.is_none_or(|value| (axis.compute_fraction(value) - 0.5).abs() > 0.501)
+            };
             let mut points =
                 Vec::from_iter(samples.iter().skip_while(is_outside).map(convert_sample));
             points.dedup_by_key(|&mut (_, y)| y);
-            let (&start, rest) = points.split_first()?;
-            let steps: String = rest.iter().map(|(x, y)| format!("H{x}V{y}")).collect();
-            Some(Line {
-                label,
-                css_class,
-                start,
-                path: format!("M{} {}{steps}H100", start.0, start.1),
-            })
+            let &(x, y) = points.first()?;
+            Some(Line { label, css_class, start: (x, y?), path: format_path(&points) })
         }));
         let value_ticks =
             (0..=axis.interval_count as u32).filter(|_| !lines.is_empty()).map(|index| {
@@ -189,7 +221,15 @@ impl Chart {
                     label: format_value(value),
                 }
             });
-        Self { title, note: None, value_ticks: value_ticks.collect(), lines, end_seconds }
+        let empty_text = if job.status.is_finished() { "No data" } else { "No data yet" };
+        Self {
+            title,
+            empty_text,
+            note: None,
+            value_ticks: value_ticks.collect(),
+            lines,
+            end_seconds,
+        }
     }
 }
 

@@ -47,8 +47,8 @@ struct SelectedJob {
     /// The latest ones, latest first.
     events: Vec<JobEvent>,
     log_lines: Vec<LogLine>,
-    /// Against the job of `start_job` or `after`, with its id.
-    comparison: Option<(String, ComparedJob)>,
+    /// Against the job of `start_job`: its id, the result, and whether either objective includes penalties.
+    comparison: Option<(String, ComparedJob, bool)>,
 }
 
 #[derive(Template)]
@@ -96,10 +96,15 @@ async fn find_selected_job(
         let (job, history) = service.get_history(job_id).await?;
         let (events, log) = tokio::try_join!(service.get_events(job_id), service.get_log(job_id))?;
         let mut comparison = None;
-        if let Some(base_id) = job.options.start_job.as_ref().or(job.options.after.as_ref())
+        if let Some(base_id) = &job.options.start_job
             && let Ok(base) = service.describe_committed_job(base_id).await
         {
-            comparison = Some((base_id.clone(), compare_results(&base, job.clone())));
+            let has_penalties = [&base, &job].iter().any(|JobStatus { options, .. }| {
+                options.change_penalty.is_some()
+                    || options.relax_rows.iter().any(|row| row.contains('='))
+            });
+            comparison =
+                Some((base_id.clone(), compare_results(&base, job.clone()), has_penalties));
         }
         let events = events.events.into_iter().rev().take(MAX_EVENT_ROWS).collect();
         let log_lines = log.lines.into_iter().rev().take(MAX_LOG_ROWS).collect();

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use futures::Stream;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -17,12 +16,15 @@ use super::{
     Service,
     audit_certificate::convert_certificate,
     parse_job_id,
-    status::cap_bound,
-    streaming::{MpsText, stream_output},
+    status::{JobMetadata, cap_bound},
+    streaming::{KeepAlive, MpsText, stream_output},
+    successor::has_literal_model,
 };
 use crate::sized_buffer::format_text;
 
 const AUDIT_FORMAT_VERSION: u32 = 3;
+/// Its `original_mps` has the sides of the file, without allowances.
+const LITERAL_MODEL_FORMAT_VERSION: u32 = 2;
 
 /// Bounds the memory that the models of exports occupy. Further requests wait.
 static EXPORT_PERMITS: Semaphore = Semaphore::const_new(2);
@@ -88,19 +90,27 @@ impl Service {
     ) -> Result<impl Stream<Item = Result<Vec<u8>, ApiError>> + use<>, ApiError> {
         let permit = EXPORT_PERMITS.acquire().await;
         let (mut record, snapshots) = self.read_job(parse_job_id(job_id)?, take_snapshots).await?;
+        // The check after an upgrade has found the solution of any other job feasible for the stored sides.
+        let format_version = match has_literal_model(&record) && record.conversion.is_some() {
+            true => LITERAL_MODEL_FORMAT_VERSION,
+            false => AUDIT_FORMAT_VERSION,
+        };
         record.restore_earlier_result();
         if !record.spec.options.is_audited {
             let message = format!("job {job_id} kept no refinements; submit it with --audit");
             return Err(ApiError::bad_input(message));
         }
-        let (job, mut writers) =
+        let (mut job, mut writers) =
             (self.complete_status(&record, &self.coordinator.get_summary())?, Vec::new());
+        if !record.has_plan_order() {
+            align_proven_bounds(&mut job, &JobMetadata::decode(&record)?, &snapshots);
+        }
         for mut snapshot in snapshots {
             snapshot.record.restore_earlier_result();
             if record.has_failed_by_refutation() {
                 snapshot.record.bound = f64::NEG_INFINITY;
             }
-            writers.push(self.load_section(job.clone(), snapshot).await?);
+            writers.push(self.load_section(format_version, job.clone(), snapshot).await?);
         }
         Ok(stream_output(move |output| {
             let _permit = permit;
@@ -111,6 +121,7 @@ impl Service {
     /// Returns a function that writes the lines of `snapshot`, and may block.
     async fn load_section(
         &self,
+        format_version: u32,
         job: JobStatus,
         snapshot: AuditSnapshot,
     ) -> Result<impl FnOnce(&mut dyn std::io::Write) -> Result<(), ApiError> + use<>, ApiError>
@@ -132,15 +143,20 @@ impl Service {
         }
         let service = self.clone();
         Ok(move |output: &mut dyn std::io::Write| {
-            let certificate = (certificate.zip(prepared.as_ref()))
-                .map_or(Ok(None), |(payload, prepared)| convert_certificate(&payload, prepared))?;
-            let load_archive = |hash| Handle::current().block_on(service.get_blob(hash));
-            let iter_archives = || snapshot.refinements.iter_blobs().map(load_archive);
+            let (mut keep_alive, runtime) = (KeepAlive::new(output), Handle::current());
+            let certificate = match certificate.zip(prepared.as_ref()) {
+                Some((payload, prepared)) => {
+                    keep_alive.run_step(|| convert_certificate(&payload, prepared))?
+                }
+                None => None,
+            };
+            let load_archive = |hash| {
+                let archive = runtime.block_on(service.get_blob(hash))?;
+                AuditLog::decode_archive(&archive).map_err(ApiError::failed)
+            };
             let mut sums = SumColumns::default();
-            for archive in iter_archives() {
-                sums.add_refinements(
-                    &AuditLog::decode_archive(&archive?).map_err(ApiError::failed)?,
-                );
+            for hash in snapshot.refinements.iter_blobs() {
+                sums.add_refinements(&keep_alive.run_step(|| load_archive(hash))?);
             }
             sums.add_refinements(snapshot.refinements.iter_refinements());
             let presolved = prepared.map(|prepared| sums.extend_problem(prepared.get_problem()));
@@ -148,7 +164,7 @@ impl Service {
             let column_names = list_mps_column_names(&model.linear).into_iter().collect();
             let original = Model { column_names, ..model.linear.clone() };
             let header = AuditLine::Header {
-                format_version: AUDIT_FORMAT_VERSION,
+                format_version,
                 job: job.into(),
                 level: model.get_levels().get(snapshot.record.levels.current_index).map(|level| {
                     let tolerances = [level.absolute_tolerance, level.relative_tolerance];
@@ -172,8 +188,20 @@ impl Service {
                     .transpose()?,
                 original_mps: MpsText(original.into()),
             };
-            encode_lines(header, iter_archives(), &snapshot, &sums, certificate, output)
+            let archives = snapshot.refinements.iter_blobs().map(load_archive);
+            encode_lines(header, archives, &snapshot, &sums, certificate, output)
         })
+    }
+}
+
+/// Without a plan order, the record has the bound of a proven level from before its search was closed.
+fn align_proven_bounds(job: &mut JobStatus, metadata: &JobMetadata, snapshots: &[AuditSnapshot]) {
+    let Some((_, earlier_levels)) = metadata.levels.split_last() else { return };
+    for ((level, summary), snapshot) in job.levels.iter_mut().zip(earlier_levels).zip(snapshots) {
+        if level.is_proven && !level.is_current {
+            let bound = cap_bound(snapshot.record.bound, snapshot.record.get_objective());
+            level.bound = Some(summary.convert_value(bound));
+        }
     }
 }
 
@@ -199,7 +227,7 @@ fn take_snapshot(job: &Job) -> AuditSnapshot {
 
 fn encode_lines(
     header: AuditLine,
-    archives: impl Iterator<Item = Result<Bytes, ApiError>>,
+    archives: impl Iterator<Item = Result<Vec<Refinement>, ApiError>>,
     snapshot: &AuditSnapshot,
     sums: &SumColumns,
     certificate: Option<AuditLine>,
@@ -220,8 +248,7 @@ fn encode_lines(
     };
     write_line(header)?;
     for archive in archives {
-        let archived = AuditLog::decode_archive(&archive?).map_err(ApiError::failed)?;
-        archived.iter().map(convert).try_for_each(&mut write_line)?;
+        archive?.iter().map(convert).try_for_each(&mut write_line)?;
     }
     let lines = refinements.chain(open_leaves).chain(certificate);
     lines.chain([end]).try_for_each(write_line)

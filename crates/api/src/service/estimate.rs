@@ -15,8 +15,9 @@ pub fn estimate_completion(job: &JobStatus, progress: &[ProgressPoint]) -> Optio
         estimate_time_to_gap(progress, job.elapsed_seconds, options.gap).filter(|_| !options.count),
         options.time_limit.map(|limit| limit - job.elapsed_seconds),
     ];
-    // Without workers, only the deadline approaches.
-    let estimates = estimates.into_iter().flatten().filter(|_| job.worker_count > 0);
+    // While the job is paused, only the deadline approaches.
+    let is_searching = job.assigned_worker_count > 0 && job.waiting_reason.is_none();
+    let estimates = estimates.into_iter().flatten().filter(|_| is_searching);
     let until_deadline =
         options.deadline.map(|deadline| deadline.duration_since(Timestamp::now()).as_secs_f64());
     let seconds = estimates.chain(until_deadline).reduce(f64::min)?;

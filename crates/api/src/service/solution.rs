@@ -41,6 +41,8 @@ pub struct PlanChanges {
     /// The variables that the start decides.
     pub compared_count: usize,
     pub nonzero_count: usize,
+    /// The variables of the start that the model lacks.
+    pub removed_count: usize,
     /// The name, the value in the start and the value in the solution.
     pub variables: Vec<(String, f64, f64)>,
 }
@@ -104,7 +106,8 @@ impl Service {
         record: &JobRecord,
     ) -> Result<Option<PlanChanges>, ApiError> {
         // After a local restart, the earlier run's solution comes before the user's start.
-        let Some(start_hash) = JobMetadata::decode(record)?.get_start_blob(record) else {
+        let metadata = JobMetadata::decode(record)?;
+        let Some(start_hash) = metadata.get_start_blob(record) else {
             return Ok(None);
         };
         let Some(values) = self.load_values(record).await? else { return Ok(None) };
@@ -121,6 +124,7 @@ impl Service {
         Ok(Some(PlanChanges {
             nonzero_count: decided.clone().filter(|&column| start_values[column] != 0.0).count(),
             compared_count: decided.count(),
+            removed_count: metadata.start_match.map_or(0, |names| names.unknown_name_count),
             variables: changed.map(describe_change).collect(),
         }))
     }

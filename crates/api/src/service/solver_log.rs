@@ -3,19 +3,30 @@
 use shunter_client::{
     ApiError, JobLog, JobStatus, LogLine, ModelSummary, format_count, format_gap, format_objective,
 };
-use shunter_ledger::{self as ledger, FIRST_LINE_COUNT, Job};
+use shunter_ledger::{self as ledger, FIRST_LINE_COUNT, GUIDE_LINE_PREFIX, Job};
 
-use super::{Service, describe_job, parse_job_id};
+use super::{
+    Service, describe_job, parse_job_id,
+    status::{JobMetadata, get_sense},
+};
 
-fn describe_line(line: ledger::LogLine, job: &JobStatus) -> LogLine {
-    let level = job.levels.get(line.level_index);
-    let is_maximization = level.map_or(job.model.is_maximization, |level| level.is_maximization);
-    let prefix = level.map(|level| format!("[{}] ", level.name)).unwrap_or_default();
-    let value = line.value.map(|value| if is_maximization { 0.0 - value } else { value });
+fn describe_line(line: ledger::LogLine, metadata: &JobMetadata) -> LogLine {
+    let level = metadata.levels.get(line.level_index);
+    let (text, value) = match (level, line.text.strip_prefix(GUIDE_LINE_PREFIX)) {
+        (Some(level), Some(text)) => (format!("[{}, guide] {text}", level.name), line.value),
+        (Some(level), None) => (
+            format!("[{}] {}", level.name, line.text),
+            line.value.map(|value| level.convert_value(value)),
+        ),
+        (None, _) => {
+            let sense = get_sense(&metadata.model);
+            (line.text, line.value.map(|value| sense.convert_objective(value) + 0.0))
+        }
+    };
     let suffix = value
         .map(|value| format!(" {}", format_objective(value.is_finite().then_some(value))))
         .unwrap_or_default();
-    LogLine { elapsed_seconds: line.running_seconds, text: prefix + &line.text + &suffix }
+    LogLine { elapsed_seconds: line.running_seconds, text: text + &suffix }
 }
 
 fn describe_model(model: &ModelSummary) -> LogLine {
@@ -39,8 +50,9 @@ impl Service {
     pub async fn get_log(&self, job_id: &str) -> Result<JobLog, ApiError> {
         let select = |job: &Job| (job.record.clone(), job.log.clone());
         let (record, log) = self.read_job(parse_job_id(job_id)?, select).await?;
-        let job = describe_job(&record)?;
-        let mut lines = Vec::from_iter(log.lines.into_iter().map(|line| describe_line(line, &job)));
+        let (job, metadata) = (describe_job(&record)?, JobMetadata::decode(&record)?);
+        let mut lines =
+            Vec::from_iter(log.lines.into_iter().map(|line| describe_line(line, &metadata)));
         if log.omitted_count > 0 {
             let text = format!("{} lines are omitted", format_count(log.omitted_count));
             lines.insert(FIRST_LINE_COUNT, LogLine { text, ..lines[FIRST_LINE_COUNT] });

@@ -5,6 +5,9 @@ use std::{
     collections::HashSet,
     fmt,
     io::{self, BufWriter, Write},
+    sync::mpsc::{RecvTimeoutError, channel},
+    thread,
+    time::{Duration, Instant},
 };
 
 use futures::{SinkExt, Stream, StreamExt, channel::mpsc, stream};
@@ -15,6 +18,9 @@ use tokio::runtime::Handle;
 
 const CHUNK_BYTES: usize = 64 << 10;
 const MAX_QUEUED_CHUNK_COUNT: usize = 16;
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// A longer step may be a stalled disk, so the reader's timeout applies.
+const MAX_STEP_DURATION: Duration = Duration::from_secs(300);
 
 struct ChunkWriter(mpsc::Sender<Vec<u8>>);
 
@@ -43,6 +49,42 @@ pub(super) fn stream_output(
     });
     let end = async { task.await.map_err(ApiError::failed)?.map(|()| Vec::new()) };
     chunks.map(Ok).chain(stream::once(end))
+}
+
+/// Writes spaces before the next line of JSON Lines while that is computed, so that the reader does not time out.
+pub(super) struct KeepAlive<'a> {
+    output: &'a mut dyn Write,
+    next_write_at: Instant,
+}
+
+impl<'a> KeepAlive<'a> {
+    pub fn new(output: &'a mut dyn Write) -> Self {
+        Self { output, next_write_at: Instant::now() + KEEP_ALIVE_INTERVAL }
+    }
+
+    /// Runs `step` on another thread. Fails after it if the reader has left.
+    pub fn run_step<T: Send>(
+        &mut self,
+        step: impl FnOnce() -> Result<T, ApiError> + Send,
+    ) -> Result<T, ApiError> {
+        let (deadline, (sender, receiver)) = (Instant::now() + MAX_STEP_DURATION, channel());
+        thread::scope(|scope| {
+            let send_result = move || _ = sender.send(step());
+            thread::Builder::new().spawn_scoped(scope, send_result).map_err(ApiError::failed)?;
+            while Instant::now() < deadline {
+                if Instant::now() >= self.next_write_at {
+                    let result = self.output.write_all(b" ").and_then(|()| self.output.flush());
+                    result.map_err(ApiError::failed)?;
+                    self.next_write_at = Instant::now() + KEEP_ALIVE_INTERVAL;
+                }
+                match receiver.recv_timeout(self.next_write_at.duration_since(Instant::now())) {
+                    Err(RecvTimeoutError::Timeout) => {}
+                    result => return result.map_err(ApiError::failed)?,
+                }
+            }
+            receiver.recv().map_err(ApiError::failed)?
+        })
+    }
 }
 
 /// Serializes as the MPS text of the model.

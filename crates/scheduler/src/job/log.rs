@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use shunter_ledger::{Action, Job, JobId, LogLine};
+use shunter_ledger::{Action, GUIDE_LINE_PREFIX, Job, JobId, LogLine};
 
 use crate::ConnectionId;
 
@@ -17,8 +17,11 @@ const MIN_PROGRESS_INTERVAL_SECONDS: f64 = 1.0;
 #[derive(Default)]
 pub(crate) struct JobLog {
     pending_lines: Vec<LogLine>,
+    /// The lines that `pending_lines` had no room for. They precede its last one.
+    omitted_count: usize,
     running_seconds: f64,
     level_index: usize,
+    is_guide: bool,
     /// The worker whose lines on each topic are kept.
     authors: BTreeMap<String, ConnectionId>,
     last_worker_lines: BTreeMap<String, (String, Option<f64>)>,
@@ -31,14 +34,38 @@ pub(crate) struct JobLog {
 
 impl JobLog {
     pub fn set_time(&mut self, running_seconds: f64, job: &Job) {
-        (self.running_seconds, self.level_index) =
-            (running_seconds, job.record.levels.current_index);
+        let levels = &job.record.levels;
+        self.running_seconds = running_seconds;
+        if self.is_guide && levels.guide.is_none() {
+            self.add_line("ended".to_owned(), None);
+        }
+        self.level_index = levels.current_index;
+        if !std::mem::replace(&mut self.is_guide, levels.guide.is_some()) && self.is_guide {
+            let text = "minimizes a weighted sum of levels; its values are not those of this level";
+            self.add_line(text.to_owned(), None);
+        }
+    }
+
+    /// Returns the objective of the search that the lines refer to, which `job` may have suspended since.
+    pub fn get_search_objective(&self, job: &Job) -> Option<f64> {
+        let search = job.get_level_search(self.level_index).filter(|_| !self.is_guide);
+        search.unwrap_or(job).record.get_objective()
+    }
+
+    pub fn add_solution(&mut self, (source, objective): (&str, f64)) {
+        self.add_line(format!("solution: {source}, objective"), Some(objective));
     }
 
     /// `value` is an objective or a bound, which follows `text`.
     pub fn add_line(&mut self, mut text: String, value: Option<f64>) {
+        if self.is_guide {
+            text.insert_str(0, GUIDE_LINE_PREFIX);
+        }
         text.truncate(text.floor_char_boundary(MAX_LINE_BYTES));
-        self.pending_lines.truncate(MAX_PENDING_LINE_COUNT - 1);
+        if self.pending_lines.len() == MAX_PENDING_LINE_COUNT {
+            self.pending_lines.pop();
+            self.omitted_count += 1;
+        }
         let Self { running_seconds, level_index, .. } = *self;
         self.pending_lines.push(LogLine { running_seconds, text, value, level_index });
     }
@@ -91,6 +118,12 @@ impl JobLog {
     }
 
     pub fn take_action(&mut self, id: JobId) -> Option<Action> {
+        if let omitted_count @ 1.. = std::mem::take(&mut self.omitted_count) {
+            let (index, text) =
+                (self.pending_lines.len() - 1, format!("{omitted_count} lines are omitted"));
+            let line = LogLine { text, value: None, ..self.pending_lines[index] };
+            self.pending_lines.insert(index, line);
+        }
         (!self.pending_lines.is_empty())
             .then(|| Action::AppendLog(id, std::mem::take(&mut self.pending_lines)))
     }

@@ -113,12 +113,25 @@ impl JobScheduler {
             self.members.begin_run(context.now);
         }
         if is_new_run || record.presolved_blob != self.description.presolved_blob {
+            self.log_last_solution(job);
             let previous =
                 std::mem::replace(self, Self::new(job, context.config, false, context.now));
             (self.members, self.clock, self.log) = (previous.members, previous.clock, previous.log);
+            self.log.set_time(self.clock.reading.running_seconds, job);
             for connection in Vec::from_iter(self.members.iter_connections()) {
                 self.send_job(connection, context);
             }
+        }
+    }
+
+    /// Call this before the run's state is dropped. The commit of a solution can end the run, and the
+    /// result of that commit then arrives too late.
+    pub fn log_last_solution(&mut self, job: &Job) {
+        let objective = self.log.get_search_objective(job);
+        if let Some(offer) =
+            objective.and_then(|value| self.solutions.match_committing_offer(value))
+        {
+            self.log.add_solution(offer);
         }
     }
 

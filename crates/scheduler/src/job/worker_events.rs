@@ -158,10 +158,8 @@ impl JobScheduler {
     }
 
     pub fn handle_solution_result(&mut self, is_feasible: bool) {
-        if let Some((source, objective)) =
-            self.solutions.find_committed_offer().filter(|_| is_feasible)
-        {
-            self.log.add_line(format!("solution: {source}, objective"), Some(objective));
+        if let Some(offer) = self.solutions.find_committed_offer().filter(|_| is_feasible) {
+            self.log.add_solution(offer);
         }
         self.solutions.handle_result(is_feasible, &mut self.outbox);
     }

@@ -214,6 +214,9 @@ impl Scheduler {
         );
         let mut has_changed = !ended_jobs.is_empty();
         for (id, mut job) in ended_jobs {
+            if let Ok(ended_job) = ledger.get_job(id) {
+                job.log_last_solution(ended_job);
+            }
             job.propose_log(&mut self.outbox);
             self.workers.failures.end_run(id);
             job.members.iter_connections().for_each(|connection| self.release_worker(connection));

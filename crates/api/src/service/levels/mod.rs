@@ -24,7 +24,7 @@ use super::{
 /// What the metadata of a job stores for a level.
 #[derive(Serialize, Deserialize)]
 pub struct LevelSummary {
-    name: String,
+    pub name: String,
     /// See [`ObjectiveLevel::scale`].
     scale: f64,
     /// The bound that follows from the column bounds alone, in the solver's units.
@@ -35,6 +35,11 @@ pub struct LevelSummary {
 }
 
 impl LevelSummary {
+    /// Converts an objective or a bound of this level from the solver's units and sense to the user's.
+    pub fn convert_value(&self, value: f64) -> f64 {
+        value / self.scale + 0.0
+    }
+
     pub fn get_trivial_bound(&self) -> f64 {
         self.trivial_bound.unwrap_or(f64::NEG_INFINITY)
     }
@@ -134,7 +139,7 @@ pub fn describe_levels(record: &JobRecord, summaries: &[LevelSummary]) -> Vec<Le
     let plan_objectives = record.get_best_solution().map_or(&[][..], |plan| &plan.level_objectives);
     let is_valid = !has_withdrawn_bounds(record);
     let describe_level = |(index, (level, summary)): (usize, (Level, &LevelSummary))| {
-        let convert_value = |value: f64| value.is_finite().then(|| value / summary.scale + 0.0);
+        let convert_value = |value: f64| value.is_finite().then(|| summary.convert_value(value));
         LevelStatus {
             objective: level.get_objective().and_then(convert_value),
             bound: convert_value(cap_bound(level.bound, level.get_objective()))

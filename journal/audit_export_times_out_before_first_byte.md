@@ -1,0 +1,15 @@
+# A slow audit export never arrived
+
+**Found by** the ledger tester.
+
+**How it showed.** With 24 archives that took 45 s to read, `shunter audit` failed after 158 s with `no_quorum`.
+
+**Cause.** The header needs the sums of all refinements, so the leader read every archive before the first byte. The client allows 30 s of silence in a body.
+
+**Fix.** While the leader reads an archive or converts a certificate, it sends a space every 2 s, which JSON allows before a value. That also ends an abandoned export after its current step. After 300 s in one step the spaces stop, so a stalled disk still times out.
+
+**Rejected.** Running the first pass before the response head would only move the limit to 300 s. Storing the sums with each archive changes the ledger, and does not help stored jobs or certificates.
+
+**Cost.** One thread for each step. A body that does stall is still reported as `no_quorum`.
+
+**Test.** `test_audit_export_times_out_before_first_byte`.
