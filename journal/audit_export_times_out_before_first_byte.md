@@ -10,6 +10,8 @@
 
 **Rejected.** Running the first pass before the response head would only move the limit to 300 s. Storing the sums with each archive changes the ledger, and does not help stored jobs or certificates.
 
+**Wrong guess.** The first test delayed `openat` by path, which delayed nothing: a replica opens its files through a descriptor of the directory. It delays `read`.
+
 **Cost.** One thread for each step. A body that does stall is still reported as `no_quorum`.
 
 **Test.** `test_audit_export_times_out_before_first_byte`.
