@@ -6,8 +6,8 @@
 
 **Cause.** `apply_trivial_bound` raised only the record's bound. The lattice rounded that up to a proof, but no leaf stated it, so none could be pruned.
 
-**Fix.** If the trivial bound proves the level, the leaves are raised to it. The tree then has the claim, also before the switch, and the switch closes and frees it. The leaves are not raised without a proof, so the search is unchanged.
+**Fix.** If the trivial bound proves the level, the leaves are raised to it. The tree then has the claim, also before the switch, and the switch closes and frees it. The leaves are not raised without a proof, so the search is unchanged. For a job of 0.3.0, the export adds those refinements, and the checker solves them like any other.
 
-**Cost.** One refinement for each open leaf of such a level. The export of such a level that 0.3.0 solved still lacks the claim, and is refuted.
+**Cost.** One refinement for each open leaf of such a level.
 
-**Test.** `test_audit_refutes_level_proven_by_lattice`.
+**Test.** `test_audit_refutes_level_proven_by_lattice`, and the case `lattice` of `test_audit_refutes_retired_job`.

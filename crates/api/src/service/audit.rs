@@ -9,7 +9,7 @@ use shunter_client::{ApiError, JobStatus};
 use shunter_ledger::{AuditLog, BlobHash, Job, JobRecord};
 use shunter_model::{Array, Model, Problem, Sense, list_mps_column_names, write_solution};
 use shunter_search::{Prepared, append_named_sums};
-use shunter_tree::{LeafId, Refinement, SubtreeNode};
+use shunter_tree::{LeafId, Refinement, Subtree, SubtreeNode};
 use tokio::{runtime::Handle, sync::Semaphore};
 
 use super::{
@@ -34,6 +34,8 @@ struct AuditSnapshot {
     record: JobRecord,
     root_id: Option<LeafId>,
     refinements: AuditLog,
+    /// Follow `refinements`. See [`complete_proven_levels`].
+    added_refinements: Vec<Refinement>,
     open_leaves: Vec<(LeafId, f64)>,
     certificate_blob: Option<BlobHash>,
 }
@@ -89,7 +91,8 @@ impl Service {
         job_id: &str,
     ) -> Result<impl Stream<Item = Result<Vec<u8>, ApiError>> + use<>, ApiError> {
         let permit = EXPORT_PERMITS.acquire().await;
-        let (mut record, snapshots) = self.read_job(parse_job_id(job_id)?, take_snapshots).await?;
+        let (mut record, mut snapshots) =
+            self.read_job(parse_job_id(job_id)?, take_snapshots).await?;
         // The check after an upgrade has found the solution of any other job feasible for the stored sides.
         let format_version = match has_literal_model(&record) && record.conversion.is_some() {
             true => LITERAL_MODEL_FORMAT_VERSION,
@@ -103,7 +106,7 @@ impl Service {
         let (mut job, mut writers) =
             (self.complete_status(&record, &self.coordinator.get_summary())?, Vec::new());
         if !record.has_plan_order() {
-            align_proven_bounds(&mut job, &JobMetadata::decode(&record)?, &snapshots);
+            complete_proven_levels(&mut job, &JobMetadata::decode(&record)?, &mut snapshots);
         }
         for mut snapshot in snapshots {
             snapshot.record.restore_earlier_result();
@@ -194,13 +197,26 @@ impl Service {
     }
 }
 
-/// Without a plan order, the record has the bound of a proven level from before its search was closed.
-fn align_proven_bounds(job: &mut JobStatus, metadata: &JobMetadata, snapshots: &[AuditSnapshot]) {
+/// Without a plan order, the record has the bound of a proven level from before its search was closed,
+/// and the leaves lack the bound that follows from the column bounds.
+fn complete_proven_levels(
+    job: &mut JobStatus,
+    metadata: &JobMetadata,
+    snapshots: &mut [AuditSnapshot],
+) {
     let Some((_, earlier_levels)) = metadata.levels.split_last() else { return };
     for ((level, summary), snapshot) in job.levels.iter_mut().zip(earlier_levels).zip(snapshots) {
         if level.is_proven && !level.is_current {
             let bound = cap_bound(snapshot.record.bound, snapshot.record.get_objective());
             level.bound = Some(summary.convert_value(bound));
+            let trivial_bound = summary.get_trivial_bound();
+            for (leaf_id, bound) in
+                snapshot.open_leaves.iter_mut().filter(|leaf| leaf.1 < trivial_bound)
+            {
+                *bound = trivial_bound;
+                let (subtree, cutoff) = (Subtree::open(trivial_bound), f64::INFINITY);
+                snapshot.added_refinements.push(Refinement { leaf_id: *leaf_id, subtree, cutoff });
+            }
         }
     }
 }
@@ -220,6 +236,7 @@ fn take_snapshot(job: &Job) -> AuditSnapshot {
         record: job.record.clone(),
         root_id: job.get_root_id(),
         refinements: job.audit_log.clone(),
+        added_refinements: Vec::new(),
         open_leaves: tree.iter().flat_map(|tree| tree.iter_leaves()).collect(),
         certificate_blob: job.root.get_certificate(),
     }
@@ -237,11 +254,13 @@ fn encode_lines(
     let end = AuditLine::End {
         decomposition_count: matches!(certificate, Some(AuditLine::Decomposition(_))).into(),
         dual_certificate_count: matches!(certificate, Some(AuditLine::DualCertificate(_))).into(),
-        refinement_count: snapshot.refinements.refinement_count(),
+        refinement_count: snapshot.refinements.refinement_count()
+            + snapshot.added_refinements.len(),
         open_leaf_count: snapshot.open_leaves.len(),
     };
     let convert = |refinement: &Refinement| convert_refinement(refinement, sums);
-    let refinements = snapshot.refinements.iter_refinements().map(convert);
+    let refinements =
+        snapshot.refinements.iter_refinements().chain(&snapshot.added_refinements).map(convert);
     let mut write_line = |line: AuditLine| {
         serde_json::to_writer(&mut *output, &line).map_err(ApiError::failed)?;
         writeln!(output).map_err(ApiError::failed)

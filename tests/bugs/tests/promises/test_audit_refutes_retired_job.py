@@ -1,6 +1,6 @@
 """U6: the export of a true result of an earlier version passes the checker after the upgrade.
 
-Never regenerate the archive. Version 0.2.0 solved `rounded.lp`, and 0.3.0 solved `cents.lp`.
+Never regenerate the archive. Version 0.2.0 solved `rounded.lp`, and 0.3.0 solved `cents.lp` and `lattice.lp`.
 """
 
 import tarfile
@@ -13,7 +13,7 @@ from support.base import require
 from support.commands import require_success, run_shunter
 
 
-@pytest.mark.parametrize("name", ["rounded", "cents"])
+@pytest.mark.parametrize("name", ["rounded", "cents", "lattice"])
 def test_audit_refutes_retired_job(directory, name):
     with tarfile.open(Path(__file__).with_name("data") / "audited_solves.tar.xz") as archive:
         archive.extractall(directory)
