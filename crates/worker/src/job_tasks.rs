@@ -121,7 +121,8 @@ pub(crate) async fn start_search<B: SearchBackend>(
         thread_count,
         memory_limit_bytes,
         seed,
-        single_thread_run,
+        // A worker that joined the cluster later may have lent its threads.
+        single_thread_run: single_thread_run.filter(|_| thread_count == 1),
         is_audited,
         events,
     };

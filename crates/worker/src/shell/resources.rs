@@ -70,7 +70,6 @@ impl<B: SearchBackend> Shell<B> {
         if !config.lends_threads
             || config.is_memory_limit_enforced
             || !(config.thread_count..=MAX_LENDER_THREAD_COUNT).contains(&thread_count)
-            || job.single_thread_run.is_some()
         {
             return (ResourceRequest { own, lending: None }, None);
         }

@@ -51,3 +51,15 @@ def test_borrower_keeps_cores_of_lenders(directory, is_mask_changed):
 
         wait_until(lambda: not list_searching_workers(workers), 60, "idle workers")
         assert wait_until(has_expected_masks, 10)
+
+
+def test_first_worker_of_a_run_joins_a_later_one(directory):
+    """The leader marks the run of its only thread as reproducible, also after a restart for lending."""
+    with Cluster(directory, replica_count=1) as cluster:
+        cluster.bootstrap_cluster()
+        workers = [cluster.start_new_worker()]
+        wait_for_workers(cluster, 1)
+        cluster.submit_job(generate_rail_model(cluster))
+        wait_until(lambda: list_searching_workers(workers), 120, "a search thread")
+        workers.append(cluster.start_new_worker())
+        assert wait_for_borrower(workers)
