@@ -96,7 +96,13 @@ impl BlobCache {
             file.as_file().set_modified(SystemTime::UNIX_EPOCH)?;
         }
         file.persist(self.get_path(hash))?;
-        self.evict_blobs(used_hashes, RETAINED_BLOB_COUNT)
+        match retention {
+            // The new file counts although it is in use, since no eviction follows the end of its job.
+            Retention::Normal => {
+                self.evict_blobs(&[used_hashes, &[hash]].concat(), RETAINED_BLOB_COUNT - 1)
+            }
+            Retention::Short => self.evict_blobs(used_hashes, RETAINED_BLOB_COUNT),
+        }
     }
 
     fn evict_blobs(&self, used_hashes: &[BlobHash], retained_count: usize) -> io::Result<()> {
