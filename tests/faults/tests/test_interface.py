@@ -5,6 +5,7 @@ import resource
 import socket
 import subprocess
 import time
+from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from http.client import HTTPException
@@ -114,15 +115,25 @@ def test_one_thread_solve_is_reproducible(binary, tmp_path):
 def test_connections_beyond_the_limit_are_not_served(cluster):
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    replica, served_count = cluster.replicas[0], 0
+    replica, served = cluster.replicas[0], deque()
+
+    def request_health(connection):
+        sent_at = time.monotonic()
+        connection.request("GET", "/healthz")
+        response = connection.getresponse()
+        assert response.status == 200
+        response.read()
+        served.append((sent_at, connection))
+
     with ExitStack() as stack, suppress(OSError, HTTPException):
-        while served_count <= CONNECTION_LIMIT:
-            connection = stack.enter_context(closing(open_connection(cluster, replica, 5)))
-            connection.request("GET", "/healthz")
-            assert connection.getresponse().status == 200
-            served_count += 1
+        while len(served) <= CONNECTION_LIMIT:
+            # A connection that is idle for 30 s is closed, and another one is served instead.
+            refresh_before = time.monotonic() - 10
+            while served and served[0][0] < refresh_before:
+                request_health(served.popleft()[1])
+            request_health(stack.enter_context(closing(open_connection(cluster, replica, 5))))
     # Followers forward over connections of their own.
-    assert CONNECTION_LIMIT - 16 <= served_count <= CONNECTION_LIMIT
+    assert CONNECTION_LIMIT - 16 <= len(served) <= CONNECTION_LIMIT
     wait_until(lambda: cluster.probe(replica, "ready"))
 
 

@@ -31,6 +31,8 @@ pub(crate) async fn start_service() -> (Service, TempDir) {
     let mut leadership = coordinator.get_replica().watch_leadership();
     let election = leadership.wait_for(|view| view.is_leader);
     tokio::time::timeout(Duration::from_secs(120), election).await.unwrap().unwrap();
+    // A read raises the cluster version, as before every submit. Jobs of an earlier version may be retired.
+    coordinator.read(|_| ()).await.unwrap();
     (Service::new(coordinator, members), directory)
 }
 

@@ -15,16 +15,19 @@ from support.sockets import split_address
 
 POLL_TIMEOUT_SECONDS, CONNECT_SECONDS = 15, 4
 CONNECTION_LIMIT = 1024
+#: A replica ends a handshake after 10 s, which a starved client exceeds if it starts all at once.
+MAX_HANDSHAKE_COUNT = 32
 
 
-async def send_poll(cluster, replica_id, path, delay_seconds):
+async def send_poll(cluster, replica_id, path, delay_seconds, handshake_permits):
     """Returns the HTTP status, or 0 without a reply."""
     await asyncio.sleep(delay_seconds)
     host, port = split_address(cluster.get_address(replica_id))
     try:
-        reader, writer = await asyncio.open_connection(
-            host, port, ssl=cluster.api.get_tls_context()
-        )
+        async with handshake_permits:
+            reader, writer = await asyncio.open_connection(
+                host, port, ssl=cluster.api.get_tls_context()
+            )
     except OSError:
         return 0
     headers = f"Host: {host}\r\nAuthorization: Bearer {cluster.api.get_token()}"
@@ -54,8 +57,9 @@ def test_forwarded_polls_exhaust_leader_connections(cluster, is_control):
     client_count = 3 * (250 if is_control else 400)
 
     async def send_polls():
+        permits = asyncio.Semaphore(MAX_HANDSHAKE_COUNT)
         polls = (
-            send_poll(cluster, index % 3 + 1, path, CONNECT_SECONDS * index / client_count)
+            send_poll(cluster, index % 3 + 1, path, CONNECT_SECONDS * index / client_count, permits)
             for index in range(client_count)
         )
         return await asyncio.gather(*polls)
@@ -78,7 +82,7 @@ def test_leader_at_its_limit_answers_probes_and_followers(cluster):
     path = f"/v1/jobs/{job_id}?revision={cluster.api.get_job(1, job_id)['revision']}"
 
     async def send_requests():
-        writers = []
+        writers, permits = [], asyncio.Semaphore(MAX_HANDSHAKE_COUNT)
         host, port = split_address(cluster.get_address(leader_id))
         head = f"GET {path} HTTP/1.1\r\nAuthorization: Bearer {cluster.api.get_token()}\r\n\r\n"
         for _ in range(CONNECTION_LIMIT):
@@ -87,8 +91,8 @@ def test_leader_at_its_limit_answers_probes_and_followers(cluster):
             )
             writers[-1].write(head.encode())
         statuses = await asyncio.gather(
-            send_poll(cluster, leader_id, "/v1/leader", 0),
-            send_poll(cluster, leader_id % 3 + 1, f"/v1/jobs/{job_id}", 0),
+            send_poll(cluster, leader_id, "/v1/leader", 0, permits),
+            send_poll(cluster, leader_id % 3 + 1, f"/v1/jobs/{job_id}", 0, permits),
         )
         for writer in writers:
             writer.transport.abort()
