@@ -1,7 +1,7 @@
 //! The interface to a replica's directory, and its implementation on the file system.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::ErrorKind::{NotFound, PermissionDenied};
+use std::io::ErrorKind::{InvalidInput, NotFound, PermissionDenied};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
@@ -128,10 +128,11 @@ impl LockedDirectory {
         let entries = retry_open(|| fs::read_dir(&self.path))?.collect::<io::Result<Vec<_>>>()?;
         let files = entries.iter().map(fs::DirEntry::path).filter(|path| path.is_file());
         for path in files.chain([self.path.clone()]) {
-            match retry_open(|| File::open(&path)) {
-                // Nothing rests on a file that is gone, or that this process cannot read.
-                Err(error) if matches!(error.kind(), NotFound | PermissionDenied) => {}
-                file => file?.sync_all()?,
+            match retry_open(|| File::open(&path)).and_then(|file| file.sync_all()) {
+                // Nothing rests on a file that is gone, unreadable or without a disk behind it.
+                Err(error)
+                    if matches!(error.kind(), NotFound | PermissionDenied | InvalidInput) => {}
+                result => result?,
             }
         }
         // The parent of a mount point may be on a file system that cannot sync.

@@ -26,10 +26,11 @@ const OPEN_STEP_BYTES: u64 = 32 << 10;
 static RESIZE_LOCK: Mutex<()> = Mutex::new(());
 
 /// Returns the space for rewriting the log at a start, and for the next snapshot. The record of a
-/// small job is larger than its entries, so the log counts twice.
+/// small job is larger than its entries, so the margin grows with the log.
 fn compute_required_bytes(directory: &Path) -> u64 {
     let get_length = |name| fs::metadata(directory.join(name)).map_or(0, |file| file.len());
-    (2 * get_length(LOG_FILE_NAME) + get_length(SNAPSHOT_COPY_FILE_NAME) + MARGIN_BYTES)
+    let log_bytes = get_length(LOG_FILE_NAME);
+    (log_bytes + get_length(SNAPSHOT_COPY_FILE_NAME) + MARGIN_BYTES.max(log_bytes))
         .next_multiple_of(STEP_BYTES)
 }
 
