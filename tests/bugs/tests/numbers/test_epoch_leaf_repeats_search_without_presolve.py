@@ -1,0 +1,74 @@
+"""A job whose tree is searched must end as `optimal`, also with times in epoch seconds.
+
+Four trains on one track stand beside an independent knapsack. The reference solve counts the times
+from 0. With --control, the second solve does too.
+"""
+
+import random
+from itertools import combinations
+
+import pytest
+
+from support.base import require
+from support.cpu_time import solve_within_cpu_limit
+
+EPOCH_SECONDS = 1_700_000_000
+# The release time, the due time, the duration and the cost of a second of delay.
+TRAINS = [
+    (1.516667, 6.133333, 7.3, 1),
+    (7.966667, 8.716667, 4.816667, 42),
+    (9.766667, 9.866667, 5.516667, 5000),
+    (3.316667, 6.5, 6, 42),
+]
+BIG_M = 100_000
+ITEM_COUNT, CAPACITY_COUNT = 140, 10
+# It cancels the knapsack's profit, so that the optimality tolerance is 1e-6.
+OBJECTIVE_CONSTANT = 59_700
+MAX_CPU_RATIO = 2.5
+
+
+def format_model(origin):
+    generator = random.Random(1)
+    weights = [
+        [generator.randint(1, 1000) for _ in range(ITEM_COUNT)] for _ in range(CAPACITY_COUNT)
+    ]
+    profits = [
+        sum(column) // CAPACITY_COUNT + generator.randint(0, 500)
+        for column in zip(*weights, strict=True)
+    ]
+    costs = [f"+ {train[3]} delay{index}" for index, train in enumerate(TRAINS)]
+    costs += [f"- {profit} item{index}" for index, profit in enumerate(profits)]
+    rows, bounds, binaries = [], [], [f"item{index}" for index in range(ITEM_COUNT)]
+    for row in weights:
+        terms = " ".join(f"+ {weight} item{index}" for index, weight in enumerate(row))
+        rows.append(f"{terms} <= {sum(row) // 2}")
+    for index, (release, due, _, _) in enumerate(TRAINS):
+        rows.append(f"time{index} - delay{index} <= {origin + due:.6f}")
+        bounds.append(f"{origin + release:.6f} <= time{index} <= {origin + 100}")
+    for first, second in combinations(range(len(TRAINS)), 2):
+        binaries.append(order := f"order{first}_{second}")
+        rows.append(f"time{second} - time{first} + {BIG_M} {order} >= {TRAINS[first][2]}")
+        side = TRAINS[second][2] - BIG_M
+        rows.append(f"time{first} - time{second} - {BIG_M} {order} >= {side:.6f}")
+    sections = ["Minimize", *costs, f"+ {OBJECTIVE_CONSTANT}", "Subject To"]
+    sections += [f"row{index}: {row}" for index, row in enumerate(rows)]
+    return "\n".join([*sections, "Bounds", *bounds, "Binaries", *binaries, "End\n"])
+
+
+def solve_model(directory, origin, cpu_seconds):
+    model_path = directory / "model.lp"
+    model_path.write_text(format_model(origin))
+    return solve_within_cpu_limit(directory, cpu_seconds, model_path, "--threads", 1)
+
+
+@pytest.mark.xfail(
+    reason="One leaf starts a search of the unreduced model, and the job fails at its work limit",
+    raises=AssertionError,
+    strict=False,
+)
+def test_epoch_leaf_repeats_search_without_presolve(directory, is_control):
+    reference, reference_seconds = solve_model(directory, 0, 300)
+    require(reference["status"] == "optimal", f"the reference solve is unfinished: {reference}")
+    origin = 0 if is_control else EPOCH_SECONDS
+    job, _ = solve_model(directory, origin, MAX_CPU_RATIO * reference_seconds + 2)
+    assert job["status"] == "optimal", [job[key] for key in ("status", "objective", "bound")]
