@@ -67,6 +67,8 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Choosing split disjunctions](lattice-splits.md)
 - [What one leader can commit](leader-load.md)
 - [Leaders that cannot write, and elections that cannot finish](leader-that-cannot-write.md)
+- [One command selects the ledger's rules](ledger-rules.md)
+- [The limit of an objective level](level-limit.md)
 - [Leaving local optima](local-optima.md)
 - [Cuts below the root, restarts, and node LPs](local-roots.md)
 - [Strong branching in lockstep](lockstep-probing.md)
@@ -91,6 +93,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Parallel test stages](parallel-test-stages.md)
 - [A local search for partitionings with a weak relaxation](partition-search.md)
 - [Task data from worker to worker](peer-links.md)
+- [One order for the plans of a job with levels](plan-order.md)
 - [A repair that keeps a plan's quality](plan-repair.md)
 - [Models and starts that the Python package changed or misreported](plugin-conversions.md)
 - [Regressions of the plugins' new handling of names](plugin-regressions.md)
@@ -154,6 +157,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The tree of a large model waits for its memory](tree-memory.md)
 - [The tree-size estimate, restarts, and probing on many machines](tree-size.md)
 - [Where the time of a tree goes](tree-time.md)
+- [Jobs of 0.3.0: keep, restart or retire](upgraded-jobs.md)
 - [Workers that live for 30 to 60 s](worker-churn.md)
 - [Failures count against the worker first](worker-failures.md)
 - [The memory of a worker](worker-memory.md)
@@ -161,19 +165,31 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 ## Bugs
 
 - [After a submit without a job, a model that fitted was refused as too large](abandoned_submit_causes_false_space_refusal.md)
+- [Abandoned submits keep their upload permits, and block every submit (open)](abandoned_submits_keep_upload_permits.md)
+- [A delayed cancel of `--absolute-gap` stops a resumed job](absolute_gap_cancel_applies_twice.md)
+- [A cheaper start that tied the first level was not kept](accepted_start_is_not_kept_before_its_level.md)
+- [A scenario lost its start on nearly full disks](after_drops_start_on_full_disks.md)
+- [`--after` kept an earlier plan of a job with levels](after_keeps_stale_start_of_job_with_levels.md)
 - [Three disks that fill together](all_disks_full_prevent_delete.md)
 - [`solve` refused rounded capacities, and `check` accepted what `solve` refused](amplification_rule_disagrees_with_check.md)
+- [The audit checker passed false results of a job with levels](audit_accepts_false_result_with_levels.md)
 - [The audit checker accepted `optimal` without a proof](audit_accepts_unproven_optimum.md)
 - [The audit archives of an earlier level were deleted](audit_archives_of_earlier_levels.md)
 - [The audit checker excused a false proof as a rounding error](audit_excuses_false_proof_as_rounding.md)
 - [The audit export panicked on a row with crossed sides](audit_export_panics_on_crossed_sides.md)
+- [A slow audit export never arrived](audit_export_times_out_before_first_byte.md)
 - [`--audit` grew the coordinator's memory with the running time](audit_grows_coordinator_memory.md)
+- [With `--audit`, an early clause proof was dropped, and the job never ended](audit_loses_first_clause_proof.md)
 - [The audit checker refuted models with very small or large coefficients](audit_refutes_extreme_coefficients.md)
 - [The audit checker refuted jobs with a large presolved constant](audit_refutes_large_change_penalty.md)
 - [The audit checker's lattice arithmetic merged or skipped points](audit_refutes_large_decimal_objective.md)
+- [A level that its lattice proved had no proof in its tree](audit_refutes_level_proven_by_lattice.md)
 - [The audit checker refuted an optimum with Unix timestamps](audit_refutes_optimum_with_epoch_times.md)
 - [audit_refutes_optimum_with_lowered_offset, audit_lattice_offset_hides_wrong_optimum](audit_refutes_optimum_with_lowered_offset.md)
 - [The audit export named a column in two ways](audit_refutes_penalty_and_sos_jobs.md)
+- [The status and the export had different bounds for a proven level](audit_refutes_proven_fractional_level.md)
+- [The export of a retired job of 0.2.0 had the wrong format version](audit_refutes_retired_job.md)
+- [The audit checker misread a decimal range row](audit_refutes_solution_at_side_of_range_row.md)
 - [The audit checker refuted a feasible solution with large row terms](audit_refutes_solution_with_large_row.md)
 - [The cluster's CA can sign for any site](authority_enters_no_trust_store.md)
 - [The check of a backup passed an incomplete copy](backup_check_passes_incomplete_copy.md)
@@ -183,34 +199,62 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The transfer of one model deposed the leader](blob_on_shared_link_deposes_leader.md)
 - [block_without_solution_starves_proofs](block_without_solution_starves_proofs.md)
 - [A blocked restore ran at the next election](blocked_restore_runs_at_next_election.md)
+- [A pinned worker kept the cores that it had borrowed](borrower_keeps_cores_of_lenders.md)
 - [Reported bounds that were not the proven ones](bound_passes_feasible_point.md)
+- [A nested proof closed the root with a better objective than its solution had](bound_passes_optimum_with_cancelling_terms.md)
+- [A worker evicted the model of another worker's running job](cache_evicts_running_job_of_other_process.md)
 - [A worker that was killed during a cache write left a file for ever](cache_keeps_partial_downloads.md)
+- [A job with levels cannot be resumed after a cancel in the queue (open)](cancel_of_resumed_gap_limit_job_is_final.md)
 - [Solution files of CBC and Xpress were misread](cbc_solution_with_rows_reported_infeasible.md)
 - [Shortages whose conflict had all rows](certified_conflict_is_discarded.md)
+- [A change penalty excluded the plan at the cutoff](change_penalty_excludes_plan_at_cutoff.md)
 - [`--change-penalty` left a large rail model without a bound](change_penalty_leaves_rail_model_without_bound.md)
+- [A constant above 2^63 gave an integral objective a tolerance](change_penalty_loses_integral_optimum.md)
+- [`duals` and `conflict` listed the internal rows of a change penalty](change_penalty_rows_appear_in_results.md)
+- [`replica check-stop` allows a second stop](check_stop_allows_second_stop.md)
+- [`replica check-stop` ignores a full disk](check_stop_ignores_full_disk.md)
+- [A jump of the leader's clock forgets request ids](clock_jump_forgets_request_id.md)
 - [A clock that stepped back dropped the record of a deleted job](clock_step_drops_deleted_record.md)
 - [Workers on cloned machines fetched each blob one after another](cloned_cache_serializes_transfers.md)
+- [On four or more equal workers, last week's plan was not repaired](cluster_never_repairs_start_of_large_model.md)
+- [`compare` called two different proven optima `equal`](compare_calls_different_optima_equal.md)
+- [`compare` called a count of 0 `unproven`](compare_calls_empty_count_unproven.md)
+- [`compare` called an unbounded job `unproven`](compare_calls_unbounded_job_unproven.md)
+- [`compare` matched the variables of Pyomo jobs by label](compare_ignores_variable_keys.md)
+- [The range of `compare` excluded the true difference under an unproven level](compare_range_excludes_true_difference.md)
+- [One `compare` request aborted two coordinators](compare_request_aborts_coordinators.md)
+- [After a restore, a comparison used another job with the scenario's id](compare_uses_reissued_job_id.md)
 - [A complete fixing beside a total of 1e9 was infeasible](complete_fix_with_margin_and_large_total_is_infeasible.md)
+- [A slow client lowers the stored commit mark](concurrent_client_lowers_commit_mark.md)
 - [Two overlapping `replica remove` commands stopped the cluster](concurrent_removals_leave_no_quorum.md)
 - [A repeated submit that overlapped the first one dropped its start](concurrent_repeated_submit_drops_start.md)
+- [A bound that was confirmed just before the leader lost its quorum was lost for good](confirmed_bound_is_lost_with_leader.md)
+- [One conflict analysis blocked a thread for minutes](conflict_analysis_blocks_workers.md)
 - [Naming a conflict delayed `infeasible`](conflict_delays_infeasible.md)
+- [A conflict of the tree search omitted the fixed variables](conflict_of_tree_search_omits_fixings.md)
 - [A conflict of a model with logical constraints had a solution](conflict_with_logical_constraint_is_feasible.md)
 - [HiGHS read a converted semi-integer column as semicontinuous](converted_semi_integer_is_continuous_in_highs.md)
+- [A task of the leader could panic without any effect on its leadership](coordinator_task_panics_silently.md)
 - [The dense engine stalled on rows with several big-M terms](core_search_delays_big_m_schedule.md)
 - [The core search held a timetable of 19 columns at the root for 43 s](core_search_delays_small_timetable.md)
 - [A model of 4 rows and 8 columns never left the root](core_search_never_ends_on_small_model.md)
 - [One corrupt blob on the last copy discarded the other jobs](corrupt_blob_discards_other_jobs.md)
+- [A corrupt `https.pem` keeps a replica from starting](corrupt_https_pem_blocks_start.md)
 - [A damaged end of a single replica's log](corrupt_last_frame_loses_job.md)
 - [A blob that changed under the running leader gave a wrong optimum](corrupt_mapped_blob_gives_wrong_optimum.md)
 - [A corrupt snapshot on the last disk discarded all jobs](corrupt_snapshot_discards_all_jobs.md)
 - [A flipped bit in a worker's cache file gave a wrong optimum](corrupt_worker_cache_gives_wrong_optimum.md)
 - [`--count` failed on a bounded polygon without column bounds](count_fails_without_upper_bounds.md)
 - [A count included a value beyond a shifted side](count_includes_value_beyond_shifted_side.md)
+- [A count passed its cutoff by the error of the objective constant](count_passes_cutoff_with_rounded_constant.md)
+- [A count included points that only a widened row admits](count_trusts_widened_row.md)
 - [A `counted` job had no solution](counted_job_without_solution.md)
+- [A crash during a snapshot leaves no second copy](crash_in_snapshot_leaves_no_second_copy.md)
 - [A range row with crossed sides could not be relaxed](crossed_range_row_cannot_be_relaxed.md)
 - [csv_hash_row_with_bad_value_dropped](csv_hash_row_with_bad_value_dropped.md)
 - [The CSV reader guessed, and skipped what did not fit](csv_header_detection_drops_fixings.md)
 - [The row numbers of a CSV file were read as names](csv_row_numbers_read_as_names.md)
+- [`GET /v1/token` refuses the cluster's own token](current_token_refuses_cluster_token.md)
 - [A cutoff excluded an optimum that needs the tolerance](cutoff_above_rounded_optimum_has_no_solution.md)
 - [A cutoff excluded the reported optimum of a model with times near 1.7e9](cutoff_at_optimum_with_epoch_times.md)
 - [A cutoff at the reported optimum had no solution](cutoff_at_reported_optimum_has_no_solution.md)
@@ -219,34 +263,48 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A cutoff below the optimum left the strict rule undecided](cutoff_below_optimum_stalls_share_model.md)
 - [`--cutoff` excluded a tie if a cost or the constant has over 15 digits](cutoff_excludes_tie_with_long_constant.md)
 - [A cutoff improved the optimum of a model with rounded batch sizes](cutoff_improves_optimum_of_rounded_batches.md)
+- [A cutoff two ulps below the optimum failed the job](cutoff_just_below_optimum_fails_job.md)
 - [A valid cutoff made a lot-sizing model of 5 rows fail](cutoff_quarantines_unbounded_integer_model.md)
 - [A cutoff stalls a model with free columns](cutoff_stalls_model_with_free_columns.md)
+- [`cutoff` rested on an unproven level](cutoff_status_rests_on_unproven_level.md)
 - [A cutoff at the reported optimum excludes it near 1.7e9 (open)](cutoff_still_excludes_optimum_near_1e9.md)
 - [The dashboard and the report misstated jobs](dashboard_and_report_misstate_jobs.md)
 - [The dashboard followed a job id through a restore](dashboard_follows_job_id_through_restore.md)
+- [The dashboard and the report showed what a job no longer claimed](dashboard_shows_outdated_claims.md)
+- [A job with a deadline got no worker behind 64 others](deadline_job_behind_64_gets_no_worker.md)
 - [The default penalty left violations that the model can avoid](default_penalty_avoidable_violation.md)
 - [The default penalty delays a solve and its stop](default_penalty_delays_stop.md)
 - [The default penalty depended on the machine's speed](default_penalty_depends_on_machine_speed.md)
 - [`--relax-rows '*'` ended a feasible network as `failed`](default_penalty_fails_feasible_network.md)
 - [A cutoff delays the first solution of a small relaxed model](default_penalty_slows_small_model.md)
-- [The default penalty stalls a model with 3 wide integer columns](default_penalty_stalls_wide_integers.md)
+- [Relaxed equations stalled a model with 3 wide integer columns](default_penalty_stalls_wide_integers.md)
 - [A delayed answer admitted a dead process](delayed_answer_admits_dead_process.md)
 - [A delayed `replica remove` undid a later `replica add`](delayed_replica_remove_undoes_add.md)
 - [After a refusal, `delete` freed no space for up to 10 minutes](delete_after_refusal_frees_no_space.md)
 - [`delete` freed no disk space](delete_frees_no_disk_space.md)
+- [Deleting a base job took its plan from the scenarios that waited for it](delete_of_base_job_drops_starts_of_scenarios.md)
+- [A dense column blocked the selection of a neighbourhood](dense_column_blocks_neighbourhood_selection.md)
 - [The dense engine enumerated a tie](dense_engine_stalls_inside_limits.md)
 - [Directed rounding failed a small LP](directed_rounding_fails_small_lp.md)
 - [The dual correction stalled the conflict search of a full-size shortage](dual_correction_stalls_conflict_search.md)
 - [Drifting duals stalled the first-order bound](dual_drift_stalls_first_order_bound.md)
+- [`duals` misses a small violation in a row with epoch times (open)](duals_miss_small_violation_at_epoch_times.md)
+- [`duals` omitted the lower side of an indicator equation](duals_omit_lower_side_of_indicator_equation.md)
+- [`duals` gave 0 for a violated relaxed row of integer variables](duals_omit_penalty_of_integer_row.md)
+- [One `duals` request aborted two coordinators](duals_request_aborts_coordinators.md)
+- [`duals` waited for another request beyond its time limit](duals_wait_outside_time_limit.md)
 - [A cost on the duration between unbounded event times left a large model without a bound](duration_cost_leaves_large_model_without_bound.md)
 - [A replacement with a full disk kept the files of deleted jobs](empty_replica_keeps_deleted_jobs.md)
 - [One pass could take a worker's only thread without end](endless_pass_takes_only_thread.md)
 - [Branching on unbounded integers that cancel did not end](endless_search_on_integer_ray.md)
+- [One leaf with epoch times repeats the search without presolve, and fails the job (open)](epoch_leaf_repeats_search_without_presolve.md)
+- [A process of root voids the space reserve on ext4 (open)](ext4_root_writer_voids_space_reserve.md)
 - [A failover lost the conflict of an infeasible job](failover_loses_conflict_rows.md)
 - [The far side of a range gave a wrong optimum](far_side_of_range_gives_wrong_optimum.md)
 - [A node's fatal error was not JSON](fatal_error_breaks_json_log.md)
 - [Starts that were dropped, or had a false outcome](feasible_start_is_dropped_when_job_stops.md)
 - [A firewall rejection made a worker exit as `unauthorized`](firewall_reject_stops_worker_for_good.md)
+- [The first one-thread worker of a run never lent or borrowed](first_worker_never_lends.md)
 - [`--fix` of a solution that `check` accepts is `infeasible`](fix_of_checked_highs_solution_is_infeasible.md)
 - [`--fix` of a job's own solution stalled on large values](fix_of_own_large_solution_stalls.md)
 - [`--fix` with the job's own solution was infeasible](fix_of_own_rounded_solution_is_infeasible.md)
@@ -257,6 +315,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A partial `--fix` lost its strict threshold if the other variables could be 0](fixed_threshold_is_undone_if_zero_is_feasible.md)
 - [A follower times out a small submit](follower_times_out_small_submit.md)
 - [A follower turned the leader's refusal into `outcome_unknown`](follower_turns_bad_request_into_outcome_unknown.md)
+- [Forbidden deletes use up the space reserve](forbidden_deletes_exhaust_space_reserve.md)
 - [Long polls at followers used up the leader's connections](forwarded_polls_exhaust_leader_connections.md)
 - [Free columns stalled the root in rational arithmetic](free_columns_stall_root_in_exact_certification.md)
 - [Free event times kept the bound of a large model weak](free_event_times_weaken_large_bound.md)
@@ -267,6 +326,9 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [With one replica down, a follower whose log filled its disk stopped the solve](full_follower_never_compacts_log.md)
 - [`solve > FILE` on a full disk deleted the finished solve](full_output_disk_discards_local_solve.md)
 - [`delete` could not free a replica that a full disk had stopped](full_replica_keeps_deleted_jobs.md)
+- [The greedy point was committed without a completion](greedy_point_skips_completion.md)
+- [A guide replaced a plan by one with a worse second level](guide_replaces_plan_with_worse_second_level.md)
+- [Two continuous columns of gurobipy with one name are merged silently (open)](gurobi_columns_without_evidence_are_merged.md)
 - [`check` refused Gurobi's solution of a model with a constant](gurobi_solution_with_constant_reported_infeasible.md)
 - [A handshake's estimate of the round trip deposed a slow leader](handshake_estimate_deposes_slow_leader.md)
 - [A header comment changed a bound without a message](header_comment_changes_optimum.md)
@@ -274,29 +336,71 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The big-M of an indicator rounded its side](indicator_big_m_gains_from_rounding.md)
 - [Presolve excluded the optimum of an indicator equation](indicator_equation_gives_wrong_optimum.md)
 - [A start with rounded values waited for a cold LP](inexact_start_stays_pending.md)
+- [The solve of a small infeasible model with values near 1e9 does not end (open)](infeasible_model_near_1e9_never_ends.md)
 - [Small models stall if the result of an SOS must be integer](integer_results_of_sos_stall.md)
 - [A large coefficient kept tied nodes open](integer_share_quantities_never_end.md)
 - [An interrupted catch-up had removed a solution](interrupted_catch_up_removes_solution.md)
+- [Ctrl-C during a submit printed nothing, and left a running job](interrupted_submit_leaves_unreported_job.md)
+- [After a restore, `replace` stopped a job that got the id during the upload](job_identity_is_checked_before_upload.md)
+- [A job's name forges rows of `shunter jobs`](job_name_forges_rows_of_job_list.md)
 - [This version certified the wrong proof of an earlier one](job_of_earlier_version_keeps_wrong_bound.md)
+- [A restored replica rejoins with other jobs under the same log ids](k16_restored_replica_diverges_after_growth.md)
+- [A solve that had lost a blob failed at every repetition](k19_lost_root_state_fails_every_resume.md)
+- [A flipped bit in a worker's best objective stopped all improvement](k1_flipped_objective_stops_improvement.md)
+- [Completions stalled the core search](k21_completions_stall_core_search.md)
+- [A large system of unbounded integers need not end](k22_large_system_of_unbounded_integers.md)
+- [The tree waited for memory without a `waiting_reason`](k23_tree_waits_for_memory_without_reason.md)
+- [A dense column exhausted the memory of a worker](k24_dense_column_exhausts_memory.md)
+- [Relaxed rows gave a feasible model a violated row](k2_relaxed_rows_violate_feasible_model.md)
+- [One confirmed block let a false bound exit with 0](k5_audit_passes_false_bound_after_one_easy_block.md)
+- [Fixing a job's own solution lowered its objective](k7_fixing_lowers_relaxed_objective.md)
 - [Kept cuts slowed a small schedule](kept_cuts_stall_small_schedule.md)
+- [`Priority: 2` and `max:` started another objective](keyword_with_colon_becomes_objective.md)
+- [After SIGKILL, a local solve with `--stall-time` ended at once](killed_solve_keeps_stall_clock.md)
 - [Killing workers in order failed a healthy job](killed_workers_fail_healthy_job.md)
+- [A knapsack submitted 100,000 solutions in one step](knapsack_completion_blocks_thread.md)
 - [The knapsack engine ignored `--memory-limit`](knapsack_exceeds_memory_limit.md)
 - [Rows of large amounts lost the dense engine](large_amounts_with_slack_lose_dense_engine.md)
 - [large_change_penalty_rounds_objective](large_change_penalty_rounds_objective.md)
 - [An integral objective was not solved exactly from 5.1e14 on](large_integer_objective_not_exact.md)
 - [An integer row with a side above 1.5e15 ended as `failed`](large_integer_side_fails.md)
+- [A model that does not fit `ulimit -v` aborts the process (open)](large_model_aborts_under_address_limit.md)
 - [The bound of a large model was capped at 100 times its LP bound](large_model_bound_capped.md)
 - [The size of a model decided which points presolve kept](large_model_loses_tolerance.md)
 - [A small rounded model stalls at the penalty 1e15](large_penalty_stalls_rounded_model.md)
+- [Terms from 1e10 on made a relaxed job infeasible](large_values_make_relaxed_job_infeasible.md)
+- [The violation of the plan could rise again](later_plan_never_counts_for_earlier_level.md)
+- [A start within the cutoff was ignored after presolve](lattice_rejects_start_within_cutoff.md)
 - [A leader whose entries did not arrive kept leading](leader_that_cannot_append_keeps_leading.md)
 - [A leader with a closed port kept leading](leader_with_closed_port_keeps_leading.md)
+- [Connected lenders stayed idle while their borrower was cut off from the leader](lenders_wait_for_borrower_without_leader.md)
+- [Workers in separate containers lent their threads to one of them](lending_crosses_container_cgroups.md)
+- [Lent threads exceed the address limit of the borrower (open)](lent_threads_exceed_address_limit.md)
+- [A later level worsened a profit beyond its tolerance](level_limit_exceeds_tolerance_with_cancelling_terms.md)
+- [Coefficients with 12 digits left the next level empty](level_limit_makes_feasible_job_infeasible.md)
+- [A start that arrived during a level switch was accepted and lost](level_switch_drops_accepted_start.md)
+- [A level switch replaced a plan with continuous variables by a worse one](level_switch_replaces_plan_with_continuous_variables.md)
+- [A level switch waited for disk space without a reason](level_switch_waits_on_full_disks_without_reason.md)
+- [A level that sums to 0 put the leader into an endless loop](level_that_cancels_to_zero_hangs_leader.md)
+- [The exports of a local solve needed a writable directory](local_exports_need_writable_directory.md)
 - [A local solve that repeats its `--data-dir`](local_restart_discards_start.md)
 - [A local restart drops `--audit`, `--seed` and `--name`](local_restart_drops_audit.md)
+- [A local restart for a smaller gap forgot the value of an earlier level](local_restart_forgets_earlier_level.md)
+- [A repeated local solve ignored `--pool-size`](local_resume_ignores_pool_size.md)
 - [The kernel killed a solve in a cgroup in which one thread fits](local_solve_killed_in_cgroup.md)
 - [A local solve on a full disk waited 120 s for a quorum](local_solve_waits_on_full_disk.md)
+- [The log omitted the solution that ended a job](log_omits_solution_that_ends_job.md)
+- [The log stated a guide's values as those of its level](log_shows_guide_bound_as_level_bound.md)
+- [The log printed a fractional violation 1,024 times too large](log_shows_scaled_violation.md)
+- [Long choice rows blocked the growth of a region](long_choice_rows_block_region_growth.md)
+- [A long compression window gave a misleading error](long_compression_window_refused.md)
 - [A long queue made every command slow](long_queue_slows_restart.md)
+- [Explanations by a long row were quadratic](long_row_explanations_block_thread.md)
+- [Fixing all columns of a long row was quadratic](long_rows_slow_fixing_heuristics.md)
 - [Two loosened checks](loosened_count_and_reference.md)
 - [The advice after a lost model could not be followed](lost_model_advice_cannot_be_followed.md)
+- [A lost `BeginTerm` hides a rollback by one command](lost_term_entry_hides_rollback.md)
+- [A rollback that loses a user's token is not noticed](lost_token_hides_rollback.md)
 - [A lot sizing model with a large production rate stalls (open)](lot_sizing_with_large_rate_stalls.md)
 - [`free` dropped an upper bound](lp_free_after_upper_bound_drops_bound.md)
 - [A reversed LP inequality absorbed the next row](lp_reversed_row_absorbs_next_row.md)
@@ -305,11 +409,14 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Typed expressions and misspelled bounds became columns](lp_typed_expression_becomes_new_column.md)
 - [lp_with_free_columns_fails](lp_with_free_columns_fails.md)
 - [Hundreds of contradicting sums of unbounded integers never ended](many_contradicting_sums_never_end.md)
+- [Eight wagon types made message passing panic](many_vehicle_types_panic_message_passing.md)
 - [Many workers hid that presolve fits into none of them](many_workers_hide_memory_shortage.md)
 - [The optimum of a Markov model exceeds a point that `check` accepts (open)](markov_optimum_exceeds_checked_solution.md)
 - [`--memory-limit` was exceeded without an error](memory_limit_below_minimum_gives_no_error.md)
+- [A job that waited for memory preempted the next job every minute](memory_retries_preempt_other_job_every_minute.md)
 - [A memory shortage passed to another job after a restore](memory_shortage_blocks_other_job_after_restore.md)
 - [A memory test counted the peak of pytest](memory_test_counts_its_parent.md)
+- [`shunter.milp` differed from SciPy at infinity](milp_differs_from_scipy_at_infinity.md)
 - [A cost total with a minimum spend gets no good solution](minimum_spend_total_prevents_good_solution.md)
 - [A model that fitted only the leader's disk prevented delete](model_that_fits_only_the_leader_prevents_delete.md)
 - [A member address that moves from one live process to another](moved_address_splits_cluster.md)
@@ -319,15 +426,18 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Negative shortages meet a budget below the least cost](negative_shortages_meet_infeasible_budget.md)
 - [network_cut_excludes_optimum, network_cut_on_generated_rail_model](network_cut_excludes_optimum.md)
 - [A new combiner took the block bound for weak](new_combiner_rates_blocks_as_weak.md)
+- [A new leader promotes the learner of a revoked token (open)](new_leader_promotes_learner_of_revoked_token.md)
 - [A new start of a job with `--fix` gets 0 for an omitted constant](new_start_of_fixed_job_omits_constant.md)
 - [The rounding error of an incumbent raised the bound past the optimum](noisy_incumbent_raises_lattice_bound.md)
 - [objective_charges_violations_that_plan_lacks, tiny_violation_charged_but_not_listed](objective_charges_violations_that_plan_lacks.md)
+- [Long names of objectives aborted a coordinator](objective_names_abort_coordinator.md)
 - [A variable for the total cost left a large model without a usable bound](objective_variable_ruins_large_bound.md)
 - [An omitted sum column stalled a batch model](omitted_sum_column_stalls_batch_model.md)
 - [One thread found no schedule of a weekly model](one_thread_finds_no_schedule.md)
 - [Two kinds of one-thread solve depended on timing](one_thread_results_depend_on_timing.md)
 - [One-thread solves differed once the tree restarted](one_thread_solve_differs_after_tree_restart.md)
 - [One-thread solves differed with a gap or a start](one_thread_solve_differs_with_gap_or_start.md)
+- [One thread idled for 5 s after its proof](one_thread_solve_idles_after_its_proof.md)
 - [The oracle of the tolerance rule ignored computed numbers](oracle_ignores_data_noise.md)
 - [An override discarded the most recent log because of one corrupt blob](override_ignores_log_with_corrupt_blob.md)
 - [A submit that fitted on no disk stopped a majority of the coordinators](oversized_submit_stops_equal_disks.md)
@@ -335,18 +445,31 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [pandas_series_csv_refused, highs_status_line_taken_for_column](pandas_series_csv_refused.md)
 - [Two concurrent removals passed the leadership back and forth](parallel_removals_exchange_leadership.md)
 - [During the transfer of a large model, a small one that fitted was refused](partial_transfer_causes_false_space_refusal.md)
+- [A few pauses of their machine ended the lending of threads](paused_machine_ends_thread_lending.md)
 - [A paused replica blocks all writers of the scenario `requests`](paused_replica_blocks_all_test_writers.md)
+- [A stated penalty charged less than the violation](penalty_is_lowered_below_violation.md)
 - [A penalty on the last digit of a computed number stalled a job](penalty_on_data_noise_stalls_job.md)
 - [The trials of a default penalty overran `--time-limit`](penalty_trials_overrun_time_limit.md)
 - [Large constants and fixed integers cut off the optimum in PuLP and Pyomo](plugins_large_decimal_constant_cuts_off_optimum.md)
+- [The plugins passed on estimates as duals](plugins_pass_on_estimated_duals.md)
 - [`count` refused fixed continuous columns](plugins_refuse_count_of_integer_model.md)
+- [A better start removed the best solution of the search from the pool](pool_loses_incumbent_replaced_by_start.md)
+- [One `pool` request aborted two coordinators](pool_request_aborts_coordinators.md)
+- [A client's power loss erases its commit mark](power_loss_erases_commit_mark.md)
 - [A capacity with 11 or 12 digits failed a facility job](precise_capacity_fails_facility_job.md)
+- [Presolve underestimated the error of scaling a row](presolve_caps_scaling_error.md)
+- [A leaf closed on a completion that was worse than its presolved bound](presolve_drops_margin_at_epoch_times.md)
 - [Loading and presolve exceeded a stated `--memory-limit`](presolve_exceeds_memory_limit.md)
 - [Rounding errors of presolve changed optima and counts from 1e11 on](presolve_rounds_large_numbers.md)
+- [Probing cuts ignored their timeout on one thread](probing_cuts_stall_one_thread_solve.md)
+- [A proven optimum in cents ended as `gap_limit`](proven_optimum_in_cents_ends_as_gap_limit.md)
 - [PuLP 3 dropped a decimal side that was no integer](pulp_decimal_side_is_dropped.md)
 - [The decimal subtraction of the PuLP 3 plugin cut off the optimum](pulp_decimal_subtraction_turns_error_into_margin.md)
+- [PuLP got no duals for a linear program with a stated penalty](pulp_omits_duals_of_relaxed_program.md)
+- [PuLP 4 reported `GapLimit` for a plan beyond the cutoff](pulp_reports_gap_limit_beyond_cutoff.md)
 - [A parameter such as 2/3 cut off the optimum in Pyomo](pyomo_computed_parameter_cuts_off_optimum.md)
 - [Pyomo constraints with equal names were refused](pyomo_constraints_with_equal_names.md)
+- [A count omitted the variables that have no coefficient](pyomo_count_omits_unreferenced_variables.md)
 - [A Pyomo variable with a discrete domain was solved as continuous](pyomo_discrete_domain_solved_as_continuous.md)
 - [Variables that Pyomo's writer omits, and values that the plugins replaced](pyomo_fixed_variables_missing_from_solution.md)
 - [A Pyomo variable's label depends on the other variables](pyomo_label_depends_on_other_variables.md)
@@ -357,17 +480,23 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A quotient of epoch times cut off the optimum in Pyomo](pyomo_quotient_of_epoch_times_cuts_off_optimum.md)
 - [Pyomo refused `fix` after `Var.fix` changed a value](pyomo_refixed_variable_refuses_fix.md)
 - [A Pyomo variable with the label of an SOS got no value](pyomo_sos_label_hides_variable.md)
+- [A start gave one Pyomo index the value of another](pyomo_start_guesses_shared_label.md)
 - [Pyomo's `timelimit` lost to the solver's options](pyomo_timelimit_loses_to_solver_options.md)
 - [Pyomo patterns were matched against lossy labels](pyomo_wildcard_skips_rows_with_colliding_labels.md)
 - [A Python client forgot a job that it had listed or awaited](python_client_forgets_listed_or_awaited_job.md)
 - [The Python client waited for ever on a silent connection](python_client_hangs_on_silent_connection.md)
+- [A credential file that does not load ended a running Python client](python_client_raises_on_unloadable_credentials.md)
 - [A Python solve on a cluster lacked the local one's handling of files and options](python_cluster_solve_skips_path_checks.md)
 - [Python mappings that the solution reader misread](python_mapping_misread.md)
 - [Python refused a `cluster.toml` with a byte order mark](python_refuses_cluster_file_with_bom.md)
+- [A committed write was reported as `unauthorized`](python_reports_committed_write_as_unauthorized.md)
 - [Python reset the mode of a row file](python_row_file_loses_permissions.md)
+- [A local Python solve deleted its solution after an error](python_solve_deletes_state_after_disk_error.md)
+- [A repeated Python solve with a smaller gap was reported as optimal, without a warning](python_solve_drops_submit_warnings.md)
 - [A standard stream as an output replaced the log file](python_stdout_output_replaces_log_file.md)
 - [`start=result.values` was a partial start](python_values_omit_zeros_of_reference.md)
 - [Python's `wait_for_job` could return a running job](python_wait_returns_running_job.md)
+- [The files of pzstd were taken for text](pzstd_file_is_not_read.md)
 - [A small LP file kept a parser busy for minutes](quadratic_lp_line_blocks_all_submits.md)
 - [Every attempt of a `replica add` was refused, and the replica became a voter](queued_refusal_overrides_replica_add.md)
 - [A raised cluster version stopped the admission of workers](raised_version_stops_admission.md)
@@ -375,6 +504,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A job was `queued` 4.4 s after its deadline](read_shows_job_past_its_deadline.md)
 - [`/readyz` succeeded on a replica that had missed a restore](readyz_succeeds_after_missed_restore.md)
 - [After `sudo shunter recover`, the replica could not start](recover_as_root_blocks_start.md)
+- [`duals` subtracted the change penalty from a variable that had increased](reduced_cost_has_wrong_change_penalty.md)
 - [A shortage of space frees no superseded root state](refusal_keeps_superseded_blobs.md)
 - [A job stalled on disks that only their log had filled](refused_blob_never_compacts_log.md)
 - [Refused deletes bypassed the limit of the log on full disks](refused_deletes_bypass_full_disk_log_limit.md)
@@ -384,35 +514,52 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A refused resume did not say how to get the stored solution](refused_resume_omits_recover.md)
 - [A refused solve converts the directory of an earlier version](refused_solve_converts_directory.md)
 - [Refused submits use up the space reserve](refused_submits_exhaust_space_reserve.md)
+- [A refuted job reported its objective as its bound](refuted_job_reports_objective_as_bound.md)
+- [A refuted leaf left the bounds of the other levels](refuted_leaf_keeps_bound_of_other_level.md)
+- [A rehearsed restore pauses the running cluster](rehearsed_restore_pauses_running_cluster.md)
+- [A pattern matched the generated number of a row](relax_rows_matches_generated_row_number.md)
+- [Each violated row earned a discount](relax_rows_prefers_more_violated_rows.md)
+- [A feasibility tolerance kept the least violation from being proven](relax_rows_with_tolerance_never_ends.md)
 - [The default penalty raised the cost of a rounded model](relax_rows_worsens_feasible_rounded_model.md)
+- [`duals --relaxation` gave a relaxed row a dual above its penalty](relaxation_dual_exceeds_penalty.md)
+- [`duals --relaxation` solved a model with rounded sides](relaxation_duals_use_rounded_sides.md)
 - [Relaxed demand rows stalled the bound of a lot-sizing model](relaxed_demand_rows_stall_bound.md)
 - [A feasible model with all rows relaxed kept its root bound](relaxed_lot_sizing_keeps_root_bound.md)
 - [An LP with large penalties ended as `failed` at its optimum](relaxed_lp_fails_at_its_optimum.md)
 - [Over slow links, the leader with the highest id could not be removed](removed_leader_wins_its_handover.md)
 - [A test required an improvement of a local optimum](repair_test_ends_at_local_optimum.md)
+- [A start whose repair ended the job was reported as `ignored`](repair_that_ends_its_job_is_ignored.md)
 - [A repaired start beat the optimum by using the tolerance](repaired_start_gains_from_tolerance.md)
 - [A repaired start stayed `pending`](repaired_start_stays_pending.md)
+- [A repaired start that ties the current level is not the plan (open)](repaired_start_that_ties_is_not_the_plan.md)
 - [A repeated `solve` with `--fix` reported its accepted start as violated](repeated_fixed_solve_ignores_accepted_start.md)
+- [Distinct columns of a gurobipy file were merged](repeated_labels_merge_gurobi_columns.md)
 - [A one-thread solve waited for a checkpoint at each repeated optimum](repeated_optimum_waits_for_checkpoints.md)
 - [A repeated proof contradicted the stored optimum, and `solve` printed that optimum](repeated_proof_confirms_contradicted_optimum.md)
 - [A repeated proof replaced a plan that `check` accepts with a worse one](repeated_proof_replaces_checked_plan_with_worse.md)
 - [The repeated proof used another default penalty](repeated_proof_uses_other_default_penalty.md)
 - [A second restore waited for running replicas](repeated_restore_waits_without_cause.md)
 - [Repeating a solve of 6533434 with its own `--start` ended as `failed`](repeated_start_fails_upgraded_solve.md)
+- [A repeated submit ignored options without a warning](repeated_submit_drops_limits_silently.md)
 - [A repeated submit dropped its new start](repeated_submit_drops_start.md)
 - [A repeated submit did not return a lost model](repeated_submit_leaves_model_lost.md)
 - [A repeated submit reported another start](repeated_submit_misreports_start.md)
 - [Sums in a model file were binary](repeated_terms_leave_rounding_residue.md)
+- [Healthy workers refuted a correct count](repetition_refutes_correct_count.md)
 - [A replacement blocks the solutions of another job](replace_blocks_solutions_of_other_job.md)
+- [`--replace` missed the last plan of a guide](replace_misses_last_plan_of_guide.md)
 - [After a worker restart, the tree of a large job was never searched again](replaced_worker_never_searches.md)
 - [`--replace` started from an older plan than the replaced job's last](replacement_starts_from_outdated_plan.md)
 - [Repeated submits that were refused, or silently kept the job's limits](replanning_retry_refused_after_upgrade.md)
 - [`replica add` failed at a round trip of 0.8 s](replica_add_fails_over_slow_link.md)
+- [A replica writes into the next directory at its path](replica_writes_into_recreated_directory.md)
 - [report_after_restart_compares_with_wrong_plan](report_after_restart_compares_with_wrong_plan.md)
 - [The report compared the plan with a later start](report_compares_with_later_start.md)
+- [The report of a scenario compared with an intermediate plan](report_compares_with_superseded_start.md)
 - [A report mixed two solutions](report_mixes_two_solutions.md)
 - [A report omitted the change of a fixed variable that is in no row](report_omits_fixed_variable_without_rows.md)
 - [One request could exhaust a coordinator's memory](request_exhausts_coordinator_memory.md)
+- [All users shared the request ids](request_id_of_other_user_decides_outcome.md)
 - [Writes that took effect twice, or were reported wrongly](request_ids.md)
 - [A space check counted the reserve as free during its resize](reserve_resize_passes_space_check.md)
 - [A restart of an empty replica blocked a restore](restart_of_empty_replica_blocks_restore.md)
@@ -420,27 +567,48 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Restarting followers bypassed the space check](restarting_followers_bypass_space_check.md)
 - [A restore during an election erased a running cluster](restore_during_election_erases_cluster.md)
 - [A restore from a damaged backup erased the intact disks](restore_of_damaged_backup_erases_intact_disks.md)
+- [A rehearsed restore erases the commit mark of the real cluster](restore_rehearsal_erases_commit_mark.md)
+- [A power loss after a restore destroys the restored cluster](restored_blobs_are_never_synced.md)
 - [A restored decomposition stayed idle](restored_decomposition_stays_idle.md)
+- [`resume` of a retired job changed an unrelated job](resume_changes_job_with_reused_request_id.md)
 - [`resume` or a worker restart discarded the whole tree](resume_discards_tree.md)
 - [A local solve offered its directory before it was synced](resume_hint_before_sync.md)
+- [No `resume` returned to an unproven level after `gap_limit`](resume_never_returns_to_unproven_level.md)
+- [`resume` of a retired job ignored three options](resume_of_retired_job_drops_options.md)
 - [`resume` turned a refuted proof into `optimal`](resume_turns_refuted_proof_into_optimal.md)
+- [A level that had begun never tried a later start](resumed_level_never_tries_partial_start.md)
 - [A resumed local solve lost a part of its time limit](resumed_solve_loses_time_limit.md)
+- [A resumed successor reported no allowances](resumed_successor_hides_allowances.md)
 - [An integer total cost, or one with a further row, left a large model without a usable bound](retained_total_cost_ruins_large_bound.md)
 - [The retry of a membership change failed, although the change took effect](retried_membership_change_fails.md)
 - [A repeated request fails after the deletion of its job](retry_after_delete_changes_outcome.md)
+- [The repeated submit of a retired job applies its relations again (open)](retry_of_retired_submit_replaces_again.md)
 - [A reused space check let a model stop both followers](reused_space_check_stops_followers.md)
+- [A revoked token completes a membership change](revoked_token_completes_replica_add.md)
+- [A revoked token gets `no_quorum`, and its `wait` never ends](revoked_token_reports_no_quorum.md)
+- [Coordinators that run as root never see a full ext4 disk](root_counts_unusable_ext4_blocks.md)
 - [Root cuts froze the bound of a small timetable](root_cuts_freeze_bound_of_timetable.md)
 - [The write rate of a long job doubled within an hour](root_states_fill_the_disks.md)
+- [`sudo shunter rotate` leaves the old token valid](rotate_as_root_keeps_old_token.md)
+- [The replaced cluster token completes a write after `rotate 3`](rotated_token_completes_write.md)
 - [A credential rotation stopped workers for good under systemd](rotation_stops_worker_for_good.md)
 - [A rounded blend took minutes, and its optimum varied](rounded_blend_takes_minutes.md)
+- [Rounded costs ended the conflict-driven search short of its proof](rounded_costs_retire_clause_search.md)
 - [The bound passed an optimum whose values cancel](rounded_exact_optimum_closes_leaf.md)
 - [Rounded fixings erased a real shortage](rounded_fixing_erases_real_shortage.md)
 - [Rounded fixings made a job `infeasible` or `failed`](rounded_fixings.md)
 - [Probabilities with 9 digits ended a Markov model as `failed`](rounded_probabilities_fail_maintenance_job.md)
 - [The re-solve of an inexact solution blocked workers](rounded_start_freezes_every_worker.md)
+- [A row with many slacks made each sweep quadratic](row_with_many_slacks_blocks_message_passing.md)
 - [One name in two encodings was two columns](same_name_in_two_encodings_is_two_columns.md)
+- [A row of integer variables that a point missed by 1e-15 kept the root open](scaled_integer_row_never_closes.md)
+- [Two variables of a SCIP file with one name are merged without a warning (open)](scip_columns_with_one_name_are_merged.md)
+- [Workers and a local search aborted under `ulimit -v` or `ulimit -d`](search_aborts_under_address_limit.md)
+- [On a full disk, only the first `delete` frees space (open)](second_delete_frees_nothing_on_full_disk.md)
 - [When the disks filled a second time, a repeated submit was refused](second_full_disk_refuses_existing_job.md)
+- [PuLP's `sequentialSolve` ended as `infeasible`](sequential_solve_excludes_own_solution.md)
 - [A worker waited for a fetch that another had dropped](shared_cache_worker_waits_for_dropped_fetch.md)
+- [Threads that shared a plugin's solver got each other's results](shared_pulp_solver_mixes_results.md)
 - [A fixed 0.5 was violated and amplified beside a long fixing](short_fixing_is_amplified.md)
 - [Workers that lived less than 90 s never searched a large job](short_lived_workers_never_start_window_tree.md)
 - [A blob never crossed a link with a low rate](slow_link_never_replicates_blob.md)
@@ -449,7 +617,9 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A worker waited for a slow peer although the leader was idle](slow_peer_delays_healthy_workers.md)
 - [A start whose check outlasted its request was ignored](slow_start_check_is_ignored.md)
 - [A solution that took over 4.2 s to send was never committed](slow_uplink_never_commits_solution.md)
+- [One slow upload blocks the duals and reports of other users (open)](slow_upload_blocks_duals.md)
 - [A slow worker kept the root while healthy workers had no node](slow_worker_keeps_root_after_other_restarts.md)
+- [A coefficient below 0.001 left the next level empty](small_coefficient_makes_later_level_infeasible.md)
 - [Tie-breaking costs kept mas74 and mas76 from the dense engine](small_costs_disable_dense_engine.md)
 - [A small start file exhausted the coordinators](small_csv_start_aborts_quorum.md)
 - [A small integer model named no conflict](small_integer_model_names_no_conflict.md)
@@ -457,10 +627,13 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A restart for a smaller gap chose another default penalty](smaller_gap_changes_default_penalty.md)
 - [A smaller gap replaced a plan of an earlier version with a worse one](smaller_gap_replaces_checked_plan_with_worse.md)
 - [A restart for a smaller gap warned about positional names](smaller_gap_warns_about_positional_names.md)
+- [A snapshot exceeds the reserve on full disks](snapshot_exceeds_reserve_on_full_disks.md)
 - [Options that a repeated local solve could not honor](solution_file_overwrites_reference_of_resume.md)
+- [A flood of solutions held the loop of a worker](solution_flood_blocks_worker_loop.md)
 - [A large coefficient turned the tolerance into a large gain](solution_gains_from_tolerance_in_cost_row.md)
 - [A message above the frame limit was repeated for ever](solution_over_frame_limit_never_commits.md)
 - [A client followed a job id through a restore](solve_prints_other_models_result_after_restore.md)
+- [A solver's name with an unbalanced bracket was refused](solver_name_with_unbalanced_bracket_refused.md)
 - [A line of the MPS section `SOS` was a member if it could be one, and otherwise a header](sos_line_misread_as_header_or_member.md)
 - [sos_member_with_tab_becomes_header](sos_member_with_tab_becomes_header.md)
 - [Missing limits of the model readers](sos_name_multiplies_memory.md)
@@ -470,16 +643,32 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [One outdated credential file blocked the clients](stale_credential_on_one_replica_blocks_clients.md)
 - [A leader with an outdated token refused all clients](stale_token_on_the_leader_refuses_clients.md)
 - [A worker carried the state of a lost job into another one](stale_worker_ends_reused_job_id_as_optimal.md)
+- [The notice of a stall hid that of an unproven level](stall_detail_hides_unproven_level.md)
+- [`--stall-time` never stopped the proof of an earlier level](stall_time_ignored_with_unproven_level.md)
+- [A worker whose cache disk stalled kept its job without working on it](stalled_cache_disk_blocks_job.md)
 - [A learner with a stalled disk was never removed](stalled_learner_is_never_removed.md)
 - [A stalled stderr prevented the handover](stalled_log_file_prevents_handover.md)
+- [A stalled retry refused a committed submit](stalled_retry_refuses_committed_write.md)
 - [A start below the bound failed a job whose worker had just started](start_below_bound_fails_resumed_job.md)
+- [A start changed the optimum of a later level](start_changes_optimum_of_later_level.md)
+- [With `--relax-rows`, a start changes the optimum of a feasible model (open)](start_changes_optimum_of_relaxed_feasible_model.md)
+- [A start for an earlier level failed a stopped job](start_fails_stopped_job_with_levels.md)
 - [A start improves the optimum of a model with share limits (open)](start_improves_optimum_of_share_limits.md)
 - [A start kept a gain of up to one optimality tolerance](start_keeps_small_gain.md)
+- [A start turned a violation of 1e-16 into 0](start_rounds_violation_to_zero.md)
+- [A start that improved a large integral level by 1 counted as a tie](start_that_improves_large_level_counts_as_tie.md)
+- [`status` exits with 0 for a failed job](status_of_failed_job_exits_with_zero.md)
 - [A stopped replica counted as having space, so the last reserve was used up](stopped_replica_counts_as_having_space.md)
 - [The default penalty of an earlier version keeps a job above the optimum of a new one](stored_default_penalty_raises_cost.md)
+- [The stored options of jobs aborted all coordinators](stored_patterns_abort_all_coordinators.md)
+- [`stream_incumbents` omitted plans that changed no objective](stream_incumbents_omits_guide_plans.md)
 - [A strict inequality in an indicator on integer columns was undone](strict_indicator_on_integers_is_undone.md)
 - [A completion of least violation ignored the costs](strict_row_changes_optimum_of_rounded_transport.md)
 - [A strict row kept an unrelated search from ending](strict_row_makes_unrelated_search_endless.md)
+- [A submitter could resume the retired job of another user](submitter_resumes_retired_job_of_other_user.md)
+- [A successor proves the wrong optimum for which its job was retired (open)](successor_keeps_wrong_solution.md)
+- [The successor of a refuted job lost its objective levels](successor_of_refuted_job_loses_levels.md)
+- [The successor of a refuted job got allowances a second time](successor_of_refuted_job_widens_rows.md)
 - [The thread count changed the optimum of a blend](thread_count_changes_optimum_of_blend.md)
 - [Root heuristics solved the same point again and again](tied_solutions_stall_root_heuristics.md)
 - [`--time-limit` did not limit the LPs of a default penalty](time_limit_does_not_interrupt_penalty_lp.md)
@@ -493,13 +682,24 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A repeated solve failed if only `--fix` bounded an indicator](unfixed_check_fails_stored_job.md)
 - [An I/O error on one blob made the whole directory unreadable](unreadable_blob_hides_all_jobs.md)
 - [Unrelated rows delay the status `infeasible` by 10 s](unrelated_rows_delay_infeasible_status.md)
+- [A start that cannot be repaired delays each later one (open)](unrepairable_start_delays_later_start.md)
+- [A worker whose threads did not stop went on as healthy](unstoppable_thread_keeps_worker_core.md)
 - [Three ordinary files were refused](unused_column_named_like_keyword_refused.md)
+- [`up` on a copy announces the original cluster](up_announces_nodes_that_exit.md)
 - [`up` deleted the process ids of running nodes](up_deletes_ids_of_running_nodes.md)
+- [`up` waits silently on a full disk](up_waits_silently_on_full_disk.md)
+- [A level switch deadlocks with the upgrade of its job (open)](upgrade_deadlocks_level_switch.md)
 - [The upgrade discarded the tree of a job with a scaled row](upgrade_discards_tree_of_scaled_row.md)
 - [The upgrade of a job discarded valid results, and missed an indicator's side](upgrade_discards_valid_rounded_solution.md)
+- [A job of 0.2.0 stays `optimal` beyond an integer's bound (open)](upgrade_keeps_optimum_beyond_integer_bound.md)
+- [A job of 0.2.0 stays `optimal` although its file has allowances](upgrade_keeps_optimum_of_model_with_allowances.md)
+- [The upgrade keeps results that a rounded objective constant made wrong (open)](upgrade_keeps_result_of_rounded_constant.md)
+- [A stored job of 0.2.0 with a change penalty refuses its own command (open)](upgrade_refuses_solve_with_change_penalty.md)
 - [An upgrade refuses the unchanged model of a `--data-dir`](upgrade_refuses_unchanged_model.md)
+- [The upgrade replaces an acknowledged plan by that of the first level (open)](upgrade_replaces_plan_within_tolerance.md)
 - [The rule search of an upgrade ignored a stop, and fails a valid job with `--fix`](upgrade_rule_search_blocks_fixed_job.md)
 - [An upgraded job with `--fix` ended as `optimal` with a plan that `check` refused](upgraded_fixed_job_returns_point_that_check_refuses.md)
+- [A file with a further objective was taken for the model of an upgraded job](upgraded_job_ignores_added_objectives.md)
 - [An upload made the client's own probes fail](upload_starves_leader_probes.md)
 - [Uploads were held whole in the leader's memory](uploads_queue_in_leader_memory.md)
 - [`pip install --target` lost the wheel's binary](wheel_in_target_directory_loses_binary.md)
@@ -511,4 +711,9 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A restart of the idle worker changed the result of a one-thread job](worker_restart_changes_one_thread_result.md)
 - [Workers and clients never learned of new replicas](workers_orphaned_after_replica_replacement.md)
 - [wrong_optimum_uncertified_bound, false_infeasible_ray, wrong_optimum_huge_value](wrong_optimum_uncertified_bound.md)
+- [A replica on XFS loses its space reserve](xfs_loses_space_reserve.md)
+- [The tolerances of Xpress and CPLEX got Gurobi's meaning](xpress_objective_tolerances_misread.md)
+- [A free row made a multi-objective file of Xpress unreadable](xpress_objectives_with_free_row_refused.md)
+- [An unused variable made a multi-objective file of Xpress unreadable](xpress_objectives_with_unused_column_refused.md)
+- [A start in xz bypassed the memory limit of a request](xz_start_exhausts_coordinator_memory.md)
 - [`--cutoff 0` excluded an objective of exactly 0](zero_cutoff_excludes_decimal_tie.md)
