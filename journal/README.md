@@ -297,7 +297,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A replacement with a full disk kept the files of deleted jobs](empty_replica_keeps_deleted_jobs.md)
 - [One pass could take a worker's only thread without end](endless_pass_takes_only_thread.md)
 - [Branching on unbounded integers that cancel did not end](endless_search_on_integer_ray.md)
-- [One leaf with epoch times repeats the search without presolve, and fails the job (open)](epoch_leaf_repeats_search_without_presolve.md)
+- [One leaf with epoch times repeats the search without presolve, and fails the job](epoch_leaf_repeats_search_without_presolve.md)
 - [A process of root voids the space reserve on ext4 (open)](ext4_root_writer_voids_space_reserve.md)
 - [A failover lost the conflict of an infeasible job](failover_loses_conflict_rows.md)
 - [The far side of a range gave a wrong optimum](far_side_of_range_gives_wrong_optimum.md)

@@ -1,4 +1,4 @@
-# One leaf with epoch times repeats the search without presolve, and fails the job (open)
+# One leaf with epoch times repeats the search without presolve, and fails the job
 
 **Found by** the answers tester.
 
@@ -14,4 +14,17 @@ presolved bound, which stays below the exact completion. It then calls `exhaust_
 up to `UNREDUCED_WORK_LIMIT`. Each model that needs more than that limit fails. The seeded comparison misses it, since its padding is trivial to solve.
 Of about 2,000 seeded models, 11 reached that search, all of the kinds `epoch_slots` and `big_m_schedule`.
 
+**Fix.** A feasible leaf first calls `exhaust_mixed_components`, which fixes each component without continuous columns at the leaf's values, and searches only the rest.
+Presolve reduces each component separately, and no completion changes the objective of a pure integer one, so no dropped point is lost. One such search also closes
+the later leaves whose fixed objective is no lower. After over 1,000 tied leaves, the search of the whole model still runs once, since their number can be exponential.
+
+**Rejected.** Closing the leaf on its completion brings back the [wrong optimum](presolve_drops_margin_at_epoch_times.md). Fixing every integer column that presolve keeps
+is no proof, since dominance can move a dropped point to other values of those columns. Neither was built.
+
+**Still open.** If a row connects the hard part to the times, or that part has continuous columns, the search without presolve still includes it, and the job can fail.
+`test_connected_epoch_leaf_repeats_search` is the known issue. A full fix needs presolve to record or avoid the dual reductions that read a widened row.
+
+**Cost.** One search of the components with continuous columns for each improving leaf that stays above its presolved bound.
+
 **Test.** `test_epoch_leaf_repeats_search_without_presolve`. It stops the job at 2.5 times the processor time of the same model with times from 0.
+The case `completion_is_worse_beside_integer_component` checks the optimum that presolve drops, beside a small knapsack.

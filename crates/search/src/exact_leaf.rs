@@ -1,6 +1,7 @@
 //! Decides a leaf whose integer columns are all fixed, on the original problem.
 
 use shunter_engine::Submission;
+use shunter_model::Problem;
 use shunter_relax::CertifiedBound;
 use shunter_task::SubMip;
 
@@ -14,6 +15,19 @@ use crate::{
 
 /// The estimated microseconds for the search without presolve. Other threads may wait for it.
 const UNREDUCED_WORK_LIMIT: f64 = 2e7;
+/// The leaves that may tie with the incumbent, in addition to the calls that bisect one leaf, before the
+/// search of the whole model replaces their enumeration.
+const MAX_TIED_LEAF_COUNT: usize = 1000;
+
+/// The outcome of the searches without presolve that fix the pure integer components.
+#[derive(Default)]
+pub(crate) struct MixedComponentProof {
+    /// The lowest objective of the fixed columns at which such a search has ended.
+    fixed_objective: Option<f64>,
+    /// The leaves that were closed since that search.
+    leaf_count: usize,
+    has_failed: bool,
+}
 
 /// Submits the best point with the integer columns of `presolved_values`. Returns whether a certificate
 /// shows that their leaf has no other point of interest.
@@ -31,7 +45,7 @@ pub(crate) fn solve_leaf(context: &mut ThreadContext, presolved_values: Vec<f64>
             shared.is_finished()
         })
     };
-    let result = optimize_values(&shared.original, values);
+    let result = optimize_values(&shared.original, values.clone());
     let objective = match &result {
         AccurateResult::Optimal(vertex) => vertex.compute_objective(&shared.original),
         _ => f64::INFINITY,
@@ -51,8 +65,69 @@ pub(crate) fn solve_leaf(context: &mut ThreadContext, presolved_values: Vec<f64>
         return true;
     }
     // A sub-MIP that has found a solution has a work limit far below that of this search.
-    (!shared.settings.has_parent || objective == f64::INFINITY)
-        && *shared.is_model_exhausted.get_or_init(|| exhaust_unreduced_model(context))
+    if objective == f64::INFINITY {
+        return exhaust_unreduced_model(context);
+    }
+    !shared.settings.has_parent
+        && (exhaust_mixed_components(context, &values) || exhaust_unreduced_model(context))
+}
+
+/// Returns the unfixed columns that no chain of rows connects to an unfixed continuous column.
+fn find_pure_integer_columns(problem: &Problem) -> Vec<usize> {
+    let is_unfixed = |column: usize| problem.column_lower[column] < problem.column_upper[column];
+    let columns = 0..problem.column_count();
+    let mut is_mixed = Vec::from_iter(problem.is_integer.iter().map(|is_integer| !is_integer));
+    let mut is_row_visited = vec![false; problem.row_count()];
+    let mut stack =
+        Vec::from_iter(columns.clone().filter(|&column| is_mixed[column] && is_unfixed(column)));
+    while let Some(column) = stack.pop() {
+        for (row, _) in problem.get_column(column).iter() {
+            if std::mem::replace(&mut is_row_visited[row], true) {
+                continue;
+            }
+            for (neighbour, _) in problem.get_row(row).iter() {
+                if is_unfixed(neighbour) && !std::mem::replace(&mut is_mixed[neighbour], true) {
+                    stack.push(neighbour);
+                }
+            }
+        }
+    }
+    columns.filter(|&column| is_unfixed(column) && !is_mixed[column]).collect()
+}
+
+/// Searches only the components with continuous columns, for a leaf whose `values` have a feasible
+/// completion. Returns whether that closes the leaf.
+///
+/// Presolve reduces each component separately, and no completion changes the objective of a pure integer one.
+/// So `values` is at least as good in such a component as every point that presolve has dropped in its favour.
+fn exhaust_mixed_components(context: &mut ThreadContext, values: &[f64]) -> bool {
+    let shared = context.shared;
+    let problem = &shared.original;
+    let fixed_columns = find_pure_integer_columns(problem);
+    let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
+    let mut fixed_objective = 0.0;
+    for &column in &fixed_columns {
+        let value = values[column].round();
+        (lower[column], upper[column]) = (value, value);
+        fixed_objective += problem.objective[column] * value;
+    }
+    let mut proof = shared.mixed_component_proof.lock();
+    if fixed_columns.is_empty() || proof.has_failed {
+        return false;
+    }
+    if proof.fixed_objective.is_none_or(|objective| fixed_objective < objective) {
+        let has_failed = !exhaust_unreduced_region(context, (&lower, &upper));
+        let fixed_objective = Some(fixed_objective);
+        *proof = MixedComponentProof { fixed_objective, leaf_count: 0, has_failed };
+        return !has_failed;
+    }
+    proof.leaf_count += 1;
+    let has_many_ties = proof.leaf_count > MAX_TIED_LEAF_COUNT + 4 * problem.column_count();
+    drop(proof);
+    if has_many_ties {
+        exhaust_unreduced_model(context);
+    }
+    true
 }
 
 /// Returns whether the integer values behind `result` have no point of interest afterwards.
@@ -79,23 +154,33 @@ fn submit_result(shared: &Shared, result: AccurateResult) -> bool {
     }
 }
 
-/// Searches the original problem without dual reductions. Returns whether that closes the root.
+/// Searches the whole original problem, once in a pool. Returns whether that closes the root.
 fn exhaust_unreduced_model(context: &mut ThreadContext) -> bool {
+    let shared = context.shared;
+    *shared.is_model_exhausted.get_or_init(|| {
+        let bounds = (&shared.original.column_lower[..], &shared.original.column_upper[..]);
+        let is_exhausted = exhaust_unreduced_region(context, bounds);
+        if is_exhausted {
+            shared.raise_root_bound(CertifiedBound::INFEASIBLE);
+        }
+        is_exhausted
+    })
+}
+
+/// Searches the original problem between `lower` and `upper` without presolve. Returns whether no point of
+/// interest remains there.
+fn exhaust_unreduced_region(context: &mut ThreadContext, (lower, upper): (&[f64], &[f64])) -> bool {
     let (shared, parent) = (context.shared, context.shared.clone());
     tracing::debug!("searching the original problem for a leaf that only presolve admits");
     let threshold =
         shared.signals.threshold.load().min(shared.get_objective_limit().unwrap_or(f64::MAX));
-    let sub_mip = SubMip { threshold, ..SubMip::new(&shared.original, UNREDUCED_WORK_LIMIT) };
+    let sub_mip =
+        SubMip { lower, upper, threshold, ..SubMip::new(&shared.original, UNREDUCED_WORK_LIMIT) };
     let search = SubMipSearch { is_general_proof: true, keeps_every_point: true, ..sub_mip.into() };
     let submit_solution = move |values: &[f64]| {
         let result =
             optimize_completion(&parent.original, values.to_vec(), &|| parent.is_finished());
         submit_result(&parent, result);
     };
-    let is_exhausted =
-        shared.is_pruned(search.run_search(context, submit_solution).bound.get_value());
-    if is_exhausted {
-        shared.raise_root_bound(CertifiedBound::INFEASIBLE);
-    }
-    is_exhausted
+    shared.is_pruned(search.run_search(context, submit_solution).bound.get_value())
 }

@@ -25,10 +25,10 @@ use super::{
     schedule::{Attempt, Funding, HeuristicSchedule, Incumbent},
 };
 use crate::{
-    Prepared, Settings, Witness, atomic_float::AtomicFloat, formulation::Formulation,
-    general::KernelSchedule, heuristics::NeighbourhoodSizes, learning::ConflictLog,
-    proof_roots::ProofRoots, pseudocosts::Pseudocosts, reproducibility::Synchronization,
-    root::SimplexRootState,
+    Prepared, Settings, Witness, atomic_float::AtomicFloat, exact_leaf::MixedComponentProof,
+    formulation::Formulation, general::KernelSchedule, heuristics::NeighbourhoodSizes,
+    learning::ConflictLog, proof_roots::ProofRoots, pseudocosts::Pseudocosts,
+    reproducibility::Synchronization, root::SimplexRootState,
 };
 
 /// Work that runs once on some thread, ahead of all tasks.
@@ -259,6 +259,7 @@ pub(crate) struct Shared {
     pub job: Option<Arc<shunter_task::Job>>,
     /// The result of the search without dual reductions, which runs at most once.
     pub is_model_exhausted: OnceLock<bool>,
+    pub mixed_component_proof: Mutex<MixedComponentProof>,
     /// The starts that the pool has got.
     pub start_count: std::sync::atomic::AtomicUsize,
     pub(super) submissions: Mutex<SubmissionQueue>,
@@ -342,6 +343,7 @@ impl Shared {
             reservation_changed: Condvar::new(),
             job: config.job,
             is_model_exhausted: OnceLock::new(),
+            mixed_component_proof: Mutex::default(),
             start_count: 0.into(),
             submissions: Mutex::default(),
             state: Mutex::new(state),

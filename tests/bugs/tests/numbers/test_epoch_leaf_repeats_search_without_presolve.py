@@ -27,7 +27,7 @@ OBJECTIVE_CONSTANT = 59_700
 MAX_CPU_RATIO = 2.5
 
 
-def format_model(origin):
+def format_model(origin, extra_rows):
     generator = random.Random(1)
     weights = [
         [generator.randint(1, 1000) for _ in range(ITEM_COUNT)] for _ in range(CAPACITY_COUNT)
@@ -38,7 +38,7 @@ def format_model(origin):
     ]
     costs = [f"+ {train[3]} delay{index}" for index, train in enumerate(TRAINS)]
     costs += [f"- {profit} item{index}" for index, profit in enumerate(profits)]
-    rows, bounds, binaries = [], [], [f"item{index}" for index in range(ITEM_COUNT)]
+    rows, bounds, binaries = [*extra_rows], [], [f"item{index}" for index in range(ITEM_COUNT)]
     for row in weights:
         terms = " ".join(f"+ {weight} item{index}" for index, weight in enumerate(row))
         rows.append(f"{terms} <= {sum(row) // 2}")
@@ -55,20 +55,28 @@ def format_model(origin):
     return "\n".join([*sections, "Bounds", *bounds, "Binaries", *binaries, "End\n"])
 
 
-def solve_model(directory, origin, cpu_seconds):
+def solve_model(directory, origin, cpu_seconds, extra_rows):
     model_path = directory / "model.lp"
-    model_path.write_text(format_model(origin))
+    model_path.write_text(format_model(origin, extra_rows))
     return solve_within_cpu_limit(directory, cpu_seconds, model_path, "--threads", 1)
 
 
+def check_epoch_solve(directory, is_control, extra_rows):
+    reference, reference_seconds = solve_model(directory, 0, 300, extra_rows)
+    require(reference["status"] == "optimal", f"the reference solve is unfinished: {reference}")
+    origin = 0 if is_control else EPOCH_SECONDS
+    job, _ = solve_model(directory, origin, MAX_CPU_RATIO * reference_seconds + 2, extra_rows)
+    assert job["status"] == "optimal", [job[key] for key in ("status", "objective", "bound")]
+
+
+def test_epoch_leaf_repeats_search_without_presolve(directory, is_control):
+    check_epoch_solve(directory, is_control, [])
+
+
 @pytest.mark.xfail(
-    reason="One leaf starts a search of the unreduced model, and the job fails at its work limit",
+    reason="A row connects the knapsack to the times, so the search without presolve includes it",
     raises=AssertionError,
     strict=False,
 )
-def test_epoch_leaf_repeats_search_without_presolve(directory, is_control):
-    reference, reference_seconds = solve_model(directory, 0, 300)
-    require(reference["status"] == "optimal", f"the reference solve is unfinished: {reference}")
-    origin = 0 if is_control else EPOCH_SECONDS
-    job, _ = solve_model(directory, origin, MAX_CPU_RATIO * reference_seconds + 2)
-    assert job["status"] == "optimal", [job[key] for key in ("status", "objective", "bound")]
+def test_connected_epoch_leaf_repeats_search(directory, is_control):
+    check_epoch_solve(directory, is_control, ["item0 + item1 + order0_1 <= 2"])
