@@ -1,4 +1,4 @@
-# A successor proves the wrong optimum for which its job was retired (open)
+# A successor proves the wrong optimum for which its job was retired
 
 **Found by** the levels tester.
 
@@ -15,4 +15,7 @@
 **Cause.** If the model's hash is unchanged, `complete_successor` calls `check_stored_solution`, which skips the completion and keeps what the solution gains from rounding errors.
 That suits a job with a refuted leaf, but here the solution is the reason for the retirement. It also offers the last level's objective for the first level.
 
-**Test.** `test_successor_keeps_wrong_solution`, which is expected to fail.
+**Fix.** `complete_successor` keeps the solution as it is only for a job without levels that the checks of the upgrade (`may_have_wrong_result`, `may_have_rounded_penalty`) do not flag. Any other solution is completed like a start.
+The cost is one more such check for each successor, whose objective can now be worse than the retired job's.
+
+**Test.** `test_successor_keeps_wrong_solution`.

@@ -1,4 +1,4 @@
-# The upgrade keeps results that a rounded objective constant made wrong (open)
+# The upgrade keeps results that a rounded objective constant made wrong
 
 **Found by** the levels tester.
 
@@ -16,4 +16,8 @@ The second is 1.7e-6 off at epoch seconds. Both are cases of `tests/numerics` th
 **Cause.** `may_have_hidden_rounding_error` tests large objective terms only for a count, or for continuous columns of a solution.
 `may_have_rounded_penalty` assumes that the error of a folded cost is below the optimality tolerance, but the start value multiplies it.
 
-**Test.** `test_upgrade_keeps_result_of_rounded_constant`, which is expected to fail.
+**Fix.** The test for large objective terms also applies to a cutoff that no solution meets, and the test for cancelling terms includes integer columns with fractional costs.
+`may_have_rounded_penalty` multiplies each cost by its reference or solution value, and compares the rounding error of that sum with the optimality tolerance.
+Both are bounds, so some jobs with such numbers lose a correct result.
+
+**Test.** `test_upgrade_keeps_result_of_rounded_constant`.

@@ -1,4 +1,4 @@
-# A stored job of 0.2.0 with a change penalty refuses its own command (open)
+# A stored job of 0.2.0 with a change penalty refuses its own command
 
 **Found by** the levels tester.
 
@@ -9,4 +9,7 @@
 
 **Cause.** Such a job has no `submission_hash`, so `rebuild_model` builds its model again and compares the two. A penalty is now folded into the costs only if that is exact, so they differ.
 
-**Test.** `test_upgrade_refuses_solve_with_change_penalty`, which is expected to fail.
+**Fix.** With the same penalty, `rebuild_model` compares the models without the charges: the user's costs, the reference, and all other columns and rows (`is_equal_without_change_penalty`).
+That needs no copy of the earlier folding rule. It cannot restore a lost blob of such a job, and it still refuses a job with levels if their terms differ.
+
+**Test.** `test_upgrade_refuses_solve_with_change_penalty`. `test_changed_input_is_refused` changes the penalty, a cost, a side, a bound and the start.

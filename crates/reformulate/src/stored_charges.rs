@@ -2,7 +2,10 @@
 
 use shunter_model::EXACT_INTEGER_LIMIT;
 
-use crate::JobModel;
+use crate::{
+    JobModel,
+    job_model::{Definition, Mapping},
+};
 
 impl JobModel {
     /// Returns whether an allowance discounts the violation of a relaxed row: of any if the job
@@ -19,13 +22,81 @@ impl JobModel {
         })
     }
 
-    /// Returns whether the rounding errors of folded change penalties can change the result. They are
-    /// below the optimality tolerance unless the constant hides the costs, but a cutoff has no tolerance.
-    pub fn may_have_rounded_penalty(&self, is_cutoff_unmet: bool) -> bool {
+    /// Returns whether the rounding errors of folded change penalties can move the objective by more than
+    /// `tolerance`, at the reference or at `solution`. The value of a column multiplies the error of its cost.
+    pub fn may_have_rounded_penalty(&self, solution: Option<&[f64]>, tolerance: f64) -> bool {
+        let Some(mapping) = self.get_charging_mapping() else { return false };
         let problem = &self.linear.problem;
         let mut numbers = problem.objective.iter().chain([&problem.objective_offset]);
-        self.mapping.as_ref().is_some_and(|mapping| !mapping.reference.is_empty())
-            && (problem.objective_offset.abs() >= EXACT_INTEGER_LIMIT
-                || is_cutoff_unmet && numbers.any(|number| number.fract() != 0.0))
+        let compute_term = |&(column, reference): &(usize, f64)| {
+            let value = solution.map_or(0.0, |values| values[column]);
+            (problem.objective[column].abs() + mapping.objective[column].abs())
+                * reference.abs().max(value.abs())
+        };
+        let magnitude = problem.objective_offset.abs()
+            + mapping.reference.iter().map(compute_term).sum::<f64>();
+        problem.objective_offset.abs() >= EXACT_INTEGER_LIMIT
+            || numbers.any(|number| number.fract() != 0.0) && f64::EPSILON * magnitude >= tolerance
     }
+
+    /// Returns whether both models charge changes from the same reference, and are equal without those charges.
+    /// Versions differ in which penalties they fold into the costs. The caller compares the penalty itself.
+    pub fn is_equal_without_change_penalty(&self, other: &Self) -> bool {
+        let (Some(first), Some(second)) =
+            (self.get_charging_mapping(), other.get_charging_mapping())
+        else {
+            return false;
+        };
+        (&first.objective, first.objective_offset, &first.reference, self.linear.sense)
+            == (&second.objective, second.objective_offset, &second.reference, other.linear.sense)
+            && self.describe_uncharged_columns(first).eq(other.describe_uncharged_columns(second))
+            && self.describe_uncharged_rows(first).eq(other.describe_uncharged_rows(second))
+    }
+
+    /// Returns `None` for a model without a change penalty.
+    fn get_charging_mapping(&self) -> Option<&Mapping> {
+        self.mapping.as_ref().filter(|mapping| !mapping.reference.is_empty())
+    }
+
+    fn describe_uncharged_columns<'a>(
+        &'a self,
+        mapping: &'a Mapping,
+    ) -> impl Iterator<Item = (&'a String, bool, [f64; 3])> {
+        let problem = &self.linear.problem;
+        let columns = (0..problem.column_count()).filter(|&column| !is_distance(mapping, column));
+        columns.map(move |column| {
+            let cost = *mapping.objective.get(column).unwrap_or(&problem.objective[column]);
+            let numbers = [problem.column_lower[column], problem.column_upper[column], cost];
+            (&self.linear.column_names[column], problem.is_integer[column], numbers)
+        })
+    }
+
+    fn describe_uncharged_rows<'a>(
+        &'a self,
+        mapping: &'a Mapping,
+    ) -> impl Iterator<Item = (&'a String, [f64; 2], Vec<(&'a String, f64)>)> {
+        let (model, problem) = (&self.linear, &self.linear.problem);
+        let is_uncharged = move |&row: &usize| {
+            problem.get_row(row).iter().all(|(column, _)| !is_distance(mapping, column))
+        };
+        (0..problem.row_count()).filter(is_uncharged).map(move |row| {
+            let entries = problem.get_row(row).iter();
+            let terms = entries.map(|(column, value)| (&model.column_names[column], value));
+            (
+                &model.row_names[row],
+                [problem.row_lower[row], problem.row_upper[row]],
+                terms.collect(),
+            )
+        })
+    }
+}
+
+/// Returns whether `column` is the auxiliary column for the distance of another from its reference.
+fn is_distance(mapping: &Mapping, column: usize) -> bool {
+    column.checked_sub(mapping.objective.len()).is_some_and(|index| {
+        matches!(
+            mapping.definitions.get(index),
+            Some(Definition::Increase { .. } | Definition::Decrease { .. })
+        )
+    })
 }

@@ -62,6 +62,7 @@ fn estimate_column_magnitudes(problem: &Problem) -> Vec<f64> {
 pub fn may_have_hidden_rounding_error(
     problem: &Problem,
     is_counting: bool,
+    has_cutoff: bool,
     solution: Option<&[f64]>,
 ) -> bool {
     let objective = solution.map_or(0.0, |values| problem.compute_objective(values));
@@ -92,7 +93,7 @@ pub fn may_have_hidden_rounding_error(
                 || solution.is_some() && error_cost > get_optimality_tolerance(objective))
             || entries.iter().any(is_scaled)
     };
-    // A count with a cutoff trusted the rounded objective constant.
+    // A count with a cutoff, and a proof that no solution is within a cutoff, trusted the rounded objective constant.
     let is_cost_affected = |(&cost, magnitude): (&f64, &f64)| {
         let place_count = count_places(cost).min(MAX_COST_PLACE_COUNT);
         (cost * magnitude).abs() >= 10f64.powi(MIN_INEXACT_DIGIT_COUNT - place_count)
@@ -100,16 +101,17 @@ pub fn may_have_hidden_rounding_error(
     let mut terms =
         problem.objective.iter().zip(&magnitudes).chain([(&problem.objective_offset, &1.0)]);
     (0..problem.row_count()).any(is_row_affected)
-        || is_counting && terms.any(is_cost_affected)
+        || (is_counting || has_cutoff && solution.is_none()) && terms.any(is_cost_affected)
         || solution
             .is_some_and(|values| !is_counting && is_objective_affected(problem, values, objective))
 }
 
-/// Returns whether continuous terms cancel in `objective`, or `values` may be a greedy point with a gainful violation.
+/// Returns whether continuous or fractional terms cancel in `objective`, or `values` may be a greedy point with a gainful violation.
 fn is_objective_affected(problem: &Problem, values: &[f64], objective: f64) -> bool {
-    let continuous_columns = (0..values.len()).filter(|&column| !problem.is_integer[column]);
+    let inexact_columns = (0..values.len())
+        .filter(|&column| !problem.is_integer[column] || problem.objective[column].fract() != 0.0);
     let magnitude: f64 =
-        continuous_columns.map(|column| (problem.objective[column] * values[column]).abs()).sum();
+        inexact_columns.map(|column| (problem.objective[column] * values[column]).abs()).sum();
     f64::EPSILON * magnitude > get_negligible_gap(objective)
         || problem.nonzero_count() >= MIN_GREEDY_NONZERO_COUNT
             && complete_start(problem, values.to_vec(), None, &|| false)
@@ -124,7 +126,7 @@ mod tests {
 
     fn is_affected(text: &str, is_counting: bool, solution: Option<&[f64]>) -> bool {
         let problem = parse_model(text.as_bytes(), "model", None).unwrap().model.problem;
-        may_have_hidden_rounding_error(&problem, is_counting, solution)
+        may_have_hidden_rounding_error(&problem, is_counting, false, solution)
     }
 
     #[test]

@@ -30,6 +30,24 @@ fn find_start(operation: &Operation, record: &JobRecord) -> Option<CheckedStart>
     }
 }
 
+/// Returns whether both `blobs` have the same model, levels and decomposition. With `is_same_penalty`, they
+/// may differ in the costs, columns and rows that implement the change penalty.
+fn is_same_model(blobs: [Array<u8>; 2], is_same_penalty: bool) -> bool {
+    let decode = |blob: Array<u8>| {
+        let mut row_blocks = decode_row_blocks(blob.clone()).ok()?;
+        // Auxiliary rows are last, and in no block.
+        row_blocks.truncate(row_blocks.iter().rposition(Option::is_some).map_or(0, |row| row + 1));
+        Some((JobModel::decode_blob(blob).ok()?, row_blocks))
+    };
+    let [Some((first, first_blocks)), Some((second, second_blocks))] = blobs.map(decode) else {
+        return false;
+    };
+    first_blocks == second_blocks
+        && first.get_levels() == second.get_levels()
+        && (first.linear == second.linear
+            || is_same_penalty && first.is_equal_without_change_penalty(&second))
+}
+
 impl Service {
     /// `record` is the job that has the request id of `submission`. It takes a start file that it lacks,
     /// but nothing from `start_job`, which may have improved or been deleted since.
@@ -71,7 +89,9 @@ impl Service {
         record: &JobRecord,
         mut submission: Submission,
     ) -> Result<BlobHash, ApiError> {
-        if !JobMetadata::decode(record)?.model.has_variable_keys {
+        let metadata = JobMetadata::decode(record)?;
+        let is_same_penalty = metadata.options.change_penalty == submission.options.change_penalty;
+        if !metadata.model.has_variable_keys {
             submission.variable_keys = None;
         }
         let mut job_solution = None;
@@ -96,15 +116,8 @@ impl Service {
         // An earlier version stored other optional lists with the same model.
         if hash != record.spec.model && self.contains_blob(record.spec.model) {
             let blobs = [blob, self.get_blob(record.spec.model).await?].map(Array::from_owner);
-            let decode = |blob: Array<u8>| {
-                let model = JobModel::decode_blob(blob.clone());
-                (
-                    model.map(|model| (model.get_levels().to_vec(), model.linear)),
-                    decode_row_blocks(blob),
-                )
-            };
-            let [model, stored_model] = run_blocking(move || blobs.map(decode)).await;
-            return Ok(if model == stored_model { record.spec.model } else { hash });
+            let is_same = run_blocking(move || is_same_model(blobs, is_same_penalty)).await;
+            return Ok(if is_same { record.spec.model } else { hash });
         }
         if record.list_blobs().contains(&hash) && !self.contains_blob(hash) {
             let action = Action::ReplicateBlob(self.put_blob(blob).await?);

@@ -20,6 +20,7 @@ use super::{
     start::{parse_upload, prepare_start, run_preparation},
     status::JobMetadata,
     submit::{build_new_job, build_spec},
+    upgraded_jobs::{may_have_rounded_penalty, may_have_wrong_result},
 };
 
 /// Returns what every version derives from the same files and options, whatever numbers it stores.
@@ -149,12 +150,22 @@ impl Service {
         if let Some(values) = self.load_values(retired).await? {
             let retired_model = self.load_model(retired).await?;
             let model = self.load_model_blob(job.spec.model).await?;
-            let prepare = move |_: &_| prepare_start(&model, &retired_model.name_solution(&values));
+            let record = retired.clone();
+            // A solution that may be the reason for the retirement needs its completion.
+            let is_exact = !has_literal_model(retired)
+                && job.spec.model == retired.spec.model
+                && metadata.levels.is_empty();
+            let prepare = move |_: &_| {
+                let is_exact = is_exact
+                    && !may_have_rounded_penalty(&record, &retired_model, Some(&values))
+                    && !may_have_wrong_result(&record, &retired_model, Some(&values));
+                (prepare_start(&model, &retired_model.name_solution(&values)), is_exact)
+            };
             let spec = build_level_spec(&job.spec, job.spec.model, metadata.levels.is_empty());
-            let start = run_preparation(prepare).await;
-            let checked = match has_literal_model(retired) || job.spec.model != retired.spec.model {
-                true => self.check_start(&spec, start).await?,
-                false => self.check_stored_solution(&spec, start, retired.id).await?,
+            let (start, is_exact) = run_preparation(prepare).await;
+            let checked = match is_exact {
+                true => self.check_stored_solution(&spec, start, retired.id).await?,
+                false => self.check_start(&spec, start).await?,
             };
             job.starts.insert(0, checked);
             for start in self.prepare_level_incumbents(retired, job.spec.model).await? {

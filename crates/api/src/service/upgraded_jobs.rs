@@ -6,6 +6,7 @@ use shunter_model::{Array, Problem};
 use shunter_reformulate::JobModel;
 use shunter_search::may_have_hidden_rounding_error;
 use shunter_transport::run_blocking;
+use shunter_tree::get_optimality_tolerance;
 
 use super::{
     Service,
@@ -42,6 +43,31 @@ fn may_be_altered_successor(metadata: &JobMetadata, model: &JobModel) -> bool {
             || may_be_normalized(&model.linear.problem))
 }
 
+/// Returns whether the stored change penalty of `record` may be inexact enough to change its result.
+/// `values` is its solution. A cutoff that no solution meets has no tolerance.
+pub(super) fn may_have_rounded_penalty(
+    record: &JobRecord,
+    model: &JobModel,
+    values: Option<&[f64]>,
+) -> bool {
+    let is_cutoff_unmet = record.spec.options.objective_limit.is_some() && values.is_none();
+    let objective = values.map_or(0.0, |values| model.linear.problem.compute_objective(values));
+    let tolerance = if is_cutoff_unmet { 0.0 } else { get_optimality_tolerance(objective) };
+    model.may_have_rounded_penalty(values, tolerance)
+}
+
+/// Returns whether the result of `record`, with the solution `values`, may be wrong although `model` is valid.
+pub(super) fn may_have_wrong_result(
+    record: &JobRecord,
+    model: &JobModel,
+    values: Option<&[f64]>,
+) -> bool {
+    let (problem, options) = (&model.linear.problem, &record.spec.options);
+    let has_cutoff = options.objective_limit.is_some();
+    !record.levels.is_empty()
+        || may_have_hidden_rounding_error(problem, options.is_counting, has_cutoff, values)
+}
+
 /// Returns [`JobUpgrade::Keep`] or [`JobUpgrade::Retire`]. `values` is the solution of `record`, if it has one.
 /// Of the jobs of 0.3.0, only a successor from `resume` lacks [`shunter_ledger::Job::submission_hash`].
 pub fn judge_upgraded_job(
@@ -51,18 +77,17 @@ pub fn judge_upgraded_job(
     values: Option<Vec<f64>>,
 ) -> Result<JobUpgrade, ApiError> {
     let model = JobModel::decode_blob(model_blob).map_err(ApiError::failed)?;
-    let (problem, options) = (&model.linear.problem, &record.spec.options);
+    let (problem, values) = (&model.linear.problem, values.as_deref());
     let metadata = JobMetadata::decode(record)?;
     let has_fixings = metadata.model.fixed_count > 0;
     if has_literal_model(record) && may_be_normalized(problem)
         || !has_submission_hash && may_be_altered_successor(&metadata, &model)
         || model.may_discount_violation(has_fixings)
-        || model.may_have_rounded_penalty(options.objective_limit.is_some() && values.is_none())
+        || may_have_rounded_penalty(record, &model, values)
     {
         return Ok(JobUpgrade::Retire { is_model_reusable: false });
     }
-    let is_affected = !record.levels.is_empty()
-        || may_have_hidden_rounding_error(problem, options.is_counting, values.as_deref());
+    let is_affected = may_have_wrong_result(record, &model, values);
     Ok(if is_affected { JobUpgrade::Retire { is_model_reusable: true } } else { JobUpgrade::Keep })
 }
 

@@ -13,7 +13,6 @@ from support.commands import run_shunter
 ARCHIVE_PATH = Path(__file__).with_name("data") / "successor_keeps_wrong_solution.tar.xz"
 
 
-@pytest.mark.xfail(strict=True, reason="the successor takes the stored solution as it is")
 @pytest.mark.parametrize(
     ("name", "options", "optimum"),
     [

@@ -13,7 +13,6 @@ from support.commands import run_shunter
 ARCHIVE_PATH = Path(__file__).with_name("data") / "upgrade_keeps_result_of_rounded_constant.tar.xz"
 
 
-@pytest.mark.xfail(strict=True, reason="the check of stored jobs keeps both results")
 @pytest.mark.parametrize(
     ("name", "options", "optimum"),
     [
