@@ -289,7 +289,11 @@ impl JobRecord {
     /// Returns whether a stopped job has a level to search, other than the open leaves of the current one.
     pub(crate) fn has_level_left(&self) -> bool {
         use JobStatus::{Cancelled, Failed, GapLimit, TimeLimit};
-        let can_restart_last_level = self.status == GapLimit && self.has_plan_order();
+        // A stop after a resume replaces the job's status, and keeps the outcome of its last level.
+        let last_outcome = self.levels.states.last().and_then(|level| level.outcome);
+        let has_gap_left = self.status == GapLimit
+            || matches!(self.status, Cancelled | TimeLimit) && last_outcome == Some(GapLimit);
+        let can_restart_last_level = has_gap_left && self.has_plan_order();
         can_restart_last_level
             || matches!(self.status, Cancelled | Failed | GapLimit | TimeLimit)
                 && !self.levels.is_search_conclusive()

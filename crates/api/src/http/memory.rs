@@ -10,15 +10,17 @@ use std::{
         Arc, LazyLock, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use shunter_client::{ApiError, ErrorCode};
 use shunter_transport::run_blocking;
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
-use super::memory_budget::{Allocation, Pool};
+use super::memory_budget::{Allocation, Pool, RequestKind};
 use crate::Service;
 
 /// A growing buffer doubles, and holds both allocations meanwhile.
@@ -94,18 +96,31 @@ struct ReservationState {
     required_bytes: AtomicUsize,
     peak_bytes: AtomicUsize,
     allocation: Allocation,
+    /// What is left of the time for all waits, if that is limited.
+    wait_timeout: Mutex<Option<Duration>>,
 }
 
 impl Reservation {
-    pub fn new(service: &Service) -> Self {
-        Self(Arc::new(ReservationState { service: Some(service.clone()), ..Default::default() }))
+    pub fn new(service: &Service, kind: RequestKind) -> Self {
+        let (service, allocation) = (Some(service.clone()), Allocation::new(kind));
+        Self(Arc::new(ReservationState { service, allocation, ..Default::default() }))
+    }
+
+    /// Limits the total time that further demands wait for memory to `timeout`.
+    pub fn set_wait_timeout(&self, timeout: Duration) {
+        *self.0.wait_timeout.lock() = Some(timeout);
+    }
+
+    /// Returns what the waits have left of that timeout.
+    pub fn get_wait_timeout(&self) -> Option<Duration> {
+        *self.0.wait_timeout.lock()
     }
 
     pub async fn add_bytes(&self, byte_count: usize) -> Result<(), ApiError> {
         self.add_demand(Demand::from_required_bytes(byte_count)).await
     }
 
-    /// Waits while other requests hold the memory. Large requests that can grow further run one at a time.
+    /// Waits while other requests hold the memory. Of each kind, one large request at a time can grow further.
     pub async fn add_demand(&self, demand: Demand) -> Result<(), ApiError> {
         self.reserve_demand(demand, true).await
     }
@@ -124,7 +139,8 @@ impl Reservation {
             return Ok(());
         }
         let limit = self.get_limit();
-        self.0.allocation.resize_large(total_bytes.min(limit), limit, can_grow).await;
+        let resize = self.0.allocation.resize_large(total_bytes.min(limit), limit, can_grow);
+        self.wait_for_resize(resize).await?;
         // No estimate counts the caches, so they yield to a request that needs their memory.
         let lacks_room = || {
             demand.peak_bytes > limit / LARGE_REQUEST_DIVISOR
@@ -137,6 +153,21 @@ impl Reservation {
             service.clear_caches().await;
         }
         Ok(())
+    }
+
+    async fn wait_for_resize(
+        &self,
+        resize: impl Future<Output = Result<(), ApiError>>,
+    ) -> Result<(), ApiError> {
+        let Some(timeout) = self.get_wait_timeout() else { return resize.await };
+        let wait_start = Instant::now();
+        let result = tokio::time::timeout(timeout, resize).await;
+        self.set_wait_timeout(timeout.saturating_sub(wait_start.elapsed()));
+        result.map_err(|_| {
+            let message = "other requests held the leader's memory for all of time_limit; try \
+                           again later, or with a larger one";
+            ApiError::new(ErrorCode::Conflict, message)
+        })?
     }
 
     fn try_small_pool(&self, byte_count: usize) -> bool {

@@ -11,7 +11,7 @@ use axum::{
 use bytes::Bytes;
 use shunter_client::ApiError;
 
-use super::{ErrorResponse, memory::Reservation};
+use super::{ErrorResponse, memory::Reservation, memory_budget::RequestKind};
 use crate::{Service, service::JobPart};
 
 /// How the memory of a route is reserved.
@@ -61,7 +61,8 @@ pub async fn reserve_memory(
     mut request: Request,
     next: Next,
 ) -> Result<Response, ErrorResponse> {
-    let memory = Reservation::new(&service);
+    let kind = if request.method().is_safe() { RequestKind::Query } else { RequestKind::Upload };
+    let memory = Reservation::new(&service, kind);
     let service = service.with_reservation(memory.clone());
     if let Some(MemoryUse::Job(part)) = find_memory_use(request.method(), request.uri().path())
         && let Ok(Path(job_id)) = request.extract_parts::<Path<String>>().await

@@ -119,6 +119,8 @@ impl Service {
             ApiError::new(ErrorCode::Conflict, message)
         })?;
         let time_limit = time_limit.saturating_sub(request_start.elapsed());
+        let reservation = self.get_reservation();
+        reservation.set_wait_timeout(time_limit);
         let model_bytes = self.estimate_demand(&record, JobPart::Names).await.required_bytes;
         // Building the program takes as much as the model, and the solvers then use that memory.
         self.reserve_memory(Demand::from_required_bytes(2 * model_bytes)).await?;
@@ -138,6 +140,7 @@ impl Service {
         if let Some(memory) = &self.memory {
             memory.add_last_demand(Demand::from_required_bytes(solver_bytes - model_bytes)).await?;
         }
+        let time_limit = reservation.get_wait_timeout().unwrap_or(time_limit);
         let is_out_of_memory = Arc::new(create_memory_guard(self.memory.clone(), solver_bytes));
         let result = run_preparation(move |cancellation| {
             let (_permit, cancellation) = (permit, cancellation.clone());

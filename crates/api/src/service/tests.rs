@@ -63,7 +63,7 @@ async fn request_above_half_of_the_memory_limit_frees_the_cached_model() {
     let parsed = parse_model(text.as_bytes(), "model.lp", None).unwrap();
     let blob = service.coordinator.put_blob(parsed.model.encode_blob().into()).await.unwrap();
     let model = Arc::downgrade(&service.load_model_blob(blob).await.unwrap());
-    let (reservation, mut is_cached) = (Reservation::new(&service), Vec::new());
+    let (reservation, mut is_cached) = (Reservation::new(&service, Default::default()), Vec::new());
     while reservation.add_bytes(16 << 20).await.is_ok() {
         is_cached.push(model.strong_count() > 0);
     }

@@ -5,8 +5,6 @@ With --control, the job is not queued and cancelled in between.
 
 import random
 
-import pytest
-
 from support.base import require
 from support.cluster import Cluster
 from support.commands import require_success
@@ -33,7 +31,6 @@ def solve_to_gap_limit(cluster):
     require(False, "no job ended as gap_limit without an open node")
 
 
-@pytest.mark.xfail(reason="only the status gap_limit can restart the last level", strict=True)
 def test_cancel_of_resumed_gap_limit_job_is_final(directory, is_control):
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()

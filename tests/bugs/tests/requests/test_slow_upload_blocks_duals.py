@@ -7,8 +7,6 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from support.base import require_programs
 from support.cpu_time import read_cpu_seconds
 from support.http_api import encode_form
@@ -31,7 +29,6 @@ def wait_for_idle_process(process, connection, chunks, interval_count, is_done=l
         idle_count = idle_count + 1 if is_idle else 0
 
 
-@pytest.mark.xfail(reason="duals waits for the growth lock of the upload, without a timeout")
 def test_slow_upload_blocks_duals(directory, is_control):
     require_programs("prlimit")
     with ThreadPoolExecutor() as executor, LimitedCluster(directory, 512) as cluster:
@@ -48,8 +45,11 @@ def test_slow_upload_blocks_duals(directory, is_control):
             if is_control:
                 connection.getresponse().read()
             wait_for_idle_process(coordinator, connection, chunks, 2)
-            path = f"/v1/jobs/{job_id}/duals?relaxation=true&time_limit={TIME_LIMIT_SECONDS}"
-            reply = executor.submit(cluster.api.send_request, 1, "GET", path)
-            wait_for_idle_process(coordinator, connection, chunks, IDLE_INTERVAL_COUNT, reply.done)
-            assert reply.done(), f"no reply, and the leader was idle for {IDLE_INTERVAL_COUNT} s"
-            assert reply.result()[0] is not None
+            for route in [f"duals?relaxation=true&time_limit={TIME_LIMIT_SECONDS}", "report"]:
+                path = f"/v1/jobs/{job_id}/{route}"
+                reply = executor.submit(cluster.api.send_request, 1, "GET", path)
+                wait_for_idle_process(
+                    coordinator, connection, chunks, IDLE_INTERVAL_COUNT, reply.done
+                )
+                assert reply.done(), f"no reply to {route} in {IDLE_INTERVAL_COUNT} idle seconds"
+                assert reply.result()[0] == 200, reply.result()
