@@ -1,4 +1,4 @@
-# A level switch deadlocks with the upgrade of its job (open)
+# A level switch deadlocks with the upgrade of its job
 
 **Found by** the levels tester.
 
@@ -12,4 +12,7 @@ On a single replica, a `--relax-rows` job whose `--deadline` came near during th
 
 `create_job` with `replace` has the same order. Over HTTP, as the first request to a single replica, it hung until the client disconnected (3 of 3).
 
-**Test.** `test_upgrade_deadlocks_level_switch`, which is expected to fail.
+**Fix.** `upgrade_job` waits a second for the lock, and otherwise goes on without it. The ledger ignores a restart whose plan is outdated, so the lock only keeps
+a job that improves often from repeating its check. Checking the job before each lock would not do: the version can rise in between.
+
+**Test.** `test_upgrade_deadlocks_level_switch`. **Cost.** Up to a second, once for such a job.

@@ -1,5 +1,7 @@
 //! Decides whether a job of version 0.3.0 keeps its result under the present rules (`journal/upgraded-jobs.md`).
 
+use std::time::Duration;
+
 use shunter_client::ApiError;
 use shunter_ledger::{Action, JobId, JobRecord, JobUpgrade, SearchRestart};
 use shunter_model::{Array, Problem};
@@ -7,6 +9,7 @@ use shunter_reformulate::JobModel;
 use shunter_search::may_have_hidden_rounding_error;
 use shunter_transport::run_blocking;
 use shunter_tree::get_optimality_tolerance;
+use tokio::time::timeout;
 
 use super::{
     Service,
@@ -17,6 +20,7 @@ use super::{
     successor::has_literal_model,
 };
 
+const SOLUTION_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const RESTART_WARNING: &str = "the search has restarted from its solution after an upgrade, because \
     the earlier version's bound, count or level limits for this model may be wrong";
 
@@ -94,7 +98,9 @@ pub fn judge_upgraded_job(
 impl Service {
     /// Proposes the upgrade of job `id`. The ledger ignores it if the job changes meanwhile.
     pub(super) async fn upgrade_job(&self, id: JobId) -> Result<(), ApiError> {
-        let _exclusive = self.coordinator.get_solution_lock(id).write_owned().await;
+        // The lock only saves retries. Its holder may be waiting for this check, in a read of the job.
+        let lock = self.coordinator.get_solution_lock(id);
+        let _exclusive = timeout(SOLUTION_LOCK_TIMEOUT, lock.write_owned()).await;
         let Some(record) = self.find_unchecked_record(id).await? else { return Ok(()) };
         let mut upgrade = JobUpgrade::Retire { is_model_reusable: false };
         if let Some((model_blob, values)) = self.load_judged_data(&record).await? {

@@ -6,14 +6,11 @@ The archive has a local solve of 0.3.0 that was killed between its two levels. N
 import tarfile
 from pathlib import Path
 
-import pytest
-
 from support.commands import try_shunter
 
 ARCHIVE_PATH = Path(__file__).with_name("data") / "upgrade_deadlocks_level_switch.tar.xz"
 
 
-@pytest.mark.xfail(strict=False, reason="the level switch holds the lock that the upgrade needs")
 def test_upgrade_deadlocks_level_switch(directory, is_control):
     with tarfile.open(ARCHIVE_PATH) as archive:
         archive.extractall(directory)
