@@ -61,17 +61,12 @@ def check_queue(index: HistoryIndex) -> Iterator[Violation]:
     resumed_ids = {job.job_id for job in index.jobs if job.list_writes("resume")}
     waiting_ids = {job.job_id for job in index.jobs if "after" in job.request["options"]}
     ordered_ids = {job.job_id for job in index.jobs} - resumed_ids - moved_ids - waiting_ids
-    urgent_ids = {job.job_id for job in index.jobs if job.request["options"].get("priority", 0) > 0}
-    exempt_ids = (
-        moved_ids
-        | urgent_ids
-        | {
-            job["job_id"]
-            for operation in index.operations
-            for job in operation.jobs
-            if job.get("options", {}).get("deadline") or job.get("options", {}).get("replace")
-        }
-    )
+    exempt_ids = moved_ids | {
+        job["job_id"]
+        for operation in index.operations
+        for job in operation.jobs
+        if job.get("options", {}).get("deadline") or job.get("options", {}).get("replace")
+    }
     for operation in index.operations:
         for older, newer in combinations(operation.jobs, 2):
             if (
