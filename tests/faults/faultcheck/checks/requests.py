@@ -67,14 +67,15 @@ def check_queue(index: HistoryIndex) -> Iterator[Violation]:
         for job in operation.jobs
         if job.get("options", {}).get("deadline") or job.get("options", {}).get("replace")
     }
+    # A recorded status may omit the options.
+    priorities = {job.job_id: job.request["options"].get("priority", 0) for job in index.jobs}
     for operation in index.operations:
         for older, newer in combinations(operation.jobs, 2):
             if (
                 (older["status"], newer["status"]) == ("queued", "running")
                 and older["job_id"] in ordered_ids
                 and newer["job_id"] not in exempt_ids
-                and older.get("options", {}).get("priority", 0)
-                >= newer.get("options", {}).get("priority", 0)
+                and priorities[older["job_id"]] >= priorities.get(newer["job_id"], 0)
             ):
                 message = f"job {newer['job_id']} overtook job {older['job_id']}"
                 yield Violation("status", f"{message} in {operation.describe()}")
