@@ -204,7 +204,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A nested proof closed the root with a better objective than its solution had](bound_passes_optimum_with_cancelling_terms.md)
 - [A worker evicted the model of another worker's running job](cache_evicts_running_job_of_other_process.md)
 - [A worker that was killed during a cache write left a file for ever](cache_keeps_partial_downloads.md)
-- [A job with levels cannot be resumed after a cancel in the queue (open)](cancel_of_resumed_gap_limit_job_is_final.md)
+- [A job with levels cannot be resumed after a cancel in the queue](cancel_of_resumed_gap_limit_job_is_final.md)
 - [Solution files of CBC and Xpress were misread](cbc_solution_with_rows_reported_infeasible.md)
 - [Shortages whose conflict had all rows](certified_conflict_is_discarded.md)
 - [A change penalty excluded the plan at the cutoff](change_penalty_excludes_plan_at_cutoff.md)
@@ -336,7 +336,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The big-M of an indicator rounded its side](indicator_big_m_gains_from_rounding.md)
 - [Presolve excluded the optimum of an indicator equation](indicator_equation_gives_wrong_optimum.md)
 - [A start with rounded values waited for a cold LP](inexact_start_stays_pending.md)
-- [The solve of a small infeasible model with values near 1e9 does not end (open)](infeasible_model_near_1e9_never_ends.md)
+- [The solve of a small infeasible model with values near 1e9 does not end](infeasible_model_near_1e9_never_ends.md)
 - [Small models stall if the result of an SOS must be integer](integer_results_of_sos_stall.md)
 - [A large coefficient kept tied nodes open](integer_share_quantities_never_end.md)
 - [An interrupted catch-up had removed a solution](interrupted_catch_up_removes_solution.md)
@@ -617,7 +617,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A worker waited for a slow peer although the leader was idle](slow_peer_delays_healthy_workers.md)
 - [A start whose check outlasted its request was ignored](slow_start_check_is_ignored.md)
 - [A solution that took over 4.2 s to send was never committed](slow_uplink_never_commits_solution.md)
-- [One slow upload blocks the duals and reports of other users (open)](slow_upload_blocks_duals.md)
+- [One slow upload blocks the duals and reports of other users](slow_upload_blocks_duals.md)
 - [A slow worker kept the root while healthy workers had no node](slow_worker_keeps_root_after_other_restarts.md)
 - [A coefficient below 0.001 left the next level empty](small_coefficient_makes_later_level_infeasible.md)
 - [Tie-breaking costs kept mas74 and mas76 from the dense engine](small_costs_disable_dense_engine.md)
@@ -651,7 +651,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A stalled retry refused a committed submit](stalled_retry_refuses_committed_write.md)
 - [A start below the bound failed a job whose worker had just started](start_below_bound_fails_resumed_job.md)
 - [A start changed the optimum of a later level](start_changes_optimum_of_later_level.md)
-- [With `--relax-rows`, a start changes the optimum of a feasible model (open)](start_changes_optimum_of_relaxed_feasible_model.md)
+- [With `--relax-rows`, a start changes the optimum of a feasible model](start_changes_optimum_of_relaxed_feasible_model.md)
 - [A start for an earlier level failed a stopped job](start_fails_stopped_job_with_levels.md)
 - [A start improves the optimum of a model with share limits (open)](start_improves_optimum_of_share_limits.md)
 - [A start kept a gain of up to one optimality tolerance](start_keeps_small_gain.md)
@@ -666,7 +666,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A completion of least violation ignored the costs](strict_row_changes_optimum_of_rounded_transport.md)
 - [A strict row kept an unrelated search from ending](strict_row_makes_unrelated_search_endless.md)
 - [A submitter could resume the retired job of another user](submitter_resumes_retired_job_of_other_user.md)
-- [A successor proves the wrong optimum for which its job was retired (open)](successor_keeps_wrong_solution.md)
+- [A successor proves the wrong optimum for which its job was retired](successor_keeps_wrong_solution.md)
 - [The successor of a refuted job lost its objective levels](successor_of_refuted_job_loses_levels.md)
 - [The successor of a refuted job got allowances a second time](successor_of_refuted_job_widens_rows.md)
 - [The thread count changed the optimum of a blend](thread_count_changes_optimum_of_blend.md)
@@ -688,13 +688,13 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [`up` on a copy announces the original cluster](up_announces_nodes_that_exit.md)
 - [`up` deleted the process ids of running nodes](up_deletes_ids_of_running_nodes.md)
 - [`up` waits silently on a full disk](up_waits_silently_on_full_disk.md)
-- [A level switch deadlocks with the upgrade of its job (open)](upgrade_deadlocks_level_switch.md)
+- [A level switch deadlocks with the upgrade of its job](upgrade_deadlocks_level_switch.md)
 - [The upgrade discarded the tree of a job with a scaled row](upgrade_discards_tree_of_scaled_row.md)
 - [The upgrade of a job discarded valid results, and missed an indicator's side](upgrade_discards_valid_rounded_solution.md)
 - [A job of 0.2.0 stays `optimal` beyond an integer's bound (open)](upgrade_keeps_optimum_beyond_integer_bound.md)
 - [A job of 0.2.0 stays `optimal` although its file has allowances](upgrade_keeps_optimum_of_model_with_allowances.md)
-- [The upgrade keeps results that a rounded objective constant made wrong (open)](upgrade_keeps_result_of_rounded_constant.md)
-- [A stored job of 0.2.0 with a change penalty refuses its own command (open)](upgrade_refuses_solve_with_change_penalty.md)
+- [The upgrade keeps results that a rounded objective constant made wrong](upgrade_keeps_result_of_rounded_constant.md)
+- [A stored job of 0.2.0 with a change penalty refuses its own command](upgrade_refuses_solve_with_change_penalty.md)
 - [An upgrade refuses the unchanged model of a `--data-dir`](upgrade_refuses_unchanged_model.md)
 - [The upgrade replaces an acknowledged plan by that of the first level (open)](upgrade_replaces_plan_within_tolerance.md)
 - [The rule search of an upgrade ignored a stop, and fails a valid job with `--fix`](upgrade_rule_search_blocks_fixed_job.md)
