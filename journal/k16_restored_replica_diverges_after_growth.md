@@ -12,6 +12,8 @@ The barrier then refuses the diverged disk.
 
 That alone missed a replica that keeps running. openraft takes every entry up to its commit index for equal to the leader's, and has only a debug
 assertion for it, so a release build would still have joined the logs. `check_committed_entries` now compares the ids before Raft sees an append.
+The skip also gives the lost entries the higher terms in half of all rollbacks. The disk that holds them then took its own log for the newest, passed the
+barrier, and disturbed the majority; `committed_entries_are_not_replaced_after_all_disks_were_rolled_back` failed now and then. It now refuses if it lacks a member's committed entry.
 A replica also counts as healthy only once it has matched the leader's log.
 
 | Option | Why not |

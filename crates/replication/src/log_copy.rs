@@ -45,7 +45,9 @@ pub(crate) async fn copy_log(node: &Arc<Node>, plan: &Plan) -> Result<LogImage, 
         return Err(io::Error::other("a log has changed since the poll").into());
     }
     if image.history == own.history {
-        if let Some(LogId { index, .. }) = find_missing_commit(&own, &image) {
+        if let Some(LogId { index, .. }) =
+            own.get_committed_log_id().filter(|log_id| lacks_commit(&image, *log_id))
+        {
             return Err(CopyError::Conflict(Obstacle::LogConflict {
                 source_id: plan.source,
                 index,
@@ -131,13 +133,12 @@ async fn fetch_surviving_blobs(
     Ok(())
 }
 
-/// Returns the last committed entry of `own` if `copy`, a log of the same history, lacks it.
-fn find_missing_commit(own: &LogImage, copy: &LogImage) -> Option<LogId> {
+/// Returns whether `log` lacks the entry `committed` of its own history.
+pub(crate) fn lacks_commit(log: &LogImage, committed: LogId) -> bool {
     // An override under format 2 or 3 shows only in the terms.
-    let committed = own.get_committed_log_id()?;
     let is_overridden =
-        copy.get_last_log_id().map(count_overrides) > Some(count_overrides(committed));
-    (!is_overridden && !copy.covers_log_id(committed)).then_some(committed)
+        log.get_last_log_id().map(count_overrides) > Some(count_overrides(committed));
+    !is_overridden && !log.covers_log_id(committed)
 }
 
 /// Returns the peer's log, reusing the prefix that `own` has in common with it, and the

@@ -17,7 +17,7 @@ use crate::barrier::{
 };
 use crate::history::HistoryId;
 use crate::history_selection::select_newest_log;
-use crate::log_copy::{CopyError, copy_log};
+use crate::log_copy::{CopyError, copy_log, lacks_commit};
 use crate::log_image::LogImage;
 use crate::messages::{Claim, Reply, Request};
 use crate::node::Node;
@@ -174,7 +174,8 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted: &mut PollRound) -> 
         }
         add_reported_contacts(node, &round);
         merge_member_admissions(node, &round);
-        let current = match decide_from_polls(node.id, &previous_round, &round) {
+        let decision = decide_from_polls(node.id, &previous_round, &round);
+        let current = match decision.and_then(|plan| check_own_log(node, plan, &round)) {
             Ok(plan) => {
                 // The only member has no peer that would report its admission.
                 claim.inspect(|claim| node.storage.log.merge_admissions(&claim.admissions));
@@ -204,6 +205,25 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted: &mut PollRound) -> 
             timeout(RETRY_DELAY, contacts.changed()).await.ok();
         }
     }
+}
+
+/// Refuses a plan that continues from this replica's log, if that lacks a member's committed entry. After
+/// a rollback, either side can have the higher terms, and this one must not depose the majority's leader.
+fn check_own_log(node: &Node, plan: Plan, round: &PollRound) -> Result<Plan, Obstacle> {
+    if plan.source != node.id || plan.fenced_boot_ids.is_some() {
+        return Ok(plan);
+    }
+    let conflict = node.storage.log.with_image(|own| {
+        let members = &round[&node.id].members;
+        let (&source_id, _) = round.iter().find(|(id, report)| {
+            let committed = report.committed.min(report.last_log_id);
+            members.contains_key(id)
+                && report.history == own.history
+                && committed.is_some_and(|log_id| lacks_commit(own, log_id))
+        })?;
+        Some(Obstacle::LogConflict { source_id, index: own.get_committed_log_id()?.index })
+    });
+    conflict.map_or(Ok(plan), Err)
 }
 
 /// The barrier waits for no former member, whose admission could thus replace a boot that has passed.

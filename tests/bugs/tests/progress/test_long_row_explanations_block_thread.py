@@ -22,6 +22,8 @@ def write_selection(path):
 
 
 def test_long_row_explanations_block_thread(directory):
-    with start_job(directory, write_selection(directory / "model.lp"), thread_count=1) as job:
+    # The search for the last unit of an objective of 5.6 million can run long without a new result.
+    model_path = write_selection(directory / "model.lp")
+    with start_job(directory, model_path, "--gap", 1e-6, thread_count=1) as job:
         job.assert_progress(cpu_seconds=30, max_stall_cpu_seconds=15)
         job.assert_stop()
