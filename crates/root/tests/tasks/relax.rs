@@ -120,6 +120,8 @@ fn follower_decodes_a_state_and_continues_it_as_the_combiner() {
 
 #[test]
 fn combiner_adopts_only_a_state_that_is_ahead() {
+    // On the system clock, a starved process finds fewer cuts, so its later state need not be ahead.
+    shunter_clock::start_work_clock();
     let presolved = generate_presolved(RAIL_ARGUMENTS);
     let mut process = Process::new(&presolved, true);
     process.run_tasks(3);
