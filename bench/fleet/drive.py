@@ -41,6 +41,10 @@ def sample_replica(address: str, credentials: Path, samples: list[Json]) -> None
             connection.request("GET", "/metrics", headers=headers)
             metrics = parse_metrics(connection.getresponse().read().decode())
             if "threads" in metrics:
+                request_start = time.monotonic()
+                connection.request("GET", "/v1/jobs", headers=headers)
+                connection.getresponse().read()
+                metrics["status_request_seconds"] = time.monotonic() - request_start
                 samples.append({"time": time.time(), "address": address, **metrics})
         except (OSError, http.client.HTTPException):
             connection.close()

@@ -18,8 +18,10 @@ from pathlib import Path
 
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 PAGE_BYTES = os.sysconf("SC_PAGE_SIZE")
-#: The columns of a sample. All but the last are cumulative; CPU times are in seconds.
-SAMPLE_COLUMNS = ("busy", "idle", "stolen", "node_cpu", "received_kb", "sent_kb", "resident_mb")
+#: In seconds. `node_cpu` is a part of `busy`, and `disk_wait` a part of `idle`.
+CPU_COLUMNS = ("busy", "idle", "stolen", "node_cpu", "disk_wait")
+#: The columns of a sample. All but the last are cumulative.
+SAMPLE_COLUMNS = (*CPU_COLUMNS, "received_kb", "sent_kb", "resident_mb")
 LOG_HEADER = ("timestamp", "level", "target")
 
 
@@ -86,7 +88,8 @@ def read_sample(nodes: list[SupervisedNode], interface: str) -> list[float]:
             fields = Path(f"/proc/{node.process.pid}/stat").read_text().rpartition(")")[2].split()
             node_ticks += int(fields[11]) + int(fields[12])
             page_count += int(fields[21])
-    cpu_ticks = (sum(ticks) - idle_ticks - stolen_ticks, idle_ticks, stolen_ticks, node_ticks)
+    busy_ticks = sum(ticks) - idle_ticks - stolen_ticks
+    cpu_ticks = (busy_ticks, idle_ticks, stolen_ticks, node_ticks, ticks[4])
     statistics = Path("/sys/class/net", interface, "statistics")
     return [
         *(round(value / TICKS_PER_SECOND, 2) for value in cpu_ticks),

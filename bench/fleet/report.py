@@ -184,7 +184,7 @@ def summarize_coordinator(run: Run, recording: Recording) -> Json:
 
 
 def summarize_leader(run: Run) -> Json:
-    names = ("commit_latency_seconds", "job_open_nodes")
+    names = ("commit_latency_seconds", "status_request_seconds", "job_open_nodes")
     return {"addresses": list(dict.fromkeys(row["address"] for row in run.samples))} | {
         name: summarize_distribution([row[name] for row in run.samples if name in row])
         for name in names

@@ -7,6 +7,7 @@ import pytest
 
 sys.path.append(str(Path(__file__).parents[1] / "fleet"))
 
+import phases  # noqa: E402
 import record  # noqa: E402
 import report  # noqa: E402
 from recordings import LogLine, Recording, Run, read_recording  # noqa: E402
@@ -57,9 +58,26 @@ def test_recording_is_readable_without_being_closed(tmp_path):
     writer = record.Recording(tmp_path / "worker.jsonl.gz")
     writer.append("start", "worker", 1, 1)
     for busy_seconds in (2, 5):
-        writer.append("sample", busy_seconds, 0, 0, 0, 0, 0, 0)
+        writer.append("sample", busy_seconds, 0, 0, 0, 0, 0, 0, 0)
     writer.append("log", 0, record.parse_log_line("thread panicked\n"))
     writer.flush()
     recording = read_recording(tmp_path / "worker.jsonl.gz")
     assert recording.get_increase("busy", 0, float("inf")) == pytest.approx(3)
     assert recording.log_lines[0].fields == {"message": "thread panicked"}
+
+
+def test_phase_has_quantiles_and_the_use_up_to_its_p90(tmp_path):
+    workers = []
+    for index in range(11):
+        lines = [LogLine(100 + index, 0, {"message": "has the model"})]
+        worker = create_recording(tmp_path / f"machine{index}", log_lines=lines)
+        zeros = dict.fromkeys(record.SAMPLE_COLUMNS, 0)
+        worker.samples = [zeros, zeros | {"busy": 18, "node_cpu": 15, "idle": 12, "disk_wait": 3}]
+        workers.append(worker)
+    run = create_run()
+    summary = phases.summarize_phases(run, workers, phases.list_phases(run, workers, [0.1]))
+    assert list(summary) == ["model"]
+    assert [summary["model"][name] for name in phases.QUANTILES] == [0, 5, 9, 10]
+    assert summary["model"]["last_machines"][-1] == "machine10"
+    names = ("computing", "other_processes", "disk_wait", "idle")
+    assert [summary["model"]["use"][name] for name in names] == pytest.approx([0.5, 0.1, 0.1, 0.3])
