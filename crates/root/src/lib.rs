@@ -17,6 +17,7 @@ mod cut_rows;
 mod distribution;
 mod division;
 mod method_scores;
+mod pacing;
 mod packing;
 mod region;
 mod region_loop;

@@ -14,7 +14,16 @@ pub fn encode_payload(value: &impl Serialize) -> Bytes {
 
 /// Returns `None` for another format version.
 pub fn decode_payload<Value: DeserializeOwned>(payload: &[u8]) -> Option<Value> {
-    postcard::from_bytes(payload.strip_prefix(&[FORMAT_VERSION])?).ok()
+    decode_payload_with_suffix::<Value, ()>(payload).map(|(value, _)| value)
+}
+
+/// Decodes the payload of a pair, or that of its first value alone. Earlier releases ignore the suffix.
+pub fn decode_payload_with_suffix<Value: DeserializeOwned, Suffix: DeserializeOwned>(
+    payload: &[u8],
+) -> Option<(Value, Option<Suffix>)> {
+    let (value, suffix) =
+        postcard::take_from_bytes(payload.strip_prefix(&[FORMAT_VERSION])?).ok()?;
+    Some((value, postcard::from_bytes(suffix).ok()))
 }
 
 /// An exact copy of a cut.

@@ -1,7 +1,14 @@
 //! The tasks of [`TaskKind::Relax`]: rounds of the cut loop on the combiner, and the decoding of its
 //! states on the other processes.
 
-use std::{cell::Cell, sync::Arc, time::Duration};
+use std::{
+    cell::Cell,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use shunter_clock::Instant;
@@ -17,7 +24,8 @@ use crate::{
     cut_loop::FirstOrderRoot,
     distribution::Distributor,
     division::{SeparationCapacity, is_small},
-    packing::{decode_payload, encode_payload},
+    pacing::{StatePacer, compute_paced_seconds},
+    packing::{decode_payload, decode_payload_with_suffix, encode_payload},
     snapshot::RootSnapshot,
 };
 
@@ -28,14 +36,6 @@ const EARLY_SHARE: f32 = 0.6;
 const EARLY_ROUND_COUNT: usize = 4;
 /// The combiner separates unless all separating threads are this multiple of its own.
 const MAX_SEPARATION_RATIO: f64 = 3.5;
-/// The interval between two published states doubles within this range. A fault repeats at most
-/// two intervals and one separation phase.
-const MIN_PUBLICATION_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_PUBLICATION_INTERVAL: Duration = Duration::from_secs(7);
-/// Each replica writes every state, and late rounds gain little. So the interval grows beyond that range
-/// with the rounds, until the states have this rate. The first state of a new combiner is exempt.
-const STATE_BYTES_PER_SECOND: f64 = 400_000.0;
-const PUBLICATION_INTERVAL_PER_ROUND: Duration = Duration::from_secs(1);
 /// A round that proves no more than the column bounds is followed by a pause of this multiple of its time.
 /// The optimum of such a model is often that bound, so that only its solution is missing.
 const PAUSE_FACTOR: u32 = 15;
@@ -68,8 +68,9 @@ struct SourceState {
     /// The version of the latest state that was read.
     known_version: Option<u64>,
     next_decoding_at: Instant,
-    next_publication_at: Instant,
-    publication_interval: Duration,
+    pacer: StatePacer,
+    /// The size of the state that was loaded or encoded last.
+    byte_count: Arc<AtomicUsize>,
     distributor: Distributor,
     divergence_count: usize,
     /// The time of the current round outside the separation.
@@ -88,20 +89,14 @@ fn compute_column_bound(problem: &Problem) -> f64 {
     problem.objective_offset + problem.objective.iter().enumerate().map(get_term).sum::<f64>()
 }
 
-/// See [`STATE_BYTES_PER_SECOND`].
-fn compute_paced_interval(byte_count: usize, round_count: usize) -> Duration {
-    Duration::from_secs_f64(byte_count as f64 / STATE_BYTES_PER_SECOND)
-        .min(PUBLICATION_INTERVAL_PER_ROUND * round_count as u32)
-}
-
 impl RelaxSource {
     pub fn new(separation: Arc<SeparateSource>) -> Self {
         let mut state = SourceState {
             root: None,
             known_version: None,
             next_decoding_at: Instant::now(),
-            next_publication_at: Instant::now(),
-            publication_interval: MIN_PUBLICATION_INTERVAL,
+            pacer: StatePacer::new(Instant::now()),
+            byte_count: Arc::default(),
             distributor: Distributor::new(),
             divergence_count: 0,
             lp_duration: Duration::ZERO,
@@ -165,16 +160,31 @@ impl RelaxSource {
     }
 
     /// Continues from the published state, if there is one.
-    fn load_root(&self, context: &dyn TaskContext) -> FirstOrderRoot {
-        let published = self.job.get_state(TaskKind::Relax);
-        let Some(snapshot) = published.and_then(|state| decode_payload(&state.payload)) else {
-            return FirstOrderRoot::new(&self.presolved.problem);
+    fn load_root(&self, context: &dyn TaskContext, state: &mut SourceState) -> FirstOrderRoot {
+        let payload =
+            self.job.get_state(TaskKind::Relax).map(|state| state.payload).unwrap_or_default();
+        let Some((snapshot, due_job_seconds)) = decode_payload_with_suffix::<_, f64>(&payload)
+        else {
+            let root = FirstOrderRoot::new(&self.presolved.problem);
+            state.pacer = StatePacer::new(Instant::now());
+            return root;
         };
         let mut root = FirstOrderRoot::from_snapshot(&self.presolved.problem, snapshot);
         // The last offer of the previous combiner may be lost, and a finished root runs no further round.
         root.run_solver(1, 0, &|| false, &mut |offer| context.offer_bound(offer));
         self.job.set_relaxation(root.export_relaxation().into());
+        state.byte_count.store(payload.len(), Relaxed);
+        state.pacer = StatePacer::from_state(
+            Instant::now(),
+            compute_paced_seconds(payload.len(), root.get_round_count()),
+            due_job_seconds.map_or(0.0, |seconds| seconds - self.get_job_seconds()),
+        );
         root
+    }
+
+    /// Returns the time on the only clock that all combiners share.
+    fn get_job_seconds(&self) -> f64 {
+        self.job.get_assignment().job_age_seconds.into()
     }
 
     fn reserve_threads(&self, context: &dyn TaskContext) -> usize {
@@ -256,10 +266,9 @@ impl RelaxSource {
         }
         let mut started_at = Instant::now();
         // New cuts disturb the iterate, so a state waits for the end of the round, up to one more interval.
-        let mut export_at = state.next_publication_at;
+        let mut export_at = state.pacer.get_due_time();
         if root.get_round_count() > 0 {
-            export_at = export_at.max(started_at)
-                + state.publication_interval.min(MAX_PUBLICATION_INTERVAL);
+            export_at = export_at.max(started_at) + state.pacer.get_interval();
         }
         let context = &*context;
         let should_stop = || context.should_stop() || !self.is_combiner();
@@ -292,7 +301,7 @@ impl RelaxSource {
             {
                 self.job.set_relaxation(root.export_relaxation().into());
                 self.publish_state_if_due(root, state);
-                export_at = state.next_publication_at;
+                export_at = state.pacer.get_due_time();
             }
         }
         let (round, bound, cut_count) =
@@ -339,21 +348,23 @@ impl RelaxSource {
         // The early rounds change the solution most, and take milliseconds on a small problem.
         let has_doubled_rounds =
             root.is_separation_due() && root.get_round_count().is_power_of_two();
-        let is_due = Instant::now() >= state.next_publication_at
+        let is_due = Instant::now() >= state.pacer.get_due_time()
             || has_doubled_rounds
             || self.job.is_state_requested(TaskKind::Relax)
             || self.is_finished(root);
         if is_due && self.is_combiner() {
             let (job, bound, finish_snapshot) =
                 (self.job.clone(), root.get_bound().get_value(), root.start_snapshot());
+            let byte_count = state.byte_count.clone();
+            let paced_seconds =
+                compute_paced_seconds(byte_count.load(Relaxed), root.get_round_count());
+            let due_job_seconds =
+                self.get_job_seconds() + state.pacer.record_state(Instant::now(), paced_seconds);
             root.get_solver().get_executor().spawn_task(move || {
-                job.publish_state(TaskKind::Relax, bound, encode_payload(&finish_snapshot()));
+                let payload = encode_payload(&(finish_snapshot(), due_job_seconds));
+                byte_count.store(payload.len(), Relaxed);
+                job.publish_state(TaskKind::Relax, bound, payload);
             });
-            let byte_count = self.job.get_state(TaskKind::Relax).map_or(0, |old| old.payload.len());
-            state.publication_interval = MAX_PUBLICATION_INTERVAL
-                .min(2 * state.publication_interval)
-                .max(compute_paced_interval(byte_count, root.get_round_count()));
-            state.next_publication_at = Instant::now() + state.publication_interval;
         }
     }
 
@@ -389,11 +400,7 @@ impl TaskSource for RelaxSource {
             state.root.take_if(|root| published.bound >= root.get_bound().get_value());
         }
         if self.is_combiner() {
-            let mut root = state.root.take().unwrap_or_else(|| {
-                let root = self.load_root(context);
-                state.next_publication_at = Instant::now() + state.publication_interval;
-                root
-            });
+            let mut root = state.root.take().unwrap_or_else(|| self.load_root(context, &mut state));
             while self.is_round_due(&root, &state) {
                 let started_at = Instant::now();
                 self.run_round(context, &mut root, &mut state);
@@ -414,16 +421,5 @@ impl TaskSource for RelaxSource {
         } else if let Some(published) = unread.filter(|_| state.root.is_none()) {
             self.decode_state(&published, &mut state);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn large_states_become_rarer_with_the_rounds_until_they_have_their_rate() {
-        let intervals = [2, 20, 200].map(|count| compute_paced_interval(16_000_000, count));
-        assert_eq!(intervals, [2, 20, 40].map(Duration::from_secs));
     }
 }

@@ -21,6 +21,8 @@ use crate::shared_blobs::{find_shared_blob, list_shared_names, remove_stale_mark
 const RETAINED_BLOB_COUNT: usize = 16;
 /// Sharing a smaller blob saves less than its file costs.
 pub(crate) const MIN_CACHED_BYTES: usize = 64 << 10;
+/// The modification time that marks a file with [`Retention::Short`].
+const SHORT_RETENTION_TIME: SystemTime = SystemTime::UNIX_EPOCH;
 const BLOB_EXTENSION: &str = "blob";
 const ID_FILE_NAME: &str = "cache-id";
 /// Only files with this prefix are removed as partial, since the directory may hold files of others.
@@ -29,7 +31,7 @@ const PARTIAL_PREFIX: &str = ".shunter-partial-";
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Retention {
     Normal,
-    /// The blob is evicted before all others, once no process uses it.
+    /// The blob is removed by the first eviction at which no process uses it.
     Short,
 }
 
@@ -93,16 +95,12 @@ impl BlobCache {
             result => result?,
         };
         if retention == Retention::Short {
-            file.as_file().set_modified(SystemTime::UNIX_EPOCH)?;
+            file.as_file().set_modified(SHORT_RETENTION_TIME)?;
         }
         file.persist(self.get_path(hash))?;
-        match retention {
-            // The new file counts although it is in use, since no eviction follows the end of its job.
-            Retention::Normal => {
-                self.evict_blobs(&[used_hashes, &[hash]].concat(), RETAINED_BLOB_COUNT - 1)
-            }
-            Retention::Short => self.evict_blobs(used_hashes, RETAINED_BLOB_COUNT),
-        }
+        // The new file counts although it is in use, since no eviction follows the end of its job.
+        let retained_count = RETAINED_BLOB_COUNT - usize::from(retention == Retention::Normal);
+        self.evict_blobs(&[used_hashes, &[hash]].concat(), retained_count)
     }
 
     fn evict_blobs(&self, used_hashes: &[BlobHash], retained_count: usize) -> io::Result<()> {
@@ -121,8 +119,12 @@ impl BlobCache {
             .filter_map(|path| Some((Reverse(path.metadata().ok()?.modified().ok()?), path)))
             .collect();
         blobs.sort();
+        let normal_count = blobs.partition_point(|(time, _)| time.0 > SHORT_RETENTION_TIME);
         // Another worker may remove the same file first.
-        blobs.iter().skip(retained_count).for_each(|(_, path)| _ = fs::remove_file(path));
+        blobs
+            .iter()
+            .skip(retained_count.min(normal_count))
+            .for_each(|(_, path)| _ = fs::remove_file(path));
         Ok(())
     }
 
@@ -250,5 +252,19 @@ mod tests {
                 .unwrap();
         }
         assert!(cache.load_blob(hash).is_some());
+    }
+
+    #[test]
+    fn root_state_is_kept_only_while_a_process_uses_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let cache = BlobCache::open(directory.path(), 1).unwrap();
+        let states = [0, 1, 2, 3, 4].map(|byte| vec![byte; MIN_CACHED_BYTES]);
+        let hashes = states.each_ref().map(|state| BlobHash::hash_bytes(state));
+        let _shared_state = cache.share_memory(hashes[1], states[1].clone().into());
+        for (&hash, state) in hashes.iter().zip(&states) {
+            cache.store_blob(hash, state, Retention::Short, &[hashes[2]]).unwrap();
+        }
+        let is_stored = hashes.map(|hash| cache.read_blob_length(hash).is_some());
+        assert_eq!(is_stored, [false, true, true, false, true]);
     }
 }

@@ -12,7 +12,7 @@ use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_clock::Instant;
 use shunter_relax::CertifiedBound;
-use shunter_task::{Job, TaskContext};
+use shunter_task::{Job, TaskContext, TaskKind};
 use shunter_tree::get_optimality_tolerance;
 
 use self::{cutting::CutState, tasks::Purpose};
@@ -71,7 +71,8 @@ pub(crate) struct Combiner {
     next_adoption_at: Instant,
     next_poll_at: Instant,
     next_gap_sample_at: Instant,
-    published_at: Option<Instant>,
+    /// `None` until the partition is in a state.
+    next_publication_at: Option<Instant>,
     encoded_partition: Bytes,
     /// That of the best bound.
     certificate: Option<Arc<CertificateTerms>>,
@@ -127,7 +128,15 @@ impl Combiner {
             points.iter().for_each(|bytes| _ = bundle.add_encoded_point(block, bytes));
         }
         let combiner = Self::from_parts(job, bundle, pricing, bounding, budget, seed);
-        Some(Self { certificate, inherited_bound: combiner.get_job_bound(), ..combiner })
+        let byte_count =
+            combiner.job.get_state(TaskKind::Decompose).map_or(0, |state| state.payload.len());
+        let next_publication_at = Some(combiner.plan_publication(Instant::now(), byte_count));
+        Some(Self {
+            certificate,
+            inherited_bound: combiner.get_job_bound(),
+            next_publication_at,
+            ..combiner
+        })
     }
 
     fn from_parts(
@@ -166,7 +175,7 @@ impl Combiner {
             next_adoption_at: now,
             next_poll_at: now,
             next_gap_sample_at: now,
-            published_at: None,
+            next_publication_at: None,
             certificate: None,
             is_certificate_offered: false,
             is_conflict_reported: false,

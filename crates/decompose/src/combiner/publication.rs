@@ -10,10 +10,32 @@ use shunter_task::{BoundOffer, TaskContext, TaskKind};
 use super::{Combiner, planning::SIGNIFICANT_FRACTION};
 use crate::snapshot::{CertificateTerms, Snapshot, encode_certificate, encode_state};
 
-const PUBLICATION_INTERVAL: Duration = Duration::from_secs(8);
+/// The interval between two states is this share of the age of the job, within these limits. The upper one is
+/// higher for a state that would exceed the rate, since each replica writes every state.
+const INTERVAL_AGE_SHARE: f64 = 0.1;
+const INTERVAL_LIMIT_SECONDS: (f64, f64) = (8.0, 40.0);
+const STATE_BYTES_PER_SECOND: f64 = 400_000.0;
 const SAVED_POINT_COUNT: usize = 6;
 
+/// States are due at the multiples of the interval on the job's clock. So a new combiner adds no state, and
+/// combiners with lives shorter than the interval still publish.
+fn compute_delay_seconds(job_seconds: f64, byte_count: usize) -> f64 {
+    let (min_seconds, max_seconds) = INTERVAL_LIMIT_SECONDS;
+    let interval = max_seconds.max(byte_count as f64 / STATE_BYTES_PER_SECOND).round();
+    if INTERVAL_AGE_SHARE * job_seconds < interval {
+        return min_seconds.max(INTERVAL_AGE_SHARE * job_seconds);
+    }
+    // The job's clock lags, and may not have reached the multiple of the previous state.
+    min_seconds + interval - (job_seconds + min_seconds) % interval
+}
+
 impl Combiner {
+    /// Returns the time for the successor of a state with `byte_count`.
+    pub(super) fn plan_publication(&self, now: Instant, byte_count: usize) -> Instant {
+        let job_seconds = self.job.get_assignment().job_age_seconds.into();
+        now + Duration::from_secs_f64(compute_delay_seconds(job_seconds, byte_count))
+    }
+
     /// Takes the bound of the evaluation if it is the best so far.
     pub(super) fn update_bound(&mut self) {
         let limit = CertifiedBound::from_remote_bound(self.bundle.structure.cuts.objective_limit);
@@ -49,9 +71,9 @@ impl Combiner {
 
     pub(super) fn publish_state_if_due(&mut self) {
         let started_at = Instant::now();
-        let is_due = self.published_at.is_none_or(|published_at| {
-            self.has_unpublished_results && started_at - published_at >= PUBLICATION_INTERVAL
-        });
+        let is_due = self
+            .next_publication_at
+            .is_none_or(|due_at| self.has_unpublished_results && started_at >= due_at);
         if !is_due {
             return;
         }
@@ -71,7 +93,25 @@ impl Combiner {
             encode_state(&self.encoded_partition, &snapshot, self.certificate.as_deref()),
         );
         tracing::debug!(byte_count = payload.len(), bound, "decomposition state");
+        self.next_publication_at = Some(self.plan_publication(started_at, payload.len()));
+        self.has_unpublished_results = false;
         self.job.publish_state(TaskKind::Decompose, bound, payload);
-        (self.has_unpublished_results, self.published_at) = (false, Some(started_at));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn states_become_rarer_with_the_age_and_are_due_at_one_time_for_all_combiners() {
+        let compute_due_seconds =
+            |seconds: f64, byte_count| seconds + compute_delay_seconds(seconds, byte_count);
+        assert_eq!([0.0, 200.0].map(|seconds| compute_due_seconds(seconds, 1000)), [8.0, 220.0]);
+        assert_eq!(
+            [999.0, 1000.0, 1030.0].map(|seconds| compute_due_seconds(seconds, 1000)),
+            [1040.0; 3]
+        );
+        assert_eq!(compute_due_seconds(2000.0, 40_000_000), 2100.0);
     }
 }

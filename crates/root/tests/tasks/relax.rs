@@ -178,6 +178,67 @@ fn combiner_publishes_its_progress_on_request() {
     assert!(process.take_state(2).is_some() && !process.job.has_state_request());
 }
 
+/// Returns a combiner that continues from `state` at `job_seconds`, as if that state had 16 MB.
+fn continue_large_state(
+    presolved: &Arc<Presolved>,
+    state: &PublishedState,
+    job_seconds: usize,
+) -> Process {
+    let (process, mut payload) = (Process::new(presolved, true), state.payload.to_vec());
+    payload.resize(16_000_000, 0);
+    process.job.set_state(TaskKind::Relax, PublishedState { payload: payload.into(), ..*state });
+    set_job_seconds(&process, job_seconds);
+    process
+}
+
+fn set_job_seconds(process: &Process, job_seconds: usize) {
+    let job_age_seconds = job_seconds as f32;
+    process.job.set_assignment(Assignment { job_age_seconds, ..process.job.get_assignment() });
+}
+
+/// Runs one preempted task in each second of the work clock.
+fn run_until_state(process: &mut Process, job_seconds: &mut usize) -> PublishedState {
+    loop {
+        assert_eq!(process.relax.get_demand(), 1, "the rounds have stalled");
+        process.context.remaining_poll_count.set(1);
+        process.run_tasks(1);
+        if let Some(state) = process.take_state(1) {
+            return state;
+        }
+        shunter_clock::count_work(1_000_000_000);
+        *job_seconds += 1;
+        set_job_seconds(process, *job_seconds);
+    }
+}
+
+#[test]
+fn new_combiners_keep_the_rate_of_large_states() {
+    shunter_clock::start_work_clock();
+    let presolved = generate_presolved(RAIL_ARGUMENTS);
+    let mut process = Process::new(&presolved, true);
+    process.run_tasks(17);
+    let (mut job_seconds, mut state) = (0, process.take_state(1).unwrap());
+    for _ in 0..8 {
+        let mut process = continue_large_state(&presolved, &state, job_seconds);
+        state = run_until_state(&mut process, &mut job_seconds);
+    }
+    // The interval is 1 s for each round.
+    assert!(job_seconds >= 6 * 16, "8 states in {job_seconds} s");
+}
+
+#[test]
+fn interval_follows_the_size_of_the_own_states() {
+    shunter_clock::start_work_clock();
+    let presolved = generate_presolved(RAIL_ARGUMENTS);
+    let mut process = continue_large_state(&presolved, &solve_rounds(&presolved, 16).1, 0);
+    let mut job_seconds = 0;
+    let times = [(); 5].map(|()| {
+        run_until_state(&mut process, &mut job_seconds);
+        job_seconds
+    });
+    assert!(times[4] - times[3] <= 8, "states at {times:?} s");
+}
+
 /// All costs are positive, and the origin is feasible.
 #[test]
 fn rounds_of_a_large_model_pause_while_they_prove_only_the_column_bounds() {
