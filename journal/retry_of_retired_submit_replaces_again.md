@@ -1,4 +1,4 @@
-# The repeated submit of a retired job applies its relations again (open)
+# The repeated submit of a retired job applies its relations again
 
 **Found by** the levels tester.
 
@@ -16,4 +16,14 @@ Before the upgrade, the same repeats returned the stored jobs and changed nothin
 
 **Cause.** `prepare_submit` builds the successor with `prepare_new_job`, which resolves `start_job`, `after` and `replace` as for a first submit.
 
-**Test.** `test_retry_of_retired_submit_replaces_again`, which is expected to fail.
+**Fix.** `submit_relations.rs` resolves the relations of a submit. If they equal those of the retired job, the successor inherits them, as that of `resume` does:
+
+- It replaces no job.
+- Its start is the one that the retired job has stored. That also keeps the reference of a change penalty if the source has improved or is deleted.
+- It keeps a predecessor and a start source that were still pending, with the plan of a deleted source. If such a job has a successor, it follows that one.
+
+Other relations apply as in a first submit, so `--start-job RETIRED` under the old request id works as documented.
+
+**Rejected.** Keeping only the pending relations: the retirement of the predecessor ends the wait, so the result would depend on the order of the upgrade.
+
+**Cost.** None. **Tests.** `test_retry_of_retired_submit_replaces_again.py`, one for each row above.

@@ -8,6 +8,6 @@
 `outcome_unknown`, since an entry may be in the log. Ending the request is not enough, because the leader promotes a learner by itself. So a task
 that outlives the request removes the learner if the token ends first.
 
-**Limit.** A new leader does not know who added a learner, and promotes it. **Cost.** None known.
+From cluster version 5 on, [the ledger has that token](new_leader_promotes_learner_of_revoked_token.md) instead. **Cost.** None known.
 
 **Test.** `test_revoked_token_completes_replica_add.py`: a delayed body, and a slow learner with and without its client.

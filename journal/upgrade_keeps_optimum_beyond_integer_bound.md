@@ -2,9 +2,23 @@
 
 **Found by** the operator tester. With the bound `trains <= 4.9999993`, the job stayed `optimal` with 5 trains after the upgrade.
 
-**Cause.** 0.2.0 stored the bound as 5.
+**Cause.** 0.2.0 stored a bound of an integer variable that is less than 1e-6 from an integer as that integer. The canonical model admits it only up to 4.99e-7.
 
-**Not fixed.** That blob equals the one of a file with the bound 5, so no check can tell them apart. Retiring each job whose solution has an integer at a bound would
-retire every job with a binary variable. One fix is left to try: a repeated submit has the file, and could retire the job instead of answering `conflict`.
+**Fixed where the file is known.** A repeated submit or local `solve` was refused as another model. It now builds the model a second time, with the bounds as 0.2.0 moved them.
+If only that one equals the stored model, `RetireJob` withdraws the result, and the submit creates the successor. Any other file is still a conflict, and retires nothing.
+The successor that `resume` gave such a job is checked too. Tests: `test_file_retires_job_with_snapped_bound` and `test_other_file_does_not_retire_job`.
+
+**No fix is possible without the file**, unless ordinary jobs lose their proofs:
+
+1. 0.2.0 stored neither the file nor a hash of it. Its solves of the files with the bounds 4.9999993 and 5 leave the same blobs, and statuses that differ only in times.
+2. So each rule gives both jobs one verdict, although one result is right and the other is wrong.
+3. Each solution with an integer variable at a bound has such a twin, for a binary variable with the bound 0.9999993 or 0.0000007. So has each count.
+
+| Rule | Result |
+|---|---|
+| Retire each job whose solution has an integer at a bound, and each count | Complete, but no weekly job or count keeps its proof or its tree |
+| The same, except for the bounds 0 and 1 | Incomplete, and it still retires the weekly job: a plan of `generate rail --variables 2500 --seed 6` has 33 variables at their bound of 2 |
+
+The stored model is a relaxation of the canonical one, so the bound of such a job, and the status `infeasible`, are right. Only its solution or its count can be wrong.
 
 **Test.** `test_upgrade_keeps_optimum_beyond_integer_bound`, which is expected to fail.

@@ -64,6 +64,10 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
     replica.api_token_hash = Some(Reloading::new(&credentials, |credentials| {
         credentials.read_api_token().map(|token| BlobHash::hash_bytes(token.as_bytes()).0)
     })?);
+    replica.accepted_token_hashes = Some(Reloading::new(&credentials, |credentials| {
+        let hash_token = |token: &String| BlobHash::hash_bytes(token.as_bytes()).0;
+        credentials.read_accepted_tokens().map(|tokens| tokens.iter().map(hash_token).collect())
+    })?);
     let coordinator = Coordinator::start(CoordinatorConfig {
         mark_key: Some(derive_mark_key(&config)?),
         ..CoordinatorConfig::new(replica)

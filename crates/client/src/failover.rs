@@ -45,6 +45,8 @@ const LIVENESS_INTERVAL: Duration = Duration::from_millis(750);
 const RELOAD_DELAY: Duration = Duration::from_secs(1);
 /// Later attempts do not extend the deadline, so that every call ends.
 const MAX_EXTENDING_ATTEMPT_COUNT: usize = 5;
+/// A search for the leader that the deadline ends sooner says nothing about the quorum.
+const MIN_SEARCH_DURATION: Duration = Duration::from_secs(1);
 
 /// Sends requests to single replicas, over TLS and with the token.
 #[derive(Clone)]
@@ -174,7 +176,10 @@ async fn send_and_report_headers(
     on_headers(response.headers());
     let status = response.status();
     let body = (response.into_body().collect().await)
-        .map_err(|error| ApiError::new(ErrorCode::OutcomeUnknown, format_error_chain(&*error)))?
+        .map_err(|error| {
+            let message = format!("the reply is incomplete: {}", format_error_chain(&*error));
+            ApiError::new(ErrorCode::OutcomeUnknown, message)
+        })?
         .to_bytes();
     if status.is_success() {
         return Ok(body);
@@ -238,13 +243,24 @@ impl LeaderRouter {
         // A write goes only to a leader that was just confirmed. Sent to a paused or cut-off one,
         // it would turn a certain `no_quorum` into `outcome_unknown`.
         let mut known_url = self.last_leader_url.lock().take().filter(|_| !is_write);
-        let mut attempt_count = 0;
+        let (mut attempt_count, mut first_error) = (0, None::<ApiError>);
+        let mut failure = "quorum was lost after the change was proposed".to_owned();
         let error = loop {
+            let has_used_attempts = attempt_count > MAX_EXTENDING_ATTEMPT_COUNT
+                && Instant::now() + MIN_SEARCH_DURATION > deadline;
             let leader_url = match known_url.take() {
                 Some(url) => url,
                 None => match self.find_leader(deadline).await {
                     Ok(url) => url,
-                    Err(error) => break error,
+                    Err(error) => match first_error {
+                        Some(cause) if has_used_attempts && error.is_transient() => {
+                            failure = format!(
+                                "a leader with a quorum did not complete the request in {attempt_count} attempts ({cause})"
+                            );
+                            break ApiError::new(ErrorCode::NoQuorum, &failure);
+                        }
+                        _ => break error,
+                    },
                 },
             };
             attempt_count += 1;
@@ -258,6 +274,7 @@ impl LeaderRouter {
                 Err(error) if error.is_out_of_space => break error,
                 Err(error) if error.is_transient() => {
                     has_unknown_attempt |= is_write && error.code == ErrorCode::OutcomeUnknown;
+                    first_error.get_or_insert(error);
                     sleep(PROBE_RETRY_INTERVAL).await;
                 }
                 // A rotation has replaced the token during the attempt.
@@ -276,9 +293,9 @@ impl LeaderRouter {
         };
         if has_unknown_attempt {
             let message = match error.is_transient() {
-                true => "quorum was lost after the change was proposed, so it may still commit; \
-                         repeat the command when the cluster is available"
-                    .to_owned(),
+                true => format!(
+                    "{failure}, so it may still commit; repeat the command when the cluster is available"
+                ),
                 false => {
                     format!("the change may have committed, and its retry was refused ({error})")
                 }

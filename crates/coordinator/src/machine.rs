@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, io, ops::Deref, sync::OnceLock};
 use serde::{Deserialize, Serialize};
 use shunter_encoding::{create_invalid_data_error, decode_stored, encode_stored, is_tagged};
 use shunter_ledger::{Action, Command, Ledger, LedgerError, Reply};
-use shunter_replication::{BlobId, Replica, StateMachine};
+use shunter_replication::{BlobId, HistoryId, Replica, StateMachine};
+use shunter_transport::Member;
 
 pub type LedgerReplica = Replica<LedgerMachine>;
 
@@ -84,6 +85,19 @@ impl StateMachine for LedgerMachine {
 
     fn is_refusal(reply: &Self::Reply) -> bool {
         reply.is_err()
+    }
+
+    fn permits_promotion(
+        &self,
+        learner: &Member,
+        history_id: HistoryId,
+        accepted_token_hashes: &[[u8; 32]],
+    ) -> bool {
+        self.0.find_adding_token(learner.id, &learner.address).is_none_or(|hash| {
+            let token = self.0.tokens.find_valid_token(hash);
+            token.is_some_and(|token| token.history_id == history_id.0)
+                || accepted_token_hashes.contains(&hash.0)
+        })
     }
 
     fn list_blobs(&self) -> Vec<BlobId> {

@@ -54,7 +54,9 @@ impl Action {
             // A release supports the version before its own, so none may be skipped.
             Self::RaiseClusterVersion(version) => version.saturating_sub(1),
             Self::AdoptRules(rules) => rules.get_cluster_version() - 1,
-            Self::UpgradeJob(..) => Rules::Version5.get_cluster_version(),
+            Self::UpgradeJob(..) | Self::RetireJob(_) | Self::RecordReplicaAddition(_) => {
+                Rules::Version5.get_cluster_version()
+            }
             _ if self.uses_plan_order() => Rules::Version5.get_cluster_version(),
             _ if self.uses_new_relations() => Rules::Version5.get_cluster_version(),
             _ => FIRST_CLUSTER_VERSION,

@@ -77,6 +77,10 @@ pub enum Action {
     },
     JudgeConvertedJob(JobId, ConversionVerdict),
     UpgradeJob(JobId, crate::JobUpgrade),
+    /// The files of a job have shown that an earlier version stored another model for them.
+    RetireJob(JobId),
+    /// Precedes the entry of a learner, so that each leader knows the token that added it.
+    RecordReplicaAddition(crate::ReplicaAddition),
     /// To a version that changes no rule.
     RaiseClusterVersion(u32),
     /// Raises the cluster version to that of the rules. A binary without them cannot decode this

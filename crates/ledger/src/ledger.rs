@@ -28,6 +28,9 @@ pub struct Ledger {
     pub(crate) submitted_count: u64,
     #[serde(default)]
     pub tokens: Tokens,
+    /// The latest first.
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    pub(crate) replica_additions: VecDeque<crate::ReplicaAddition>,
     #[serde(default)]
     pub(crate) events: EventLog,
     #[serde(default)]
@@ -127,6 +130,14 @@ impl Ledger {
             Action::RaiseClusterVersion(version) => self.raise_cluster_version(version),
             Action::AdoptRules(rules) => self.raise_cluster_version(rules.get_cluster_version()),
             Action::UpgradeJob(id, upgrade) => return self.upgrade_job(id, upgrade, unix_ms),
+            Action::RetireJob(id) => {
+                let record = &mut self.get_job_mut(id, |_| true)?.record;
+                if record.conversion.is_none() {
+                    record.withdraw_result(false);
+                    record.finished_unix_ms.get_or_insert(unix_ms);
+                }
+            }
+            Action::RecordReplicaAddition(addition) => self.record_addition(addition),
             Action::ReplicateBlob(_) => {}
             Action::CommitGuidedSolution(id, solution) => {
                 return Ok(self.get_running_job_mut(id)?.commit_guided_solution(solution, unix_ms));
@@ -274,12 +285,16 @@ impl Ledger {
             return repeated.match_submission(&job.spec, job.submission_hash);
         }
         let retired_id = self.find_retired_id(user, &job);
-        let mut retained_plan = None;
         if let Some(id) = job.resumed_job {
-            let retired = &self.get_job(id)?.record;
-            owner = Some(retired.get_user().to_owned());
-            retained_plan.clone_from(&retired.relations.retained_plan);
-        } else if let Some(source) = job.start_source.filter(|_| job.predecessor.is_some())
+            owner = Some(self.get_job(id)?.record.get_user().to_owned());
+        }
+        let inherited_relations = (retired_id.and_then(|id| self.jobs.get(&id)))
+            .map(|retired| &retired.record.relations)
+            .filter(|relations| relations.start_source == job.start_source);
+        let retained_plan =
+            inherited_relations.and_then(|relations| relations.retained_plan.clone());
+        if let Some(source) = job.start_source.filter(|_| job.predecessor.is_some())
+            && inherited_relations.is_none()
             && self.get_rules() >= Rules::Version5
         {
             // Its final plan is lost if it was deleted during the submit.

@@ -28,6 +28,7 @@ mod open_tree;
 mod queue;
 mod record;
 mod relations;
+mod replica_additions;
 mod request;
 mod request_ids;
 mod request_log;
@@ -59,6 +60,7 @@ pub use record::{
     StartSource,
 };
 pub use relations::RetainedPlan;
+pub use replica_additions::ReplicaAddition;
 pub use request::{ChangeKind, NewJob, Operation, Request, RequestKey};
 pub use root_state::{ConfirmedBound, RootPart, RootState};
 pub use solution_pool::PoolOptions;

@@ -24,7 +24,7 @@ pub type BlobId = [u8; 32];
 
 const BLOB_PREFIX: &str = "blob-";
 /// A second copy of the snapshot's state, without which no job on this disk can be read.
-pub(crate) const SNAPSHOT_COPY_FILE_NAME: &str = "snapshot-copy";
+const SNAPSHOT_COPY_FILE_NAME: &str = "snapshot-copy";
 /// Hashing this much takes less time than a handoff to another thread.
 const MAX_INLINE_HASH_BYTES: usize = 64 << 10;
 /// A large blob is synced in parts. One large fsync would stall the log's on the same device.
@@ -72,8 +72,8 @@ pub(crate) struct BlobStore {
     index: Mutex<BTreeMap<BlobId, StoredBlob>>,
     /// Writers hold this shared while they publish a name, and the collector exclusively.
     names_lock: tokio::sync::RwLock<()>,
-    /// The hash of [`SNAPSHOT_COPY_FILE_NAME`]. Held while that file is written.
-    snapshot_copy_id: tokio::sync::Mutex<Option<BlobId>>,
+    /// The hash and the size of [`SNAPSHOT_COPY_FILE_NAME`]. Held while that file is written.
+    snapshot_copy: tokio::sync::Mutex<Option<(BlobId, u64)>>,
     /// The blob of which only that file is intact, until [`Self::repair_snapshot`].
     damaged_snapshot_id: Option<BlobId>,
     temporary_file_count: AtomicU64,
@@ -124,17 +124,24 @@ impl BlobStore {
                 }
                 result => result?,
             };
+            if snapshot_id == Some(id) {
+                disk.set_snapshot_bytes(data.len() as u64);
+            }
             if compute_hash(data).await == id {
                 index.insert(id, StoredBlob::new());
             } else {
                 tracing::warn!(name, "ignoring a blob whose contents do not match its hash");
             }
         }
-        let mut snapshot_copy_id = None;
+        let mut snapshot_copy = None;
         if file_names.iter().any(|name| name == SNAPSHOT_COPY_FILE_NAME)
             && let Ok(data) = disk.read_file(SNAPSHOT_COPY_FILE_NAME).await
         {
-            snapshot_copy_id = Some(compute_hash(data).await);
+            snapshot_copy = Some((compute_hash(data.clone()).await, data.len() as u64));
+        }
+        let snapshot_copy_id = snapshot_copy.map(|(id, _)| id);
+        if let Some((_, byte_count)) = snapshot_copy.filter(|_| snapshot_copy_id == snapshot_id) {
+            disk.set_snapshot_bytes(byte_count);
         }
         let damaged_snapshot_id =
             snapshot_id.filter(|id| snapshot_copy_id == Some(*id) && !index.contains_key(id));
@@ -144,7 +151,7 @@ impl BlobStore {
             stop_signal,
             index: Mutex::new(index),
             names_lock: Default::default(),
-            snapshot_copy_id: snapshot_copy_id.into(),
+            snapshot_copy: snapshot_copy.into(),
             damaged_snapshot_id,
             temporary_file_count: AtomicU64::new(0),
             partial_blobs: Default::default(),
@@ -156,19 +163,23 @@ impl BlobStore {
     pub async fn repair_snapshot(&mut self) -> io::Result<()> {
         let Some(id) = self.damaged_snapshot_id.take() else { return Ok(()) };
         tracing::warn!("replacing the damaged snapshot with the file `{SNAPSHOT_COPY_FILE_NAME}`");
-        *self.snapshot_copy_id.get_mut() = None;
+        *self.snapshot_copy.get_mut() = None;
         self.disk.rename_file(SNAPSHOT_COPY_FILE_NAME, &get_file_name(&id)).await
     }
 
     /// Stores a second copy of `data`, the snapshot's state with the hash `id`. No acknowledgement
-    /// depends on that copy, so a disk without space for it does not stop the replica.
+    /// depends on that copy, so a disk without space for it does not stop the replica, and it takes nothing from the reserve.
     pub async fn write_snapshot_copy(&self, id: BlobId, data: Bytes) {
-        let mut copy_id = self.snapshot_copy_id.lock().await;
-        if *copy_id == Some(id) {
+        let (mut copy, byte_count) = (self.snapshot_copy.lock().await, data.len() as u64);
+        self.disk.set_snapshot_bytes(byte_count);
+        if *copy == Some((id, byte_count)) {
             return;
         }
-        *copy_id = None;
+        *copy = None;
         self.disk.remove_file(SNAPSHOT_COPY_FILE_NAME).await.ok();
+        if self.disk.get_free_bytes().await.is_some_and(|free_bytes| free_bytes < byte_count) {
+            return tracing::warn!("the disk lacks the space for a second copy of the snapshot");
+        }
         for (index, chunk) in data.chunks(SYNC_INTERVAL_BYTES).enumerate() {
             let (chunk, mode) =
                 (data.slice_ref(chunk), AppendMode { is_new: index == 0, is_synced: true });
@@ -179,7 +190,14 @@ impl BlobStore {
                 return;
             }
         }
-        *copy_id = Some(id);
+        *copy = Some((id, byte_count));
+    }
+
+    /// Removes the second copy of the snapshot's state, if that frees `byte_count`. Returns whether it has.
+    pub async fn try_free_snapshot_copy(&self, byte_count: u64) -> bool {
+        let mut copy = self.snapshot_copy.lock().await;
+        copy.take_if(|(_, copy_bytes)| *copy_bytes >= byte_count).is_some()
+            && self.disk.remove_file(SNAPSHOT_COPY_FILE_NAME).await.is_ok()
     }
 
     pub fn contains_blob(&self, id: &BlobId) -> bool {

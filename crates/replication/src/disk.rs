@@ -55,6 +55,9 @@ pub trait Disk: Send + Sync + 'static {
         Box::pin(async {})
     }
 
+    /// Tells the reserve the size of the latest snapshot's state.
+    fn set_snapshot_bytes(&self, _byte_count: u64) {}
+
     /// Returns whether a replica may need that reserve to start or to store a snapshot.
     fn is_full(&self) -> BoxFuture<'_, bool> {
         Box::pin(async { false })
@@ -303,8 +306,13 @@ impl Disk for FileDisk {
         })
     }
 
+    fn set_snapshot_bytes(&self, byte_count: u64) {
+        self.directory.reserve.set_snapshot_bytes(byte_count);
+    }
+
     fn is_full(&self) -> BoxFuture<'_, bool> {
-        let check = self.run_operation("", |path, _| disk_reserve::is_full(path));
+        let directory = self.directory.clone();
+        let check = self.run_operation("", move |path, _| directory.reserve.is_full(path));
         Box::pin(async { check.await.unwrap_or(false) })
     }
 

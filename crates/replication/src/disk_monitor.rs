@@ -115,6 +115,10 @@ impl Disk for MonitoredDisk {
         self.track_operation(self.disk.update_reserve(is_open))
     }
 
+    fn set_snapshot_bytes(&self, byte_count: u64) {
+        self.disk.set_snapshot_bytes(byte_count);
+    }
+
     fn is_full(&self) -> BoxFuture<'_, bool> {
         self.track_operation(self.disk.is_full())
     }

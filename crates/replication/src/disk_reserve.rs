@@ -7,12 +7,11 @@ use std::fs::{self, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, StatVfs, fallocate, statvfs};
 
-use crate::blob_store::SNAPSHOT_COPY_FILE_NAME;
 use crate::log_format::LOG_FILE_NAME;
 
 const RESERVE_FILE_NAME: &str = "space-reserve";
@@ -24,15 +23,6 @@ const OPEN_STEP_BYTES: u64 = 32 << 10;
 
 /// Excludes a query of the free space while a resize has truncated the reserve.
 static RESIZE_LOCK: Mutex<()> = Mutex::new(());
-
-/// Returns the space for rewriting the log at a start, and for the next snapshot. The record of a
-/// small job is larger than its entries, so the margin grows with the log.
-fn compute_required_bytes(directory: &Path) -> u64 {
-    let get_length = |name| fs::metadata(directory.join(name)).map_or(0, |file| file.len());
-    let log_bytes = get_length(LOG_FILE_NAME);
-    (log_bytes + get_length(SNAPSHOT_COPY_FILE_NAME) + MARGIN_BYTES.max(log_bytes))
-        .next_multiple_of(STEP_BYTES)
-}
 
 pub(crate) fn get_reserved_bytes(directory: &Path) -> Option<u64> {
     Some(fs::metadata(directory.join(RESERVE_FILE_NAME)).ok()?.blocks() * 512)
@@ -54,15 +44,10 @@ fn query_usage(directory: &Path) -> io::Result<StatVfs> {
 }
 
 /// Returns whether the disk can hold the reserve, and as much again for the replica's own use.
-fn has_enough_space(directory: &Path) -> io::Result<bool> {
-    let missing_bytes = (2 * compute_required_bytes(directory))
-        .saturating_sub(get_reserved_bytes(directory).unwrap_or(0));
+fn has_enough_space(directory: &Path, required_bytes: u64) -> io::Result<bool> {
+    let missing_bytes =
+        (2 * required_bytes).saturating_sub(get_reserved_bytes(directory).unwrap_or(0));
     Ok(get_free_bytes(directory)? >= missing_bytes)
-}
-
-/// A disk that never had the space for a reserve does not count as full.
-pub(crate) fn is_full(directory: &Path) -> io::Result<bool> {
-    Ok(get_reserved_bytes(directory).is_some() && !has_enough_space(directory)?)
 }
 
 /// Sets the reserve to `byte_count` bytes. The caller holds [`RESIZE_LOCK`].
@@ -77,15 +62,15 @@ fn resize_reserve(directory: &Path, byte_count: u64) -> io::Result<()> {
     Ok(())
 }
 
-/// Gives the reserve as much of the required size as the disk has, in whole steps. The caller holds
+/// Gives the reserve as much of `required_bytes` as the disk has, in whole steps. The caller holds
 /// [`RESIZE_LOCK`].
-fn fill_reserve(directory: &Path) -> io::Result<()> {
+fn fill_reserve(directory: &Path, required_bytes: u64) -> io::Result<()> {
     let usage = query_usage(directory)?;
     let is_root = rustix::process::geteuid().is_root();
     let block_count = if is_root { usage.f_bfree } else { usage.f_bavail };
     let available_bytes =
         get_reserved_bytes(directory).unwrap_or(0) + block_count.saturating_mul(usage.f_frsize);
-    let max_bytes = compute_required_bytes(directory).min(available_bytes);
+    let max_bytes = required_bytes.min(available_bytes);
     // XFS needs some of the free blocks for the operation itself, and otherwise allocates nothing.
     let mut omitted_bytes = 0;
     loop {
@@ -111,22 +96,45 @@ fn is_lack_of_space(error: &io::Error) -> bool {
 pub(crate) struct Reserve {
     /// Whether writes may draw from it.
     is_open: AtomicBool,
+    snapshot_bytes: AtomicU64,
 }
 
 impl Reserve {
+    pub fn set_snapshot_bytes(&self, byte_count: u64) {
+        self.snapshot_bytes.store(byte_count, Relaxed);
+    }
+
+    /// Returns the space for rewriting the log at a start, and for the next snapshot. The record of a
+    /// small job is larger than its entries, so the margin grows with the log.
+    fn compute_required_bytes(&self, directory: &Path) -> u64 {
+        let log_bytes = fs::metadata(directory.join(LOG_FILE_NAME)).map_or(0, |file| file.len());
+        (log_bytes + self.snapshot_bytes.load(Relaxed) + MARGIN_BYTES.max(log_bytes))
+            .next_multiple_of(STEP_BYTES)
+    }
+
+    /// A disk that never had the space for a reserve does not count as full.
+    pub fn is_full(&self, directory: &Path) -> io::Result<bool> {
+        Ok(get_reserved_bytes(directory).is_some()
+            && !has_enough_space(directory, self.compute_required_bytes(directory))?)
+    }
+
     /// Brings the reserve to its size. An open one takes what the disk has.
     pub fn update_size(&self, directory: &Path, is_open: bool) -> io::Result<()> {
         self.is_open.store(is_open, Relaxed);
-        let required_bytes = compute_required_bytes(directory);
+        let required_bytes = self.compute_required_bytes(directory);
         let is_current = match get_reserved_bytes(directory) {
             Some(bytes) => (required_bytes..required_bytes + STEP_BYTES).contains(&bytes),
-            None => !has_enough_space(directory)?,
+            None => !has_enough_space(directory, required_bytes)?,
         };
         if is_current {
             return Ok(());
         }
         let _guard = RESIZE_LOCK.lock();
-        if is_open { fill_reserve(directory) } else { resize_reserve(directory, required_bytes) }
+        if is_open {
+            fill_reserve(directory, required_bytes)
+        } else {
+            resize_reserve(directory, required_bytes)
+        }
     }
 
     /// Runs `write`, and repeats it with the space of an open reserve if the disk or the quota is full.
@@ -141,7 +149,7 @@ impl Reserve {
                 resize_reserve(directory, 0)?;
                 let result = write();
                 // The next update repeats this.
-                _ = fill_reserve(directory);
+                _ = fill_reserve(directory, self.compute_required_bytes(directory));
                 result
             }
             result => result,

@@ -108,8 +108,8 @@ pub(crate) async fn watch_disk_space(node: &Arc<Node>, raft: &Raft) {
     }
 }
 
-/// Returns whether a full disk has `select_bytes` of the state's size. A snapshot that does not fit
-/// would stop this replica.
+/// Returns whether a full disk has `select_bytes` of the state's size, if necessary in place of the last
+/// snapshot's second copy. A snapshot that does not fit would stop this replica.
 pub(crate) async fn has_space_for_snapshot(node: &Node, select_bytes: impl Fn(u64) -> u64) -> bool {
     if !node.is_disk_full() {
         return true;
@@ -118,7 +118,9 @@ pub(crate) async fn has_space_for_snapshot(node: &Node, select_bytes: impl Fn(u6
     let Ok((data, _)) = run_blocking(move || state.capture_state()()).await else { return false };
     let available_bytes =
         disk.get_free_bytes().await.unwrap_or(0) + disk.get_reserved_bytes().await;
-    select_bytes(data.len() as u64) + SNAPSHOT_MARGIN_BYTES <= available_bytes
+    let missing_bytes =
+        (select_bytes(data.len() as u64) + SNAPSHOT_MARGIN_BYTES).saturating_sub(available_bytes);
+    missing_bytes == 0 || node.storage.blobs.try_free_snapshot_copy(missing_bytes).await
 }
 
 /// Frees space whenever this replica lacks it for a blob, or its disk is full: it keeps only its state

@@ -262,7 +262,7 @@ async fn wait_for_promotion(node: &Node, id: ReplicaId) -> Result<(), ReplicaErr
 }
 
 /// While this replica leads, promotes each learner that has the log and removes each that is
-/// silent, whichever leader added it and whether or not its client still waits. Never returns.
+/// silent or not permitted, whichever leader added it and whether or not its client still waits. Never returns.
 pub(crate) async fn resolve_learners(node: &Arc<Node>, raft: &Raft) {
     let mut silent_since = BTreeMap::new();
     loop {
@@ -276,6 +276,13 @@ pub(crate) async fn resolve_learners(node: &Arc<Node>, raft: &Raft) {
         for PeerHealth { member, matched_index, .. } in learners {
             let (id, start) = (member.id, Instant::now());
             let change = match poll_member(node, &member, &Request::Poll).await {
+                _ if !permits_promotion(node, &member) => {
+                    tracing::warn!(
+                        id,
+                        "removing a learner, because the token that added it has ended"
+                    );
+                    Some(ChangeMembers::RemoveNodes([id].into()))
+                }
                 Ok(report) if !report.is_disk_stalled => {
                     silent_since.remove(&id);
                     let has_log = report.has_passed_barrier && matched_index >= membership_index;
@@ -297,6 +304,16 @@ pub(crate) async fn resolve_learners(node: &Arc<Node>, raft: &Raft) {
             }
         }
     }
+}
+
+/// A leader has applied each command that it or an earlier leader has acknowledged.
+fn permits_promotion(node: &Node, learner: &Member) -> bool {
+    let hashes = node.accepted_token_hashes.as_ref().map(|hashes| hashes.get_current());
+    node.storage.state.permits_promotion(
+        learner,
+        node.get_history_id(),
+        &hashes.unwrap_or_default(),
+    )
 }
 
 /// Removes replica `id`. Idempotent. A leader first hands over, and the caller retries there.

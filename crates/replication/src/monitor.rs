@@ -78,7 +78,7 @@ pub(crate) fn spawn_main_task(node: Arc<Node>, compaction_bytes: u64) {
                 result = run_replica(&node, compaction_bytes) => result,
             }
         };
-        if let Some(Err(error)) = node.stop_signal.token.run_until_cancelled(run).await {
+        if let Some(Err(error)) = node.run_until_stopped(run).await {
             tracing::error!(%error, "this replica stops");
             node.stop_signal.stop(error.to_string());
         }

@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use shunter_defects::{Defect, is_enabled};
@@ -60,6 +62,7 @@ pub(crate) struct Node {
     pub disk: Arc<MonitoredDisk>,
     pub is_standalone: bool,
     pub api_token_hash: Option<shunter_transport::Reloading<TokenHash>>,
+    pub accepted_token_hashes: Option<shunter_transport::Reloading<Vec<TokenHash>>>,
     /// The replicas, this one included, that started on a full disk and have reported no space since.
     /// Each has the time at which this replica learned that.
     pub full_disk_ids: Mutex<BTreeMap<ReplicaId, Instant>>,
@@ -244,6 +247,7 @@ impl Node {
             disk,
             is_standalone: options.is_standalone,
             api_token_hash: options.api_token_hash.clone(),
+            accepted_token_hashes: options.accepted_token_hashes.clone(),
             full_disk_ids: full_disk_ids.into(),
             reserve_lock: Default::default(),
             peer_versions: BTreeMap::from([(options.id, env!("CARGO_PKG_VERSION").to_owned())])
@@ -346,8 +350,17 @@ impl Node {
     }
 
     /// Runs `task` until it ends or the replica stops.
-    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.tasks.spawn(self.stop_signal.token.clone().run_until_cancelled_owned(task));
+    pub fn spawn_task(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
+        let node = self.clone();
+        self.tasks.spawn(async move { node.run_until_stopped(task).await });
+    }
+
+    /// Returns `None` if the replica stops first. A panic of `task` stops it for a restart, since it would
+    /// otherwise stay a member, or the leader, without that task.
+    pub async fn run_until_stopped<T>(&self, task: impl Future<Output = T>) -> Option<T> {
+        let task = AssertUnwindSafe(task).catch_unwind();
+        let result = self.stop_signal.token.run_until_cancelled(task).await?;
+        result.inspect_err(|_| self.request_restart("a task of the replica panicked".into())).ok()
     }
 
     pub fn add_contacts(&self, contacts: impl IntoIterator<Item = (ReplicaId, String)>) {

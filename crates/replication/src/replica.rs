@@ -59,6 +59,8 @@ pub struct ReplicaOptions {
     pub is_standalone: bool,
     /// A leader hands over if a majority shares another value. Default: none.
     pub api_token_hash: Option<shunter_transport::Reloading<[u8; 32]>>,
+    /// Of the cluster's own API tokens, for [`StateMachine::permits_promotion`]. Default: none.
+    pub accepted_token_hashes: Option<shunter_transport::Reloading<Vec<[u8; 32]>>>,
     /// For checkers. Default: none.
     pub observer: Option<ApplyObserver>,
 }
@@ -81,6 +83,7 @@ impl ReplicaOptions {
             blob_retention: Duration::from_secs(600),
             is_standalone: false,
             api_token_hash: None,
+            accepted_token_hashes: None,
             observer: None,
         }
     }

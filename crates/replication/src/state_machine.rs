@@ -13,10 +13,12 @@ use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shunter_encoding::{decode_stored, encode_stored, is_tagged};
-use shunter_transport::run_blocking;
+use shunter_transport::{Member, run_blocking};
 use tokio::sync::watch;
 
+use crate::api_tokens::TokenHash;
 use crate::blob_store::{BlobId, BlobReference, BlobStore};
+use crate::history::HistoryId;
 use crate::log_image::LogImage;
 use crate::log_store::LogStore;
 use crate::types::{
@@ -48,6 +50,12 @@ pub trait StateMachine: Clone + Send + Sync + Serialize + DeserializeOwned + 'st
         false
     }
 
+    /// Returns whether `learner` may become a voter. Otherwise the leader removes it. The last argument is
+    /// [`crate::ReplicaOptions::accepted_token_hashes`].
+    fn permits_promotion(&self, _learner: &Member, _: HistoryId, _: &[[u8; 32]]) -> bool {
+        true
+    }
+
     /// Returns the blobs that the state refers to. Each was listed by an applied command.
     fn list_blobs(&self) -> Vec<BlobId>;
 
@@ -76,6 +84,7 @@ type SerializeState = Box<dyn FnOnce() -> io::Result<(Vec<u8>, Vec<BlobId>)> + S
 pub(crate) trait ErasedState: Send + Sync {
     /// Returns the reply, and [`StateMachine::releases_blobs`] unless the command was refused.
     fn apply_command(&self, command: &[u8]) -> io::Result<(Box<dyn Any + Send + Sync>, bool)>;
+    fn permits_promotion(&self, learner: &Member, id: HistoryId, hashes: &[TokenHash]) -> bool;
     fn capture_state(&self) -> SerializeState;
     fn restore_state(&self, data: &[u8]) -> io::Result<()>;
     /// [`StateMachine::list_undeleted_blobs`] at the end of `log`. `self` is the initial state.
@@ -108,6 +117,10 @@ impl<M: StateMachine> ErasedState for RwLock<M> {
     ) -> io::Result<Vec<BlobId>> {
         let initial_state = self.read().clone();
         Ok(replay_log(initial_state, snapshot, log)?.list_undeleted_blobs(later_ids))
+    }
+
+    fn permits_promotion(&self, learner: &Member, id: HistoryId, hashes: &[TokenHash]) -> bool {
+        self.read().permits_promotion(learner, id, hashes)
     }
 
     fn capture_state(&self) -> SerializeState {

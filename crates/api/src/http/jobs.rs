@@ -106,13 +106,14 @@ pub async fn submit_job(
 pub async fn list_jobs(
     Extension(service): Extension<Service>,
     QueryString(query): QueryString<PageQuery>,
-) -> SizedResult<JobList> {
+) -> Result<Response, ErrorResponse> {
     if query.page.or(query.page_size).is_none() {
-        return Ok(SizedJson(service.list_jobs().await?));
+        let body = Body::from_stream(service.stream_job_list().await?);
+        return Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response());
     }
     let size = query.page_size.map_or(DEFAULT_PAGE_SIZE, usize::from);
     let (jobs, page) = service.list_job_page(query.page.map_or(1, usize::from), size).await?;
-    Ok(SizedJson(JobList { jobs, page: Some(page) }))
+    Ok(SizedJson(JobList { jobs, page: Some(page) }).into_response())
 }
 
 /// Get who submitted, changed, cancelled, replaced or deleted a job, and when.

@@ -32,6 +32,9 @@ const MAX_MEASURED_SOLUTION_BYTES: u64 = 4 << 30;
 const LARGE_REQUEST_DIVISOR: usize = 16;
 /// The small requests together have this fraction of the limit. Further ones count as large.
 const SMALL_POOL_DIVISOR: usize = 8;
+/// A growing request keeps its part of the small pool while it waits for the large one. So the last eighth
+/// of that pool is for growing requests up to this fraction of the limit.
+const TINY_REQUEST_DIVISOR: usize = 128;
 
 static PROCESS_LIMIT_BYTES: LazyLock<usize> = LazyLock::new(|| {
     // These limits also count the address space that the allocator reserves and does not use.
@@ -135,7 +138,7 @@ impl Reservation {
         let previous_bytes = self.0.peak_bytes.fetch_add(demand.peak_bytes, Relaxed);
         let total_bytes = previous_bytes + demand.peak_bytes;
         self.check_limit()?;
-        if self.try_small_pool(total_bytes) {
+        if self.try_small_pool(total_bytes, can_grow) {
             return Ok(());
         }
         let limit = self.get_limit();
@@ -170,17 +173,21 @@ impl Reservation {
         })?
     }
 
-    fn try_small_pool(&self, byte_count: usize) -> bool {
+    fn try_small_pool(&self, byte_count: usize, can_grow: bool) -> bool {
         let (allocation, limit) = (&self.0.allocation, get_request_limit());
+        let mut capacity = limit / SMALL_POOL_DIVISOR;
+        if can_grow && byte_count > limit / TINY_REQUEST_DIVISOR {
+            capacity -= capacity / 8;
+        }
         byte_count <= limit / LARGE_REQUEST_DIVISOR
             && !allocation.is_large()
-            && allocation.try_resize(Pool::Small, byte_count, limit / SMALL_POOL_DIVISOR)
+            && allocation.try_resize(Pool::Small, byte_count, capacity)
     }
 
     /// Holds `byte_count` beyond the added demands, if that needs no wait. A later call replaces it.
     pub fn try_hold_extra_bytes(&self, byte_count: usize) -> bool {
         let total_bytes = self.0.peak_bytes.load(Relaxed) + byte_count;
-        self.try_small_pool(total_bytes)
+        self.try_small_pool(total_bytes, false)
             || self.0.allocation.try_resize(Pool::Large, total_bytes, self.get_limit())
     }
 

@@ -4,7 +4,9 @@ use std::{
     cell::Cell,
     collections::{BTreeMap, BTreeSet},
     error::Error,
-    io::{self, Seek, Write},
+    future::poll_fn,
+    io::{self, Read, Seek, Write},
+    time::Duration,
 };
 
 use axum::{
@@ -17,7 +19,7 @@ use axum::{
 use bytes::Bytes;
 use clap::ValueEnum;
 use futures::{
-    SinkExt, TryStreamExt,
+    TryStreamExt,
     channel::{mpsc, oneshot},
 };
 use serde::de::DeserializeOwned;
@@ -28,7 +30,7 @@ use shunter_client::{
 use shunter_model::{Format, ParsedModel};
 use shunter_transport::run_blocking;
 use tempfile::SpooledTempFile;
-use tokio::{runtime::Handle, sync::Semaphore};
+use tokio::{runtime::Handle, sync::Semaphore, time::timeout};
 use tokio_util::{
     io::{StreamReader, SyncIoBridge},
     sync::CancellationToken,
@@ -51,9 +53,14 @@ const FIELD_NAMES: [&str; 6] =
 const MAX_QUEUED_CHUNK_COUNT: usize = 16;
 /// The rest of a model that cannot be parsed yet goes to a temporary file.
 const MAX_BUFFERED_MODEL_BYTES: usize = 16 << 20;
+/// So does the rest of one whose parser waits this long for memory. A connection that is not read would time out
+/// at its client, and the server would not notice that.
+const PARSER_STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const RESERVATION_STEP_BYTES: usize = 1 << 20;
 /// A JSON list of empty strings takes up to this multiple of its text in the copies of the options.
 const OPTIONS_EXPANSION: usize = 64;
+
+const CANCELLATION_MESSAGE: &str = "the client has left";
 
 /// The file name of a model, and its content, which may still be arriving.
 type ModelStream = (String, Box<dyn io::Read + Send>);
@@ -67,9 +74,24 @@ struct CancellableReader<R> {
 impl<R: io::Read> io::Read for CancellableReader<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.cancellation.is_cancelled() {
-            return Err(io::Error::other("the client has left"));
+            return Err(io::Error::other(CANCELLATION_MESSAGE));
         }
         self.input.read(buffer)
+    }
+}
+
+/// Reads the file of `receiver`, or nothing if its sender is dropped. This blocks.
+struct DeferredReader {
+    receiver: oneshot::Receiver<SpooledTempFile>,
+    file: Option<SpooledTempFile>,
+}
+
+impl io::Read for DeferredReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.file.is_none() {
+            self.file = Handle::current().block_on(&mut self.receiver).ok();
+        }
+        self.file.as_mut().map_or(Ok(0), |file| file.read(buffer))
     }
 }
 
@@ -110,15 +132,19 @@ pub async fn receive_submission(
     let permit = UPLOAD_PERMITS.acquire().await;
     let (options_sender, options) = oneshot::channel::<Bytes>();
     let (model_sender, model) = oneshot::channel::<ModelStream>();
+    // The server drops this future when the client leaves, but a blocking task runs on.
+    let cancellation = CancellationToken::new();
+    let _guard = cancellation.drop_guard_ref();
+    let receive = async {
+        let uploads = receive_fields(multipart, options_sender, model_sender, memory).await;
+        uploads.inspect_err(|_| cancellation.cancel())
+    };
     let parse = async {
         let options = parse_json::<JobOptions>(&options.await.unwrap_or_default())?;
         let format = options.format.as_deref().map(parse_format).transpose()?;
         let describe = |_| ApiError::bad_input("the form has no `model` field");
         let (file_name, input) = model.await.map_err(describe)?;
-        // The server drops this future when the client leaves, but a blocking task runs on.
-        let cancellation = CancellationToken::new();
-        let _guard = cancellation.clone().drop_guard();
-        let input = CancellableReader { input, cancellation };
+        let input = CancellableReader { input, cancellation: cancellation.clone() };
         let memory = memory.clone();
         run_blocking(move || {
             let _permit = permit;
@@ -127,8 +153,7 @@ pub async fn receive_submission(
         .await
     };
     // A broken body is the better explanation of a parse error, so it is read to its end.
-    let (uploads, parsed) =
-        tokio::join!(receive_fields(multipart, options_sender, model_sender, memory), parse);
+    let (uploads, parsed) = tokio::join!(receive, parse);
     let (mut uploads, (options, model)) = (uploads?, parsed?);
     for upload in uploads.values() {
         memory.add_solution_file(upload.content.clone()).await?;
@@ -145,20 +170,22 @@ pub async fn receive_submission(
 
 /// Parses a model, and reserves its memory as it grows. This blocks.
 fn parse_model(
-    input: impl io::Read,
+    input: CancellableReader<impl io::Read>,
     file_name: &str,
     format: Option<Format>,
     options: &JobOptions,
     memory: &Reservation,
 ) -> Result<ParsedModel, ApiError> {
-    let reserved_bytes = Cell::new(0);
+    let (reserved_bytes, cancellation) = (Cell::new(0), input.cancellation.clone());
     let reserve_memory = |estimate: usize| {
         let byte_count = estimate.next_multiple_of(RESERVATION_STEP_BYTES);
         if byte_count <= reserved_bytes.get() {
             return Ok(());
         }
         let added_bytes = byte_count - reserved_bytes.replace(byte_count);
-        Handle::current().block_on(memory.add_bytes(added_bytes)).map_err(|error| error.to_string())
+        let reserve = cancellation.run_until_cancelled(memory.add_bytes(added_bytes));
+        let result = Handle::current().block_on(reserve).ok_or(CANCELLATION_MESSAGE)?;
+        result.map_err(|error| error.to_string())
     };
     let result =
         ParsedModel::parse_with_limit(input, file_name, format, &|size| {
@@ -191,14 +218,10 @@ async fn receive_fields(
         if let Some(sender) = model_sender.take_if(|_| name == "model") {
             if options_sender.is_some() {
                 // The options may still follow, and name the format.
-                let _ = sender.send((file_name, Box::new(spool_field(field).await?)));
+                let file = spool_field(field, "send the field `options` before `model`").await?;
+                let _ = sender.send((file_name, Box::new(file)));
             } else {
-                let (mut chunk_sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNK_COUNT);
-                let input = SyncIoBridge::new(StreamReader::new(chunks));
-                let _ = sender.send((file_name, Box::new(input)));
-                while let Some(chunk) = field.chunk().await.map_err(convert_form_error)? {
-                    let _ = chunk_sender.send(io::Result::Ok(chunk)).await;
-                }
+                stream_field(field, |input| _ = sender.send((file_name, input))).await?;
             }
             continue;
         }
@@ -216,11 +239,29 @@ async fn receive_fields(
     Ok(uploads)
 }
 
-async fn spool_field(mut field: Field<'_>) -> Result<SpooledTempFile, ApiError> {
+/// Calls `start_parser` with a reader of `field`, and returns when all of that has arrived.
+async fn stream_field(
+    mut field: Field<'_>,
+    start_parser: impl FnOnce(Box<dyn io::Read + Send>),
+) -> Result<(), ApiError> {
+    let (mut chunk_sender, chunks) = mpsc::channel(MAX_QUEUED_CHUNK_COUNT);
+    let (file_sender, receiver) = oneshot::channel();
+    let input = SyncIoBridge::new(StreamReader::new(chunks));
+    start_parser(Box::new(input.chain(DeferredReader { receiver, file: None })));
+    while timeout(PARSER_STALL_TIMEOUT, poll_fn(|context| chunk_sender.poll_ready(context)))
+        .await
+        .is_ok()
+    {
+        let Some(chunk) = field.chunk().await.map_err(convert_form_error)? else { return Ok(()) };
+        let _ = chunk_sender.try_send(io::Result::Ok(chunk));
+    }
+    let _ = file_sender.send(spool_field(field, "submit it after the other large uploads").await?);
+    Ok(())
+}
+
+async fn spool_field(mut field: Field<'_>, remedy: &str) -> Result<SpooledTempFile, ApiError> {
     let describe = |error| {
-        let message = format!(
-            "cannot store the model in TMPDIR: {error}; send the field `options` before `model`"
-        );
+        let message = format!("cannot store the model in TMPDIR: {error}; {remedy}");
         // Only this attempt has changed nothing.
         ApiError { is_out_of_space: true, ..ApiError::new(ErrorCode::NoQuorum, message) }
     };

@@ -11,7 +11,7 @@ use shunter_client::{
     WorkerLoss,
 };
 use shunter_ledger::{Operation, Reply, RequestKey};
-use shunter_replication::{Health, Leadership, PeerHealth, ReplicaError};
+use shunter_replication::{Health, Leadership, PeerHealth};
 use shunter_transport::{Member, split_address};
 use tokio::sync::Mutex;
 
@@ -164,15 +164,17 @@ impl Service {
         }
         let key = create_key(request_id, &[b"add replica", &id.to_le_bytes(), address.as_bytes()])?;
         let change = async {
-            let _watch = self.spawn_learner_watch(id);
-            self.coordinator.get_replica().add_member(Member { id, address }).await
+            let member = Member { id, address };
+            let _watch = self.bind_learner_to_token(&member).await?;
+            self.coordinator.get_replica().add_member(member).await.map_err(convert_error)
         };
         self.change_members_once(key, change).await
     }
 
     pub async fn remove_replica(&self, id: u64, request_id: Option<&str>) -> Result<(), ApiError> {
         let key = create_key(request_id, &[b"remove replica", &id.to_le_bytes()])?;
-        self.change_members_once(key, self.coordinator.get_replica().remove_member(id)).await
+        let change = self.coordinator.get_replica().remove_member(id);
+        self.change_members_once(key, async { change.await.map_err(convert_error) }).await
     }
 
     /// Runs the idempotent `change`, unless or until another attempt with `key` has a result. The
@@ -182,9 +184,9 @@ impl Service {
     async fn change_members_once(
         &self,
         key: Option<RequestKey>,
-        change: impl Future<Output = Result<(), ReplicaError>>,
+        change: impl Future<Output = Result<(), ApiError>>,
     ) -> Result<(), ApiError> {
-        let change = self.run_while_authorized(async { change.await.map_err(convert_error) });
+        let change = self.run_while_authorized(change);
         let Some(key) = key else { return change.await };
         self.confirm_leader().await?;
         let exclusive = self.get_membership_lock(key).lock_owned().await;

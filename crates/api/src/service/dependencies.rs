@@ -68,7 +68,7 @@ impl Service {
                     self.coordinator.get_replica().with_state(|state| find_record(&state.0))
             {
                 let started_at = Instant::now();
-                if let Err(error) = self.release_job(&record).await {
+                if let Err(error) = self.release_job(record.id).await {
                     tracing::warn!(job = record.id.0, %error, "cannot release the job; retrying");
                     let retry_at = Instant::now() + RETRY_DELAY.max(started_at.elapsed());
                     failures.lock().insert(record.id, (error, retry_at));
@@ -85,14 +85,17 @@ impl Service {
     }
 
     /// Every error leaves the job as it is. Only a plan that does not exist any more is given up, with a warning.
-    async fn release_job(&self, record: &JobRecord) -> Result<(), ApiError> {
+    async fn release_job(&self, id: JobId) -> Result<(), ApiError> {
+        // The read completes a pending upgrade of the job, whose restart replaces the metadata too.
+        let record = &self.read_record(id).await?;
         let mut action = Action::ReleaseJob(record.id, None);
         if let Some(source) = record.relations.start_source {
             let mut metadata = JobMetadata::decode(record)?;
             let start =
                 self.prepare_later_start(record, source, &mut metadata).await?.map(Box::new);
             let metadata = serde_json::to_vec(&metadata).map_err(ApiError::failed)?;
-            action = match self.get_rules() >= Rules::Version5 && record.spec.metadata != metadata {
+            action = match record.get_rules() >= Rules::Version5 && record.spec.metadata != metadata
+            {
                 true => Action::ReleaseJobWithMetadata(record.id, start, metadata.into()),
                 false => Action::ReleaseJob(record.id, start),
             };

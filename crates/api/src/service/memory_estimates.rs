@@ -72,6 +72,15 @@ impl Service {
         self.reserve_memory(Demand::from_required_bytes(required_bytes)).await
     }
 
+    /// Reserves a copy of each record, which shares its metadata and its solution with the ledger, and one status.
+    pub(super) async fn reserve_job_list(&self) -> Result<(), ApiError> {
+        let peak_bytes = self.coordinator.get_replica().with_state(|state| {
+            let status_bytes = state.0.iter_jobs().map(|job| estimate_status_bytes(&job.record));
+            state.0.iter_jobs().count() * size_of::<Job>() + status_bytes.max().unwrap_or(0)
+        });
+        self.get_reservation().add_last_demand(Demand { required_bytes: 0, peak_bytes }).await
+    }
+
     pub(crate) fn estimate_ledger_size(&self) -> LedgerSize {
         self.coordinator.get_replica().with_state(|state| {
             let mut size = LedgerSize::default();

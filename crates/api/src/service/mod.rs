@@ -14,6 +14,7 @@ mod error;
 mod estimate;
 mod events;
 mod job_builder;
+mod job_list;
 mod levels;
 mod memory_estimates;
 mod metrics;
@@ -24,6 +25,7 @@ mod pool;
 mod request;
 mod resubmit;
 mod revocation;
+mod snapped_bounds;
 mod solution;
 mod solver_log;
 mod start;
@@ -33,6 +35,7 @@ mod status_log;
 mod streaming;
 mod submission;
 mod submit;
+mod submit_relations;
 mod successor;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -237,17 +240,11 @@ impl Service {
         let clone_records = |ledger: &Ledger| {
             Vec::from_iter(select(ledger).into_iter().map(|job| job.record.clone()))
         };
-        let records = self.coordinator.read(clone_records).await.map_err(convert_error)?;
+        let mut records = self.coordinator.read(clone_records).await.map_err(convert_error)?;
         self.reserve_statuses(&records).await?;
-        let (mut jobs, summary) =
-            (Vec::with_capacity(records.len()), self.coordinator.get_summary());
-        for mut record in records {
-            if self.needs_check(&record) {
-                record = self.read_record(record.id).await?;
-            }
-            jobs.push(self.complete_status(&record, &summary)?);
-        }
-        Ok(jobs)
+        self.check_records(&mut records).await?;
+        let summary = self.coordinator.get_summary();
+        records.iter().map(|record| self.complete_status(record, &summary)).collect()
     }
 
     async fn read_status(&self, id: JobId) -> Result<JobStatus, ApiError> {

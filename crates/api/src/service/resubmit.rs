@@ -84,7 +84,7 @@ impl Service {
     }
 
     /// Returns the hash of the model of `submission`, and restores that blob if `record` has lost it.
-    async fn rebuild_model(
+    pub(super) async fn rebuild_model(
         &self,
         record: &JobRecord,
         mut submission: Submission,

@@ -6,8 +6,8 @@
 use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 
 use shunter_client::{ApiError, ErrorCode};
-use shunter_ledger::{Author, Ledger, LedgerError};
-use shunter_transport::{Reloading, ReplicaId};
+use shunter_ledger::{Action, Author, BlobHash, Ledger, LedgerError, ReplicaAddition, Rules};
+use shunter_transport::{Member, Reloading, ReplicaId};
 use subtle::ConstantTimeEq;
 use tokio::{sync::oneshot, time::sleep};
 
@@ -76,9 +76,32 @@ impl Service {
         .await
     }
 
-    /// The leader promotes a learner even if its client has disconnected. So until replica `id` is a
-    /// voter, a task removes it if the token ends. The request keeps the result until it ends.
-    pub(super) fn spawn_learner_watch(&self, id: ReplicaId) -> oneshot::Sender<()> {
+    /// Each leader promotes a learner, even if its client has disconnected. So the ledger records the token that adds
+    /// `member`. The request keeps the result until it ends.
+    pub(super) async fn bind_learner_to_token(
+        &self,
+        member: &Member,
+    ) -> Result<Option<oneshot::Sender<()>>, ApiError> {
+        let token_hash = match (self.author, &self.cluster_token) {
+            (Author::UserToken(hash), _) => hash,
+            (_, Some(token)) => BlobHash::hash_bytes(token.given.as_bytes()),
+            (_, None) => return Ok(None),
+        };
+        let find_token = |ledger: &Ledger| ledger.find_adding_token(member.id, &member.address);
+        let recorded_hash = self.coordinator.read(find_token).await.map_err(convert_error)?;
+        if self.get_rules() < Rules::Version5 {
+            return Ok(Some(self.spawn_learner_watch(member.id)));
+        }
+        if recorded_hash != Some(token_hash) {
+            let addition = ReplicaAddition::new(member.id, &member.address, token_hash);
+            let action = Action::RecordReplicaAddition(addition);
+            self.coordinator.propose(action).await.map_err(convert_error)?;
+        }
+        Ok(None)
+    }
+
+    /// For a cluster version without [`ReplicaAddition`]. Until replica `id` is a voter, a task removes it if the token ends.
+    fn spawn_learner_watch(&self, id: ReplicaId) -> oneshot::Sender<()> {
         let (service, (guard, request)) = (self.clone(), oneshot::channel::<()>());
         if self.find_voter_flag(id).is_none() {
             tokio::spawn(async move { service.watch_learner(id, request).await });

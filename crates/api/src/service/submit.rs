@@ -2,7 +2,7 @@
 
 use shunter_client::{ApiError, ErrorCode, JobStatus, generate_request_id};
 use shunter_ledger::{
-    BlobHash, JobId, JobRecord, JobSpec, Ledger, NewJob, Operation, Reply, Rules, StartSource,
+    BlobHash, JobId, JobRecord, JobSpec, Ledger, NewJob, Operation, Reply, Rules,
 };
 use shunter_model::{Array, VariableKeys, decode_variable_keys, read_compression_header};
 use shunter_transport::run_blocking;
@@ -14,11 +14,11 @@ use super::{
     job_builder::{BuiltJob, build_job},
     levels::{LevelSummary, build_level_spec},
     options::{convert_options, list_ignored_options, validate_pool_levels},
-    parse_job_id,
     request::{convert_error_after_commit, create_key},
     start::{POSITIONAL_NAMES_WARNING, run_preparation},
     status::{JobMetadata, get_sense},
     submission::{Submission, get_content, validate_options},
+    submit_relations::SubmitRelations,
     variable_keys::KeyedSolution,
 };
 
@@ -151,7 +151,7 @@ impl Service {
     /// Sets `findings`, since after a repeated or concurrent submit the start may not be the job's latest.
     async fn prepare_submit(
         &self,
-        submission: Submission,
+        mut submission: Submission,
         submission_hash: BlobHash,
         stored_solution: StoredSolution,
         findings: &mut Option<StartFindings>,
@@ -163,13 +163,16 @@ impl Service {
         let mut retired = None;
         if let Some(id) = self.coordinator.read(find_id).await.map_err(convert_error)? {
             let record = self.read_record(id).await?;
+            let record = self.retire_if_snapped(record, &submission).await?;
             if record.get_retirement().is_none() {
                 return self.prepare_resubmit(record, submission, submission_hash, findings).await;
             }
             retired = Some(record);
         }
-        let job =
-            self.prepare_new_job(submission, submission_hash, stored_solution, findings).await?;
+        let relations = self.resolve_relations(&mut submission, retired.as_ref()).await?;
+        let job = self
+            .prepare_new_job(submission, submission_hash, relations, stored_solution, findings)
+            .await?;
         match retired {
             Some(retired) => self.prepare_submitted_successor(&retired, job).await,
             None => Ok(Operation::Submit(job)),
@@ -178,23 +181,18 @@ impl Service {
 
     async fn prepare_new_job(
         &self,
-        mut submission: Submission,
+        submission: Submission,
         submission_hash: BlobHash,
+        relations: SubmitRelations,
         stored_solution: StoredSolution,
         findings: &mut Option<StartFindings>,
     ) -> Result<NewJob, ApiError> {
-        let (options, start_job) = (submission.options.clone(), submission.parse_start_job()?);
-        let predecessor = options.after.as_deref().map(parse_job_id).transpose()?;
-        if let Some(id) = predecessor {
-            self.read_job(id, |_| ()).await?;
-        }
-        let (start_record, job_solution) = match start_job {
-            Some(id) => self.load_start_from_job(id, &mut submission).await?.unzip(),
-            None => (None, None),
-        };
+        let options = submission.options.clone();
+        let SubmitRelations { predecessor, start_source, replaced_job, start_record, job_solution } =
+            relations;
         let start_objective = start_record.as_ref().and_then(JobRecord::get_best_objective);
-        let kept_job = start_job.filter(|_| stored_solution == StoredSolution::Keep);
-        let kept_job = kept_job.filter(|_| job_solution.is_some());
+        let kept_job = start_record.as_ref().map(|record| record.id);
+        let kept_job = kept_job.filter(|_| stored_solution == StoredSolution::Keep);
         let BuiltJob { model_blob, mut summary, mut starts, mut warnings, levels } =
             run_preparation(|_| build_job(submission, job_solution)).await?;
         validate_pool_levels(&options, !levels.is_empty())?;
@@ -221,12 +219,8 @@ impl Service {
             levels,
         };
         let mut job = build_new_job(model, &metadata)?;
-        (job.submission_hash, job.replaced_job) =
-            (Some(submission_hash), start_job.filter(|_| options.replace));
-        job.predecessor = predecessor;
-        job.start_source = (start_job
-            .filter(|_| !options.replace && options.change_penalty.is_none()))
-        .map(|job| StartSource { job, objective: start_objective });
+        (job.submission_hash, job.replaced_job) = (Some(submission_hash), replaced_job);
+        (job.predecessor, job.start_source) = (predecessor, start_source);
         job.pool_source = kept_job.filter(|&id| self.can_copy_pool(id));
         let spec = build_level_spec(&job.spec, model, metadata.levels.is_empty());
         for start in level_starts {

@@ -2,8 +2,8 @@
 
 use shunter_client::{ApiError, ErrorCode, ModelSummary, Upload};
 use shunter_ledger::{
-    BlobHash, CheckedStart, JobChange, JobId, JobRecord, JobRelations, Ledger, LedgerError, NewJob,
-    Operation, Rules, Start, StartOutcome,
+    BlobHash, CheckedStart, JobChange, JobId, JobRecord, Ledger, LedgerError, NewJob, Operation,
+    Rules, Start, StartOutcome,
 };
 use shunter_model::{
     Array, DecodeError, add_optional_lists, decode_row_blocks, decode_variable_keys,
@@ -20,6 +20,7 @@ use super::{
     start::{parse_upload, prepare_start, run_preparation},
     status::JobMetadata,
     submit::{build_new_job, build_spec},
+    submit_relations::SubmitRelations,
     upgraded_jobs::{may_have_rounded_penalty, may_have_wrong_result},
 };
 
@@ -49,6 +50,17 @@ fn is_successor(record: &JobRecord, retired_id: JobId) -> bool {
     let prefix = format_successor_note(retired_id) + ",";
     JobMetadata::decode(record)
         .is_ok_and(|metadata| metadata.warnings.iter().any(|warning| warning.starts_with(&prefix)))
+}
+
+/// Returns the last job in the chain of successors that begins with job `id`.
+pub(super) fn find_last_successor(ledger: &Ledger, id: JobId) -> Result<JobId, LedgerError> {
+    let mut last = &ledger.get_job(id)?.record;
+    while let Some(job) = ledger.find_successor(last).or_else(|| {
+        ledger.find_request_id_holder(last).filter(|job| is_successor(&job.record, last.id))
+    }) {
+        last = &job.record;
+    }
+    Ok(last.id)
 }
 
 fn canonicalize_blob(blob: Array<u8>) -> Result<Vec<u8>, DecodeError> {
@@ -111,7 +123,8 @@ impl Service {
         (summary.allowance_count, summary.allowance_names) =
             list_allowance_names(&*self.load_model_blob(model).await?);
         let mut job = build_new_job(model, &metadata)?;
-        let JobRelations { predecessor, start_source, .. } = retired.relations;
+        let SubmitRelations { predecessor, start_source, .. } =
+            self.inherit_relations(retired).await?;
         (job.predecessor, job.start_source) = (predecessor, start_source);
         job.resumed_job = (self.get_rules() >= Rules::Version5).then_some(retired.id);
         if is_same_model {
@@ -181,26 +194,18 @@ impl Service {
         Ok(())
     }
 
-    /// Returns the last job in the chain of successors that begins with `record`.
     pub(super) async fn follow_successors(&self, record: JobRecord) -> Result<JobRecord, ApiError> {
-        let find_record = |ledger: &Ledger| {
-            let mut last = &ledger.get_job(record.id)?.record;
-            while let Some(job) = ledger.find_successor(last).or_else(|| {
-                ledger.find_request_id_holder(last).filter(|job| is_successor(&job.record, last.id))
-            }) {
-                last = &job.record;
-            }
-            Ok::<_, LedgerError>(last.id)
-        };
-        let id = self.coordinator.read(find_record).await.map_err(convert_error)?;
+        let find_id = |ledger: &Ledger| find_last_successor(ledger, record.id);
+        let id = self.coordinator.read(find_id).await.map_err(convert_error)?;
         self.read_record(id.map_err(convert_error)?).await
     }
 
     async fn store_successor_model(&self, retired: &JobRecord) -> Result<BlobHash, ApiError> {
         if !retired.is_resumable() {
             let message = format!(
-                "job {0} has its logical constraints, penalties or fixings as an earlier version \
-                 stored them; submit its files again with --start-job {0}",
+                "the stored model of job {0} may differ from that of its files, because an earlier \
+                 version reformulated it or changed its numbers, or because a part of the job is \
+                 lost; submit its files again with --start-job {0}",
                 retired.id
             );
             return Err(ApiError::new(ErrorCode::Conflict, message));

@@ -27,11 +27,18 @@ const RESTART_WARNING: &str = "the search has restarted from its solution after 
 /// The end of the warning that 0.3.0 gave each successor.
 const EARLIER_SUCCESSOR_WARNING: &str = "whose results of an earlier version may be wrong";
 
-/// Returns whether 0.2.0 may have moved a side or scaled a row of `problem` before it stored it.
+/// Returns whether 0.2.0 may have taken `value` for a number with at most 5 decimal places. It ignored less noise than this.
+fn may_be_short_decimal(value: f64) -> bool {
+    (value - (value * 1e5).round() / 1e5).abs() <= 1e-10 + 8.0 * f64::EPSILON * value.abs()
+}
+
+/// Returns whether 0.2.0 may have moved a side or scaled a row of `problem` before it stored it. It moved sides only
+/// beside short coefficients, and a scaled row has no others.
 pub(super) fn may_be_normalized(problem: &Problem) -> bool {
     (0..problem.row_count()).map(|row| problem.get_row(row)).any(|entries| {
         entries.values.iter().any(|value| value.fract() != 0.0)
-            && entries.iter().all(|(column, _)| problem.is_integer[column])
+            && (entries.iter())
+                .all(|(column, value)| problem.is_integer[column] && may_be_short_decimal(value))
     })
 }
 
@@ -139,5 +146,24 @@ impl Service {
         metadata.warnings.push(RESTART_WARNING.to_owned());
         let metadata = serde_json::to_vec(&metadata).map_err(ApiError::failed)?.into();
         Ok(SearchRestart { plan_key: record.get_plan_key(), starts, metadata })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shunter_model::ProblemBuilder;
+
+    use super::*;
+
+    #[test]
+    fn only_short_coefficients_may_be_normalized() {
+        for (coefficient, expected) in
+            [(2.5, true), (1.23451, true), (0.1 + 0.2, true), (0.333333, false), (3.0, false)]
+        {
+            let mut builder = ProblemBuilder::default();
+            let column = builder.add_column(0.0, 0.0, 9.0, true);
+            builder.add_row(1.0, 5.0, [(column, coefficient)]);
+            assert_eq!(may_be_normalized(&builder.build()), expected, "{coefficient}");
+        }
     }
 }

@@ -7,6 +7,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 #[derive(Clone, Copy)]
 enum Reply {
     Lost,
+    Truncated,
     Error(ErrorCode),
 }
 
@@ -43,6 +44,10 @@ async fn answer_request(client: ApiClient, replies: &mut Vec<Reply>) -> std::io:
         false if head.starts_with("GET /v1/jobs/") => Some(ErrorCode::UnknownJob),
         false => match replies.pop().expect("a write followed a failed probe") {
             Reply::Lost => return Ok(()),
+            Reply::Truncated => {
+                stream.write_all(b"HTTP/1.1 200 \r\ncontent-length: 9\r\n\r\nhalf").await?;
+                return stream.shutdown().await;
+            }
             Reply::Error(code) => Some(code),
         },
     };
@@ -101,4 +106,14 @@ async fn unknown_outcome_of_a_change_names_its_request_id() {
         (error.code, error.request_id.as_deref()),
         (ErrorCode::OutcomeUnknown, Some("stop-1"))
     );
+}
+
+#[tokio::test]
+async fn truncated_replies_of_a_leader_are_not_reported_as_a_lost_quorum() {
+    let (client, _directory) = start_replica(&[Reply::Truncated; 1000]).await;
+    let (read, write) = tokio::join!(client.list_jobs(), client.delete_job("1", None));
+    let errors = [read.unwrap_err(), write.unwrap_err()];
+    for (error, code) in errors.iter().zip([ErrorCode::NoQuorum, ErrorCode::OutcomeUnknown]) {
+        assert!(error.code == code && error.message.contains("the reply is incomplete"), "{error}");
+    }
 }

@@ -36,6 +36,8 @@ pub struct Faults {
     pub small_packet_hosts: BTreeSet<u64>,
     /// The duration of each write of a host.
     pub write_delays: BTreeMap<u64, Duration>,
+    /// The next write of each of these hosts panics.
+    pub panicking_hosts: BTreeSet<u64>,
 }
 
 /// The network as `host` sees it.
@@ -145,6 +147,8 @@ impl Disk for FaultyDisk {
             while get_delay().is_some_and(|delay| start.elapsed() < delay) {
                 sleep(Duration::from_millis(50)).await;
             }
+            let must_panic = self.faults.lock().panicking_hosts.remove(&self.host);
+            assert!(!must_panic, "an injected panic");
             self.disk.append_to_file(&name, data, mode).await
         })
     }

@@ -180,3 +180,15 @@ async fn write_error_stops_the_replica_without_acknowledging() {
     assert_eq!(leader.get_health().phase, Phase::Stopped);
     assert!(leader.with_state(|state| state.values.is_empty()));
 }
+
+#[tokio::test]
+async fn panic_of_the_log_writer_restarts_the_replica() {
+    let mut cluster = Cluster::new().bootstrap_replicas(1).await;
+    let leader = cluster.wait_for_leader().await;
+    leader.propose((1, None)).await.unwrap();
+    cluster.faults.lock().panicking_hosts.insert(1);
+    drop((leader.propose((2, None)), leader));
+    cluster.restart_on_request(1).await;
+    let leader = cluster.wait_for_leader().await;
+    assert_eq!(leader.read(|state| state.values[0]).await.unwrap(), 1);
+}

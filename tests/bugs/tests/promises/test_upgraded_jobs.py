@@ -68,6 +68,26 @@ def test_upgrade_keeps_optimum_beyond_integer_bound():
     assert_successor_corrects_result("bound", [], 403)
 
 
+def test_file_retires_job_with_snapped_bound():
+    job = repeat_solve("bound")
+    assert (job.get("job_id"), job.get("status"), job.get("objective")) == ("2", "optimal", 403), (
+        job
+    )
+    stored = read_stored_job("bound")
+    assert (stored["status"], stored["is_resumable"]) == ("unverified", False)
+
+
+@pytest.mark.parametrize(
+    ("old_text", "new_text", "job_id"),
+    [("4.9999993", "4.9999999", "1"), ("4.9999993", "4", None), ("y <= 50", "y <= 49", None)],
+)
+def test_other_file_does_not_retire_job(old_text, new_text, job_id):
+    path = Path("bound.lp")
+    path.write_text(path.read_text().replace(old_text, new_text))
+    assert repeat_solve("bound").get("job_id") == job_id
+    assert read_stored_job("bound")["status"] == "optimal"
+
+
 def test_count_continues_its_tree():
     assert read_stored_job("count")["solution_count"] == 686_598
     job = repeat_solve("count", "--count")

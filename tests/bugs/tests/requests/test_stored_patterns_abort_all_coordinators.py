@@ -22,7 +22,9 @@ def test_stored_patterns_abort_all_coordinators(directory):
         cluster.stop_node(1)
         cluster.start_coordinator(1)
         cluster.wait_until_healthy(timeout_seconds=120)
-        for path, expected in [("jobs", 413), ("jobs?page=1", 200), ("dashboard", 200)]:
+        assert [job.job_id for job in client.list_jobs()] == job_ids
+        large_page = f"jobs?page_size={len(job_ids)}"
+        for path, expected in [(large_page, 413), ("jobs?page=1", 200), ("dashboard", 200)]:
             assert cluster.api.send_request(1, "GET", f"/v1/{path}")[0] == expected
         for job_id in job_ids[:3]:
             require_success(cluster.run_command("cancel", job_id))

@@ -23,8 +23,8 @@ def get_learner_role(cluster, leader_id):
     return {entry["id"]: entry["role"] for entry in reply["replicas"]}.get(LEARNER_ID)
 
 
-@pytest.mark.xfail(reason="Only the leader that added a learner knows the token")
-def test_new_leader_promotes_learner_of_revoked_token(directory, is_control):
+@pytest.mark.parametrize("is_revoked", [True, False])
+def test_new_leader_promotes_learner_of_revoked_token(directory, is_control, is_revoked):
     with Cluster(directory) as cluster:
         cluster.listen_ports[LEARNER_ID] = find_free_ports(1)[0]
         proxy = DelayProxy(cluster.ports[LEARNER_ID], cluster.listen_ports[LEARNER_ID])
@@ -42,13 +42,14 @@ def test_new_leader_promotes_learner_of_revoked_token(directory, is_control):
             wait_until(lambda: get_learner_role(cluster, leader_id), 20, "the learner", 0.01)
             cluster.send_signal(LEARNER_ID, signal.SIGSTOP)
         # This write commits the entry of the learner too.
-        User(cluster, "planner")
+        planner = User(cluster, "planner")
         if not is_control:
             cluster.kill_node(leader_id)
             leader_id = cluster.api.find_leader(sorted(set(cluster.replica_ids) - {leader_id}))
         require(get_learner_role(cluster, leader_id) == "learner", "replica 4 is no learner")
-        status, reply = cluster.api.send_request(leader_id, "DELETE", f"/v1/tokens/{user.token_id}")
+        path = f"/v1/tokens/{(user if is_revoked else planner).token_id}"
+        status, reply = cluster.api.send_request(leader_id, "DELETE", path)
         require(status == 204, reply)
         cluster.send_signal(LEARNER_ID, signal.SIGCONT)
         wait_until(lambda: get_learner_role(cluster, leader_id) != "learner", 20, "the outcome")
-        assert get_learner_role(cluster, leader_id) is None
+        assert get_learner_role(cluster, leader_id) == (None if is_revoked else "follower")

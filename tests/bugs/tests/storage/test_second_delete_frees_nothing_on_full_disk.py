@@ -5,8 +5,6 @@ With --control, the queue is short, so that the margin of the reserve holds a sn
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from support.base import rerun_in_mount_namespace, wait_until
 from support.cluster import Cluster
 from support.commands import require_success
@@ -17,7 +15,6 @@ MODEL = "Minimize\n obj: x\nSubject To\n c: x >= {}\nEnd\n"
 RELEASE_TIMEOUT_SECONDS = 13
 
 
-@pytest.mark.xfail(reason="snapshot-copy takes the part of the reserve for the next snapshot")
 def test_second_delete_frees_nothing_on_full_disk(request, directory, is_control):
     if rerun_in_mount_namespace(request, directory):
         return
