@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use shunter_acceptance::{accept_solution, select_objective};
 use shunter_ledger::{
-    Action, BlobHash, Incumbent, JobId, Ledger, LedgerError, Reply, Rules, RunId,
+    Action, BlobHash, Incumbent, JobId, JobStatus, Ledger, LedgerError, Reply, Rules, RunId,
+    StartOutcome,
 };
 use shunter_model::{Violation, decode_solution, encode_solution, encode_solution_difference};
 use shunter_protocol::decode_incumbent;
@@ -34,19 +35,24 @@ impl Coordinator {
         job_id: JobId,
         values: Vec<f64>,
     ) -> Result<SolutionOutcome, CoordinatorError> {
-        self.commit_values(job_id, None, values).await
+        let run_id = self.read_local(|ledger| {
+            Ok::<_, LedgerError>(ledger.get_job(job_id)?.record.get_run_id())
+        })?;
+        self.commit_values(run_id, None, values).await
     }
 
+    /// Fails if the job has switched its level since `run_id` began.
     pub(crate) async fn commit_values(
         &self,
-        job_id: JobId,
+        run_id: RunId,
         offered_objective: Option<f64>,
         values: Vec<f64>,
     ) -> Result<SolutionOutcome, CoordinatorError> {
-        let (run_id, model, base_blob) = self.read_local(|ledger| {
+        let (job_id, model) = (run_id.job_id, self.find_run_model(run_id)?);
+        let (base_blob, has_pool) = self.read_local(|ledger| {
             let record = &ledger.get_job(job_id)?.record;
             let base_blob = record.incumbent.as_ref().and_then(|incumbent| incumbent.base_blob);
-            Ok::<_, CoordinatorError>((record.get_run_id(), record.get_search_model(), base_blob))
+            Ok::<_, CoordinatorError>((base_blob, record.spec.options.pool.is_some()))
         })?;
         let incumbent =
             match self.build_incumbent(model, base_blob, offered_objective, values).await? {
@@ -58,12 +64,15 @@ impl Coordinator {
         if offered_objective.is_some_and(|offered| is_bound_undercut(objective, offered)) {
             return Ok(SolutionOutcome::Infeasible(Vec::new()));
         }
-        self.pool_incumbent(job_id).await?;
-        let _shared = tokio::select! {
+        let lock = self.get_solution_lock(job_id);
+        // A start that commits after `pool_incumbent` would be replaced without entering the pool.
+        let _guards = tokio::select! {
             biased;
-            guard = self.get_solution_lock(job_id).read_owned() => guard,
+            guard = lock.write(), if has_pool => (Some(guard), None),
+            guard = lock.read(), if !has_pool => (None, Some(guard)),
             error = self.wait_for_job_end(job_id) => return Err(error.into()),
         };
+        self.pool_incumbent(job_id).await?;
         Ok(
             match self
                 .propose_in_run(Some(run_id), Action::CommitSolution(job_id, incumbent))
@@ -145,8 +154,29 @@ impl Coordinator {
         values: Bytes,
     ) -> Result<bool, CoordinatorError> {
         let (_, Some(values)) = self.decode_offer(run_id, values).await? else { return Ok(false) };
-        let outcome = self.commit_values(run_id.job_id, Some(objective), values).await?;
+        let outcome = self.commit_values(run_id, Some(objective), values).await?;
         Ok(matches!(outcome, SolutionOutcome::Improved { .. } | SolutionOutcome::NotBetter))
+    }
+
+    /// Commits the `solution` into which a worker has repaired the start `blob`, and then its `outcome`.
+    pub(crate) async fn commit_repaired_start(
+        &self,
+        run_id: RunId,
+        blob: BlobHash,
+        outcome: StartOutcome,
+        (objective, values): (f64, Bytes),
+    ) -> Result<Reply, CoordinatorError> {
+        let outcome = match self.commit_offer(run_id, objective, values).await {
+            // No plan beats a proven one.
+            Ok(true)
+            | Err(CoordinatorError::Ledger(LedgerError::InvalidStatus(_, JobStatus::Optimal))) => {
+                outcome
+            }
+            Ok(false) => StartOutcome::Ignored,
+            Err(error) => return Err(error),
+        };
+        let (job, message) = (run_id.job_id, String::new());
+        self.propose_in_run(Some(run_id), Action::ReportStart { job, blob, outcome, message }).await
     }
 
     /// Returns the encoded solution of a worker if it is feasible and has `objective`. Commits nothing.
@@ -169,12 +199,16 @@ impl Coordinator {
         run_id: RunId,
         values: Bytes,
     ) -> Result<(BlobHash, Option<Vec<f64>>), CoordinatorError> {
-        let model = self.read_local(|ledger| match ledger.has_switched_level(run_id) {
-            true => Err(LedgerError::LevelSwitched(run_id.job_id)),
-            false => Ok(ledger.get_job(run_id.job_id)?.record.get_search_model()),
-        })?;
+        let model = self.find_run_model(run_id)?;
         let column_count = self.load_problem(model).await?.0.column_count();
         Ok((model, decode_solution(&values, column_count).ok()))
+    }
+
+    fn find_run_model(&self, run_id: RunId) -> Result<BlobHash, LedgerError> {
+        self.read_local(|ledger| match ledger.has_switched_level(run_id) {
+            true => Err(LedgerError::LevelSwitched(run_id.job_id)),
+            false => Ok(ledger.get_job(run_id.job_id)?.record.get_search_model()),
+        })
     }
 
     /// Returns a stored base, and a small difference from it to `values`.

@@ -59,7 +59,7 @@ impl TermHandle {
     }
 
     pub async fn send_event(&self, connection: ConnectionId, event: WorkerEvent) -> io::Result<()> {
-        let is_offer = matches!(&event, WorkerEvent::Message(message) if matches!(**message, ToCoordinator::OfferSolution { .. } | ToCoordinator::SolutionPart(_)));
+        let is_offer = matches!(&event, WorkerEvent::Message(message) if matches!(**message, ToCoordinator::OfferSolution { .. } | ToCoordinator::StartProcessed { solution: Some(_), .. } | ToCoordinator::SolutionPart(_)));
         let queue = if is_offer { &self.offers } else { &self.events };
         queue.send((connection, event)).await.map_err(|_| io::Error::other("the term has ended"))
     }
@@ -94,6 +94,7 @@ struct Term<'a> {
     connections: FxHashMap<ConnectionId, mpsc::Sender<ToWorker>>,
     proposals: FuturesOrdered<BoxFuture<'static, Commit>>,
     solution_commits: FuturesUnordered<BoxFuture<'a, (RunId, Result<bool, CoordinatorError>)>>,
+    start_commits: FuturesUnordered<BoxFuture<'a, Commit>>,
     encodings: FuturesUnordered<BoxFuture<'a, (RunId, Result<EncodedVector, CoordinatorError>)>>,
     verifications: FuturesUnordered<BoxFuture<'a, Result<Verification, CoordinatorError>>>,
     /// The inputs of the next step.
@@ -136,6 +137,7 @@ impl<'a> Term<'a> {
                     let has_job_ended = matches!(result, Err(CoordinatorError::Ledger(_)));
                     term.solution_verdict = Some((run_id, has_job_ended || result?));
                 }
+                Some(commit) = term.start_commits.next() => term.commits.push(commit),
                 Some((run_id, result)) = term.encodings.next() => {
                     if !matches!(result, Err(CoordinatorError::Ledger(_))) {
                         term.scheduler.handle_encoded_vector(run_id, result?);
@@ -171,6 +173,7 @@ impl<'a> Term<'a> {
             connections: FxHashMap::default(),
             proposals: FuturesOrdered::new(),
             solution_commits: FuturesUnordered::new(),
+            start_commits: FuturesUnordered::new(),
             encodings: FuturesUnordered::new(),
             verifications: FuturesUnordered::new(),
             verification: None,
@@ -273,6 +276,11 @@ impl<'a> Term<'a> {
                 let task = self.coordinator.verify_offer(run_id, suspicion.objective, values);
                 self.verifications
                     .push(task.map(move |result| Ok((run_id, suspicion, result?))).boxed());
+            }
+            Output::CommitStart { run_id, blob, outcome, solution } => {
+                let commit =
+                    self.coordinator.commit_repaired_start(run_id, blob, outcome, solution);
+                self.start_commits.push(commit.map(move |reply| (Some(run_id), reply)).boxed());
             }
             Output::CommitSolution(run_id, objective, values) => {
                 let commit = self.coordinator.commit_offer(run_id, objective, values);

@@ -36,14 +36,14 @@ impl Coordinator {
                 && record.list_levels().is_empty()
                 && !options.is_counting
                 && options.objective_limit.is_none())
-            .then_some(record.spec.model)
+            .then_some((record.get_run_id(), record.spec.model))
         };
-        if let Some(model) = self.read_local(find_model)
+        if let Some((run_id, model)) = self.read_local(find_model)
             && let Ok((problem, _)) = self.load_problem(model).await
             && problem.nonzero_count() >= MIN_TRIVIAL_NONZERO_COUNT
             && let Some(CompletedStart { objective, values, .. }) =
                 run_blocking(move || find_trivial_solution(&problem)).await
-            && let Err(error) = self.commit_values(job_id, Some(objective), values).await
+            && let Err(error) = self.commit_values(run_id, Some(objective), values).await
         {
             tracing::debug!(job = job_id.0, %error, "cannot commit the trivial solution");
         }

@@ -261,7 +261,13 @@ impl Search for EmulatedSearch {
             solution.inspect(|&(point, objective)| threads.record_solution(point, objective));
             let outcome =
                 if solution.is_some() { StartOutcome::Accepted } else { StartOutcome::Ignored };
-            threads.send_event(SearchEvent::StartProcessed(outcome));
+            let start_index = threads.start_count;
+            threads.start_count += 1;
+            threads.send_event(SearchEvent::StartProcessed {
+                start_index,
+                outcome,
+                solution: None,
+            });
         });
     }
 

@@ -41,6 +41,8 @@ pub(crate) struct Threads {
     pub is_surplus_requested: bool,
     pub is_dry_reported: bool,
     pub statistics: Statistics,
+    /// The starts that the search has got.
+    pub start_count: usize,
     /// No task starts before the root is solved.
     pub root_ends_at: Instant,
     monitor: Arc<Monitor>,
@@ -79,6 +81,7 @@ impl Threads {
             is_flush_requested: false,
             is_surplus_requested: false,
             is_dry_reported: false,
+            start_count: 0,
             statistics: Statistics::default(),
             monitor,
             cutoff_rule: setup.cutoff_rule,

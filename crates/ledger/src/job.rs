@@ -196,6 +196,15 @@ impl Job {
     }
 
     pub(crate) fn apply_preparation(&mut self, preparation: Preparation, unix_ms: u64) -> Reply {
+        // A feasibility guide need not have a solution.
+        if matches!(preparation, Preparation::Infeasible(_))
+            && self.record.has_plan_order()
+            && self.record.get_best_solution().is_some()
+            && let Some(guide) = &mut self.record.levels.guide
+        {
+            guide.has_ended = true;
+            return Reply::Done;
+        }
         if self.record.presolved_blob.is_some() {
             // The search explains an infeasible root, which it then closes like any leaf.
             if let (Preparation::Infeasible(Conflict { message, rows }), None) =
@@ -417,10 +426,15 @@ impl Job {
 
     pub(crate) fn refute_leaf(
         &mut self,
-        solution: Option<Incumbent>,
+        mut solution: Option<Incumbent>,
         message: String,
         unix_ms: u64,
     ) {
+        // No client can fetch the incumbent of a guide.
+        let is_guide = self.record.has_plan_order() && self.record.levels.guide.is_some();
+        if let Some(solution) = solution.take_if(|_| is_guide) {
+            self.offer_guided_plan(&solution, unix_ms);
+        }
         self.record.retire_record(JobStatus::Failed, true);
         solution.map(|solution| self.commit_solution(solution, unix_ms));
         self.fail_job(message, unix_ms);

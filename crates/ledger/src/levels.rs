@@ -49,6 +49,9 @@ pub struct Level {
     pub progress_distance: Option<f64>,
     #[serde(default)]
     pub has_had_guide: bool,
+    /// See [`Self::is_feasibility_guide_due`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_had_feasibility_guide: bool,
     /// The worst objective of this level that the model of the next one admits.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub limit: Option<f64>,
@@ -115,6 +118,7 @@ impl Level {
             progress_seconds: 0.0,
             progress_distance: None,
             has_had_guide: false,
+            has_had_feasibility_guide: false,
             limit: None,
             pending_start_seconds: None,
         }

@@ -23,6 +23,9 @@ pub enum ToCoordinator {
         /// What found it, for the log.
         #[serde(default)]
         method: String,
+        /// The start whose repair found it. A worker of protocol version 4 omits it.
+        #[serde(default)]
+        start: Option<BlobHash>,
     },
     /// Opaque to the coordinator, which relays them to the other workers.
     Hints(RunId, Bytes),
@@ -31,6 +34,10 @@ pub enum ToCoordinator {
         run_id: RunId,
         blob: BlobHash,
         outcome: StartOutcome,
+        /// The objective and the values of the repair, for a job with [`crate::JobDescription::has_plan_order`].
+        /// The leader commits them before the outcome, because they may win a tie at a later level.
+        #[serde(default)]
+        solution: Option<(f64, Bytes)>,
     },
     UnboundedRay(RunId),
     PresolveFailed {
@@ -53,7 +60,7 @@ pub enum ToCoordinator {
     Goodbye,
     /// Withdraws [`Self::LocateBlob`], so that another worker of the same cache fetches the blob.
     FetchDropped(BlobHash),
-    /// The leading bytes of the `values` of the next [`Self::OfferSolution`], which exceed one frame.
+    /// The leading bytes of the values of the next [`Self::OfferSolution`] or [`Self::StartProcessed`], which exceed one frame.
     SolutionPart(Bytes),
     /// Answers [`crate::ToWorker::LeaveJob`] once every checkpoint is acknowledged. After a timeout the
     /// answer is [`Self::Goodbye`], so that no late acknowledgement reaches the worker's next search.

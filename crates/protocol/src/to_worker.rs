@@ -112,6 +112,9 @@ pub struct JobDescription {
     /// A leader of protocol version 4 omits it, and sets only [`crate::Team::is_audited`].
     #[serde(default)]
     pub is_audited: bool,
+    /// See [`shunter_ledger::JobRecord::has_plan_order`].
+    #[serde(default)]
+    pub has_plan_order: bool,
 }
 
 impl ToWorker {

@@ -114,6 +114,19 @@ impl JobModel {
         guide
     }
 
+    /// Returns whether the level with `level_index` is the violation of the relaxed rows.
+    pub fn is_violation_level(&self, level_index: usize) -> bool {
+        level_index == 0 && self.iterate_unpriced_sides().next().is_some()
+    }
+
+    /// Returns `self`, the model of the violation, with only the points that violate no row.
+    pub fn build_feasibility_guide(&self) -> Self {
+        let (mut guide, mut upper) = (self.clone(), self.linear.problem.column_upper.to_vec());
+        self.iterate_unpriced_sides().for_each(|(column, _)| upper[column] = 0.0);
+        guide.linear.problem.column_upper = upper.into();
+        guide
+    }
+
     /// Returns the model of the level after `level_index`, which is that of `self`. `solution` is feasible for it.
     pub fn build_next_level(&self, level_index: usize, solution: LevelSolution) -> Self {
         let (level, problem) = (&self.get_levels()[level_index], &self.linear.problem);

@@ -18,6 +18,13 @@ pub enum Output {
     Refine(RunId, Vec<RefinementBatch>),
     /// The shell verifies and commits the solution, then calls `handle_solution_result`.
     CommitSolution(RunId, f64, Bytes),
+    /// The shell verifies and commits the objective and the values of `solution`, then proposes the outcome.
+    CommitStart {
+        run_id: RunId,
+        blob: shunter_ledger::BlobHash,
+        outcome: shunter_ledger::StartOutcome,
+        solution: (f64, Bytes),
+    },
     /// The shell verifies the solution, then calls `handle_verification` unless the job has ended.
     VerifyRefutation(RunId, crate::Suspicion, Bytes),
     /// The shell encodes the vector, then calls `handle_encoded_vector` unless the job has ended.

@@ -1,15 +1,19 @@
 //! Turns a partial, stale or infeasible start solution into an incumbent.
 
-use std::sync::{
-    Arc, Weak,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use parking_lot::Mutex;
 use rand::Rng;
 use shunter_acceptance::accept_solution;
 use shunter_engine::Submission;
-use shunter_task::{StartPlan, SubMip, TaskKind, run_as_start_repair};
+use shunter_task::{Solution, StartPlan, SubMip, TaskKind, run_as_start_repair};
 
 use crate::{
     SearchEvent, StartOutcome,
@@ -31,7 +35,24 @@ const WORK_LIMIT_GROWTH: f64 = 3.0;
 /// A pool with fewer threads runs all attempts but the first as a heuristic beside its tree.
 const MIN_SPARING_THREAD_COUNT: usize = 3;
 
-/// Reports the outcome of one start. A thread is reserved for the start until then.
+thread_local! {
+    /// The last solution that this thread has submitted for a start. The report of the outcome takes it.
+    static START_SOLUTION: Cell<Option<Solution>> = const { Cell::new(None) };
+}
+
+pub(crate) fn record_start_solution(solution: Solution) {
+    START_SOLUTION.set(Some(solution));
+}
+
+#[derive(Default)]
+pub(crate) struct PendingStarts {
+    /// The starts that the pool has got.
+    total_count: usize,
+    /// The kind of task that repairs each start without an outcome, by its index.
+    kinds: BTreeMap<usize, TaskKind>,
+}
+
+/// Reports the outcome of one start. A thread is reserved until each start has one.
 struct StartReporter {
     shared: Weak<Shared>,
     start_index: usize,
@@ -44,47 +65,64 @@ impl StartReporter {
     }
 
     /// The first outcome counts, but a repair that ends later corrects `Ignored`.
+    /// Call it on the thread that has submitted the solution.
     fn report_outcome(&self, outcome: StartOutcome) {
+        let solution = START_SOLUTION.take().filter(|_| outcome != StartOutcome::Ignored);
         let Some(shared) = self.shared.upgrade() else { return };
         let reported = &mut *self.outcome.lock();
-        let event = match (*reported, outcome) {
-            (None, _) => {
-                reserve_thread(&shared, None);
-                SearchEvent::StartSolutionProcessed { outcome }
-            }
-            (Some(StartOutcome::Ignored), StartOutcome::Repaired) => {
-                SearchEvent::IgnoredStartRepaired { start_index: self.start_index }
-            }
+        match (*reported, outcome) {
+            (None, _) => self.reserve_thread(&shared, None),
+            (Some(StartOutcome::Ignored), StartOutcome::Repaired) => {}
             (Some(_), _) => return,
-        };
+        }
         *reported = Some(outcome);
-        shared.emit_event(event);
+        let start_index = self.start_index;
+        shared.emit_event(SearchEvent::StartSolutionProcessed { start_index, outcome, solution });
     }
-}
 
-fn reserve_thread(shared: &Shared, kind: Option<TaskKind>) {
-    shared.job.iter().for_each(|job| job.set_start_kind(kind));
+    fn reserve_thread(&self, shared: &Shared, kind: Option<TaskKind>) {
+        let kinds = &mut shared.starts.lock().kinds;
+        match kind {
+            Some(kind) => kinds.insert(self.start_index, kind),
+            None => kinds.remove(&self.start_index),
+        };
+        shared.job.iter().for_each(|job| job.set_start_kind(kinds.values().next_back().copied()));
+    }
+
+    fn select_start(&self, shared: &Shared) {
+        shared.emit_event(SearchEvent::StartSelected { start_index: self.start_index });
+    }
+
+    fn submit_solution(&self, shared: &Shared, values: Vec<f64>) -> Submission {
+        self.select_start(shared);
+        run_as_start_repair(|| shared.submit_original_solution(values))
+    }
 }
 
 /// Computes nothing on the calling thread. [`SearchEvent::StartSolutionProcessed`] follows.
 pub(crate) fn enqueue_start_solution(shared: &Arc<Shared>, values: Vec<Option<f64>>) {
+    let start_index = {
+        let starts = &mut shared.starts.lock();
+        starts.total_count += 1;
+        starts.total_count - 1
+    };
     let reporter = Arc::new(StartReporter {
         shared: Arc::downgrade(shared),
-        start_index: shared.start_count.fetch_add(1, Relaxed),
+        start_index,
         outcome: Mutex::default(),
     });
     if sources::is_large(&shared.original) && !shared.lock_state().synchronization.awaits_start {
         // The re-solve of a complete start can take minutes, and a job could wait for the simplex root.
         return shared.spawn_background(move |shared| {
             if let Some(values) = try_accept_or_offer(shared, values, &reporter) {
-                reserve_thread(shared, Some(TaskKind::Tree));
+                reporter.reserve_thread(shared, Some(TaskKind::Tree));
                 let job =
                     move |context: &mut ThreadContext| repair_start(context, values, reporter);
                 shared.update_state(|state| state.jobs.push_front(Box::new(job)));
             }
         });
     }
-    reserve_thread(shared, Some(TaskKind::Tree));
+    reporter.reserve_thread(shared, Some(TaskKind::Tree));
     let job = move |context: &mut ThreadContext| {
         if let Some(values) = try_accept_or_offer(context.shared, values, &reporter) {
             repair_start(context, values, reporter);
@@ -102,7 +140,7 @@ fn try_accept_or_offer(
     values: Vec<Option<f64>>,
     reporter: &Arc<StartReporter>,
 ) -> Option<Vec<Option<f64>>> {
-    let Some(outcome) = run_as_start_repair(|| decide_outcome(shared, &values)) else {
+    let Some(outcome) = decide_outcome(shared, &values, reporter) else {
         return offer_to_construction(shared, values, reporter.clone());
     };
     reporter.report_outcome(outcome);
@@ -114,24 +152,45 @@ fn repair_start(
     values: Vec<Option<f64>>,
     reporter: Arc<StartReporter>,
 ) {
-    let shared = context.shared;
-    let repair =
-        StartRepair { values, attempt_count: 0.into(), finished_count: 0.into(), reporter };
-    let count = if shared.thread_count < MIN_SPARING_THREAD_COUNT { 1 } else { ATTEMPT_COUNT };
-    for _ in 0..count {
-        repair.run_attempt(context, 0);
+    let (shared, start_index) = (context.shared, reporter.start_index);
+    let (attempt_count, finished_count) = (0.into(), 0.into());
+    let repair = Arc::new(StartRepair { values, attempt_count, finished_count, reporter });
+    repair.run_attempt(context, 0);
+    if repair.reporter.is_pending() {
+        shared.emit_event(SearchEvent::StartDeferred { start_index });
     }
-    shared.update_state(|state| state.heuristics.register_heuristic(Arc::new(repair)));
+    if shared.thread_count >= MIN_SPARING_THREAD_COUNT {
+        continue_repair(context, repair.clone(), ATTEMPT_COUNT - 1);
+    }
+    shared.update_state(|state| state.heuristics.register_heuristic(repair));
+}
+
+/// Runs `attempt_count` attempts. While another start is pending, each one is a job behind the waiting ones.
+fn continue_repair(context: &mut ThreadContext, repair: Arc<StartRepair>, attempt_count: usize) {
+    let shared = context.shared;
+    for remaining_count in (0..attempt_count).rev() {
+        repair.run_attempt(context, 0);
+        if repair.reporter.is_pending() && shared.starts.lock().kinds.len() > 1 {
+            let job = move |context: &mut ThreadContext| {
+                continue_repair(context, repair, remaining_count)
+            };
+            return shared.update_state(|state| state.jobs.push_back(Box::new(job)));
+        }
+    }
 }
 
 /// Returns `None` if the start needs a repair.
-fn decide_outcome(shared: &Arc<Shared>, values: &[Option<f64>]) -> Option<StartOutcome> {
+fn decide_outcome(
+    shared: &Shared,
+    values: &[Option<f64>],
+    reporter: &StartReporter,
+) -> Option<StartOutcome> {
     if values.len() != shared.original.column_count() {
         return Some(StartOutcome::Ignored);
     }
     let mut values = values.iter().copied().collect::<Option<Vec<_>>>()?;
     let given_objective = accept_solution(&shared.original, &mut values);
-    let Submission::Feasible { objective } = shared.submit_original_solution(values) else {
+    let Submission::Feasible { objective } = reporter.submit_solution(shared, values) else {
         return None;
     };
     let is_confirmed =
@@ -155,13 +214,14 @@ fn offer_to_construction(
     };
     let get_value = |value: &Option<f64>| value.filter(|value| value.is_finite()).unwrap_or(0.0);
     let values = shared.prepared.reduce_solution(&Vec::from_iter(values.iter().map(get_value)));
+    reporter.reserve_thread(shared, Some(TaskKind::Construct));
+    reporter.select_start(shared);
     let on_end = Arc::new(move |is_repaired| {
         reporter.report_outcome(match is_repaired {
             true => StartOutcome::Repaired,
             false => StartOutcome::Ignored,
         })
     });
-    reserve_thread(shared, Some(TaskKind::Construct));
     job.offer_start(StartPlan::new(values, on_end));
     None
 }
@@ -242,15 +302,26 @@ impl StartRepair {
         try_fix_columns(domain, fixings, &|| context.should_stop());
     }
 
-    /// Any feasible point of `domain` repairs the start, better than the incumbent or not.
+    /// Any feasible point of `domain` repairs the start, better than the incumbent or not. The outcome of a
+    /// worse one waits for the end of the search, whose last solution may tie the incumbent.
     fn complete_solution(&self, context: &mut ThreadContext, domain: &Domain, work_limit: f64) {
         let (shared, reporter) = (context.shared.clone(), self.reporter.clone());
         let (lower, upper) = domain.get_integer_bounds();
         let sub_mip = SubMip::new(&context.shared.original, work_limit);
         let sub_mip = SubMip { lower: &lower, upper: &upper, ..sub_mip };
+        let is_repaired = Arc::new(AtomicBool::new(false));
+        let repaired_flag = is_repaired.clone();
         SubMipSearch { is_exact: true, ..sub_mip.into() }.solve(context, move |values| {
-            run_as_start_repair(|| shared.submit_original_solution(values.to_vec()));
-            reporter.report_outcome(StartOutcome::Repaired);
+            repaired_flag.store(true, Relaxed);
+            if let Submission::Feasible { objective } =
+                reporter.submit_solution(&shared, values.to_vec())
+                && shared.lock_state().incumbent_objective.is_none_or(|best| objective <= best)
+            {
+                reporter.report_outcome(StartOutcome::Repaired);
+            }
         });
+        if is_repaired.load(Relaxed) {
+            self.reporter.report_outcome(StartOutcome::Repaired);
+        }
     }
 }

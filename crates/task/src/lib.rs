@@ -24,7 +24,7 @@ pub use context::{
     TaskSource,
 };
 pub use job::{Job, JobEvent, Message, PublishedState, RootRelaxation, Solution};
-pub use log::{SolverLog, describe_method, run_as_method, run_as_start_repair};
+pub use log::{SolverLog, describe_method, is_repairing_start, run_as_method, run_as_start_repair};
 pub use offer::BoundOffer;
 pub use shunter_engine::Submission;
 pub use shunter_policy::{Assignment, ByKind, Diver, Recipient, TaskKind};

@@ -22,6 +22,11 @@ pub fn run_as_start_repair<T>(run: impl FnOnce() -> T) -> T {
     replace_method(shunter_policy::START_REPAIR_METHOD, run)
 }
 
+/// Returns whether this thread is inside [`run_as_start_repair`].
+pub fn is_repairing_start() -> bool {
+    METHOD.get() == Some(shunter_policy::START_REPAIR_METHOD)
+}
+
 fn replace_method<T>(method: &'static str, run: impl FnOnce() -> T) -> T {
     let outer_method = METHOD.replace(Some(method));
     let result = run();

@@ -35,9 +35,17 @@ pub enum SearchEvent {
     UnboundedRay,
     /// Names the rows that make the problem infeasible. It precedes the closing of the root.
     Conflict(Conflict),
-    StartProcessed(StartOutcome),
-    /// Corrects the outcome of the start with this index among the calls of `repair_start`.
-    IgnoredStartRepaired(usize),
+    /// `start_index` counts the earlier calls of `repair_start`. A second event can correct `Ignored`.
+    /// `solution` is the result of the repair, better than the incumbent or not.
+    StartProcessed {
+        start_index: usize,
+        outcome: StartOutcome,
+        solution: Option<shunter_task::Solution>,
+    },
+    /// The repair of the start with this index goes on, but no longer delays the next start.
+    StartDeferred(usize),
+    /// The next solutions of a start repair belong to the start with this index.
+    StartSelected(usize),
     /// The search has stopped, and its frontier is not to be trusted.
     Failed(String),
 }

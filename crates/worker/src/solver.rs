@@ -315,14 +315,16 @@ fn convert_event(event: shunter_search::SearchEvent, model: &Array<u8>) -> Searc
             let (message, rows) = explain_conflict("the LP relaxation", model.clone(), &rows);
             SearchEvent::Conflict(Conflict { message, rows })
         }
-        Event::StartSolutionProcessed { outcome } => SearchEvent::StartProcessed(match outcome {
-            Outcome::Accepted => StartOutcome::Accepted,
-            Outcome::Repaired => StartOutcome::Repaired,
-            Outcome::Ignored => StartOutcome::Ignored,
-        }),
-        Event::IgnoredStartRepaired { start_index } => {
-            SearchEvent::IgnoredStartRepaired(start_index)
+        Event::StartSolutionProcessed { start_index, outcome, solution } => {
+            let outcome = match outcome {
+                Outcome::Accepted => StartOutcome::Accepted,
+                Outcome::Repaired => StartOutcome::Repaired,
+                Outcome::Ignored => StartOutcome::Ignored,
+            };
+            SearchEvent::StartProcessed { start_index, outcome, solution }
         }
+        Event::StartDeferred { start_index } => SearchEvent::StartDeferred(start_index),
+        Event::StartSelected { start_index } => SearchEvent::StartSelected(start_index),
         Event::Failed { message } => SearchEvent::Failed(message),
     }
 }

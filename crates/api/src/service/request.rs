@@ -143,7 +143,7 @@ impl Service {
             self.wait_for_compaction(key, &operation).await;
         }
         let _shared = match operation {
-            Operation::Change { job, start: Some(_), .. } => {
+            Operation::Change { job, start: Some(_), .. } | Operation::Resubmit { job, .. } => {
                 Some(self.coordinator.get_solution_lock(job).read_owned().await)
             }
             _ => None,

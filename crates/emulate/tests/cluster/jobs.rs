@@ -3,8 +3,8 @@
 use shunter_coordinator::{SchedulerConfig, SolutionOutcome};
 use shunter_emulate::TreeParameters;
 use shunter_ledger::{
-    ChangeKind, CheckedStart, JobChange, JobOptions, JobStatus, LimitChange, Operation,
-    StartOutcome,
+    Action, ChangeKind, CheckedStart, JobChange, JobOptions, JobStatus, LimitChange, Operation,
+    PoolOptions, Rules, Start, StartOutcome,
 };
 use shunter_model::encode_solution;
 
@@ -140,6 +140,34 @@ async fn solution_lock_blocks_only_its_job_while_that_is_active() {
     assert_eq!(other.await.unwrap(), Ok(SolutionOutcome::Improved { objective: 7.0 }));
     leader.propose(Operation::Cancel(first_id).into()).await.unwrap();
     assert!(tokio::time::timeout(timeout, blocked).await.unwrap().is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn start_that_overtakes_a_better_solution_enters_the_pool() {
+    let cluster = Cluster::start(1, SchedulerConfig::default()).await;
+    cluster.find_leader().await.propose(Action::AdoptRules(Rules::LATEST)).await.unwrap();
+    let pool = Some(PoolOptions { size: 5, min_distance: 1 });
+    let options = JobOptions { pool, ..JobOptions::default() };
+    let (job_id, _) = cluster.submit_tree(create_parameters(6, 1), options).await;
+    let (leader, model) =
+        (cluster.find_leader().await, cluster.get_record(job_id).await.spec.model);
+    leader.commit_solution(job_id, vec![0.0, 9.0]).await.unwrap();
+    let guard = leader.get_solution_lock(job_id).write_owned().await;
+    let mut commit = std::pin::pin!(leader.commit_solution(job_id, vec![1.0, 7.0]));
+    assert!(tokio::time::timeout(std::time::Duration::from_secs(60), &mut commit).await.is_err());
+
+    let blob = leader.put_blob(encode_solution(&[2.0, 8.0]).into()).await.unwrap();
+    let start = Some(CheckedStart {
+        start: Start { blob, outcome: StartOutcome::Accepted, message: String::new() },
+        solution: leader.build_incumbent(model, None, None, vec![2.0, 8.0]).await.unwrap().ok(),
+        level_model: None,
+    });
+    let (kind, change) = (ChangeKind::Update, JobChange::default());
+    leader.propose(Operation::Change { job: job_id, kind, change, start }.into()).await.unwrap();
+    drop(guard);
+    assert_eq!(commit.await, Ok(SolutionOutcome::Improved { objective: 7.0 }));
+    let pool = leader.read(|ledger| ledger.get_job(job_id).unwrap().pool.clone()).await.unwrap();
+    assert_eq!(Vec::from_iter(pool.iter().map(|solution| solution.objective)), [8.0, 9.0]);
 }
 
 #[tokio::test(start_paused = true)]

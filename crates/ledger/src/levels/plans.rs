@@ -119,16 +119,8 @@ impl Job {
         if !self.record.has_plan_order() {
             return self.commit_solution(solution, unix_ms);
         }
-        let index = self.record.levels.current_index;
         if self.record.levels.guide.is_some() {
-            let reply = self.commit_solution(solution.clone(), unix_ms);
-            if let Some(&objective) = solution.level_objectives.get(index)
-                && self.record.status.is_active()
-            {
-                let plan = Incumbent { objective, ..solution };
-                self.offer_plan(plan, PlanSource::Level(index), unix_ms);
-            }
-            return reply;
+            return self.offer_guided_solution(solution, unix_ms);
         }
         let previous_objective = self.record.get_objective();
         let outcome = self.offer_plan(solution, PlanSource::Search, unix_ms);

@@ -271,3 +271,22 @@ fn plan_with_level_objectives_needs_cluster_version_5() {
     let expected = LedgerError::ClusterVersionTooLow { required: 5, current: 4 };
     assert_eq!(Ledger::default().check_cluster_version(&action), Err(expected));
 }
+
+#[test]
+fn solution_that_refutes_a_guide_becomes_the_plan() {
+    for is_leaf_refuted in [true, false] {
+        let mut fixture = Fixture::start_with_plan([9.0, 9.0, 9.0], JobOptions::default());
+        fixture.begin_level_guide();
+        fixture.apply_action(create_preparation());
+        let (root_id, plan) = (fixture.get_job().get_root_id().unwrap(), [5.0, 1.0, 1.0]);
+        fixture.refine_leaf(root_id, Subtree::open(20.0), f64::INFINITY);
+        if is_leaf_refuted {
+            let (solution, message) = (Some(create_solution(plan, 7.0)), String::new());
+            fixture.apply_action(Action::RefuteLeaf { job: JOB, solution, message });
+        } else {
+            fixture.commit_plan(plan);
+        }
+        assert_eq!((fixture.get_record().status, fixture.get_plan()), (JobStatus::Failed, plan));
+        assert_eq!(fixture.get_record().get_retirement().is_some(), is_leaf_refuted);
+    }
+}

@@ -41,7 +41,12 @@ impl JobLog {
         }
         self.level_index = levels.current_index;
         if !std::mem::replace(&mut self.is_guide, levels.guide.is_some()) && self.is_guide {
-            let text = "minimizes a weighted sum of levels; its values are not those of this level";
+            let text = match job.record.list_levels()[self.level_index].has_had_feasibility_guide {
+                true => "searches for a plan without any violation",
+                false => {
+                    "minimizes a weighted sum of levels; its values are not those of this level"
+                }
+            };
             self.add_line(text.to_owned(), None);
         }
     }

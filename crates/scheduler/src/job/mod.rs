@@ -268,6 +268,7 @@ pub(crate) fn describe_job(job @ Job { record, .. }: &Job) -> JobDescription {
         seed: record.spec.options.seed,
         single_thread_run: describe_single_thread_run(job),
         thread_limit: None,
+        has_plan_order: record.has_plan_order(),
         is_audited: record.spec.options.is_audited,
     }
 }

@@ -53,13 +53,19 @@ impl StartAssignments {
 
 impl JobScheduler {
     /// Call this before the commit of a solution that `connection` has found by the repair of a start.
-    pub fn record_repaired_start(&mut self, connection: ConnectionId, record: &JobRecord) {
+    /// Without `blob`, the worker repairs its starts in order.
+    pub fn record_repaired_start(
+        &mut self,
+        connection: ConnectionId,
+        blob: Option<BlobHash>,
+        record: &JobRecord,
+    ) {
         let is_assigned = |start: &&Start| {
             let assignment = self.starts.0.get(&start.blob);
             start.outcome == StartOutcome::Pending
+                && blob.is_none_or(|blob| blob == start.blob)
                 && assignment.is_some_and(|assignment| assignment.assignees.contains(&connection))
         };
-        // A worker repairs its starts in order.
         if let Some(start) =
             record.starts.iter().find(is_assigned).filter(|start| start.message.is_empty())
         {

@@ -128,7 +128,7 @@ impl JobScheduler {
             ToCoordinator::Hints(_, hints) => {
                 self.update_run(context, |run, _| run.relay.set_hints(connection, hints));
             }
-            ToCoordinator::OfferSolution { run_id, objective, values, method } => {
+            ToCoordinator::OfferSolution { run_id, objective, values, method, .. } => {
                 let offer = (connection, run_id, objective);
                 let values =
                     values.map(|values| (values, format!("{method} on {}", description.name)));

@@ -90,8 +90,10 @@ impl Scheduler {
             job.members.last_message_at = self.now;
             job.get_run_id()
         });
-        if let ToCoordinator::OfferSolution { values, .. } = &mut message {
-            *values = values.take().map(|last_part| worker.complete_solution(last_part));
+        if let ToCoordinator::OfferSolution { values: Some(values), .. }
+        | ToCoordinator::StartProcessed { solution: Some((_, values)), .. } = &mut message
+        {
+            *values = worker.complete_solution(std::mem::take(values));
         }
         let description = &worker.description;
         match message {
@@ -110,10 +112,11 @@ impl Scheduler {
                     self.workers.failures.record_progress(process_id, self.now);
                 }
                 self.update_current_run(id, ledger, |job, context| {
-                    if let ToCoordinator::OfferSolution { values: Some(_), method, .. } = &message
+                    if let ToCoordinator::OfferSolution { values: Some(_), method, start, .. } =
+                        &message
                         && method == shunter_policy::START_REPAIR_METHOD
                     {
-                        job.record_repaired_start(connection, &context.job.record);
+                        job.record_repaired_start(connection, *start, &context.job.record);
                     }
                     job.handle_message(connection, message, context)
                 });
@@ -126,7 +129,10 @@ impl Scheduler {
                 }
             }
             ToCoordinator::StartProcessed { run_id, .. } if ledger.has_switched_level(run_id) => {}
-            ToCoordinator::StartProcessed { run_id, blob, outcome } => {
+            ToCoordinator::StartProcessed { run_id, blob, outcome, solution: Some(solution) } => {
+                self.outbox.push_output(Output::CommitStart { run_id, blob, outcome, solution });
+            }
+            ToCoordinator::StartProcessed { run_id, blob, outcome, solution: None } => {
                 let (job, message) = (run_id.job_id, String::new());
                 let action = Action::ReportStart { job, blob, outcome, message };
                 self.outbox.push_output(Output::Propose(Some(run_id), action));

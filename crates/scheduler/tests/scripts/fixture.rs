@@ -156,7 +156,9 @@ impl Fixture {
                     });
                     self.scheduler.handle_verification((run_id, suspicion, solution), &self.ledger);
                 }
-                Output::CommitSolution(..) | Output::EncodeVector(..) => {
+                Output::CommitSolution(..)
+                | Output::CommitStart { .. }
+                | Output::EncodeVector(..) => {
                     unreachable!("no script offers a solution")
                 }
             }

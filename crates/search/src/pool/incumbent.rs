@@ -11,7 +11,7 @@ use shunter_task::Solution;
 use shunter_tree::CutoffRule;
 
 use super::{SearchEvent, Shared, State};
-use crate::completion::complete_solution;
+use crate::{completion::complete_solution, start_solution::record_start_solution};
 
 impl State {
     /// Returns whether a solution with `objective` becomes the incumbent.
@@ -101,6 +101,9 @@ impl Shared {
         }
         self.wait_for_final_checkpoint(objective);
         let values: Arc<[f64]> = values.into();
+        if is_admitted && !self.settings.has_parent && shunter_task::is_repairing_start() {
+            record_start_solution(Solution { objective, values: values.clone() });
+        }
         let is_accepted = self.update_state(|state| {
             let is_accepted = state.accepts_objective(objective);
             if is_accepted {

@@ -18,7 +18,7 @@ pub(crate) use context::ThreadContext;
 pub(crate) use schedule::Heuristic;
 pub(crate) use shared::{Activity, Shared, SharedStep, State};
 use shunter_model::Problem;
-use shunter_task::Job;
+use shunter_task::{Job, Solution};
 use shunter_tree::CutoffRule;
 pub(crate) use sources::{PoolSource, SourceTable};
 pub(crate) use thread::{THREAD_STACK_BYTES, run_thread, run_thread_reporting_panic};
@@ -54,10 +54,7 @@ pub enum StartOutcome {
 pub enum SearchEvent {
     /// A verified solution in the original columns, better than all before it. The event precedes
     /// every checkpoint whose cutoff depends on it.
-    Solution {
-        objective: f64,
-        values: Arc<[f64]>,
-    },
+    Solution { objective: f64, values: Arc<[f64]> },
     /// A thread found no queued node. Not repeated before the next [`crate::SearchPool::with_frontier`].
     RunningDry,
     /// The frontier has no queued or running node left.
@@ -75,22 +72,16 @@ pub enum SearchEvent {
     /// The relaxation has an improving ray, and the search for a feasible point begins.
     ImprovingRay,
     /// The relaxation has an improving ray. With `is_feasible`, a verified solution exists too.
-    Unbounded {
-        is_feasible: bool,
-    },
+    Unbounded { is_feasible: bool },
     /// The linear relaxation of these original rows is infeasible. The root closes next.
-    Conflict {
-        rows: Vec<usize>,
-    },
-    StartSolutionProcessed {
-        outcome: StartOutcome,
-    },
-    /// A later repair has given a solution for an ignored start. `start_index` counts the earlier starts of the pool.
-    IgnoredStartRepaired {
-        start_index: usize,
-    },
+    Conflict { rows: Vec<usize> },
+    /// `start_index` counts the earlier starts of the pool. A later repair can correct `Ignored` by a second event.
+    /// `solution` is the result of the repair, better than the incumbent or not.
+    StartSolutionProcessed { start_index: usize, outcome: StartOutcome, solution: Option<Solution> },
+    /// The first attempt to repair this start has failed. The others can run beside those for a later start.
+    StartDeferred { start_index: usize },
+    /// The next solutions of a start repair belong to this start.
+    StartSelected { start_index: usize },
     /// A search thread panicked. Its task stays open, and the pool has stopped.
-    Failed {
-        message: String,
-    },
+    Failed { message: String },
 }

@@ -260,8 +260,7 @@ pub(crate) struct Shared {
     /// The result of the search without dual reductions, which runs at most once.
     pub is_model_exhausted: OnceLock<bool>,
     pub mixed_component_proof: Mutex<MixedComponentProof>,
-    /// The starts that the pool has got.
-    pub start_count: std::sync::atomic::AtomicUsize,
+    pub starts: Mutex<crate::start_solution::PendingStarts>,
     pub(super) submissions: Mutex<SubmissionQueue>,
     state: Mutex<State>,
     on_event: Box<dyn Fn(SearchEvent) + Send + Sync>,
@@ -344,7 +343,7 @@ impl Shared {
             job: config.job,
             is_model_exhausted: OnceLock::new(),
             mixed_component_proof: Mutex::default(),
-            start_count: 0.into(),
+            starts: Mutex::default(),
             submissions: Mutex::default(),
             state: Mutex::new(state),
             on_event,

@@ -193,7 +193,7 @@ fn start_solutions_are_accepted_repaired_or_ignored() {
     ] {
         harness.pool.repair_start_solution(start);
         let outcome = harness.wait_for_event(|event| match event {
-            SearchEvent::StartSolutionProcessed { outcome } => Some(outcome),
+            SearchEvent::StartSolutionProcessed { outcome, .. } => Some(outcome),
             _ => None,
         });
         assert_eq!(outcome, expected);

@@ -5,7 +5,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bytes::Bytes;
 use shunter_ledger::{BlobHash, StartOutcome};
 use shunter_model::encode_solution;
+use shunter_policy::START_REPAIR_METHOD;
 use shunter_protocol::{Refutation, RunId, SharingReport, ToCoordinator};
+use shunter_task::Solution;
 use tokio::time::Instant;
 
 /// A vector up to this size costs less than the round trip that would request it.
@@ -21,6 +23,7 @@ struct Candidate {
     objective: f64,
     values: Arc<[f64]>,
     method: &'static str,
+    start: Option<BlobHash>,
     is_offered: bool,
     are_values_requested: bool,
 }
@@ -36,10 +39,13 @@ pub(super) struct Findings {
     refutation: Option<Box<Refutation>>,
     is_refutation_reported: bool,
     waiting_starts: VecDeque<(BlobHash, Bytes)>,
-    repairing_start: Option<BlobHash>,
+    /// Whether the last of `given_starts` delays the next one.
+    is_repairing: bool,
+    /// The start that the solutions of a repair belong to.
+    selected_start: Option<BlobHash>,
     /// The starts that the search has got, in order.
     given_starts: Vec<BlobHash>,
-    start_outcomes: Vec<(BlobHash, StartOutcome)>,
+    start_outcomes: Vec<(BlobHash, StartOutcome, Option<Solution>)>,
 }
 
 impl Findings {
@@ -49,6 +55,7 @@ impl Findings {
                 objective,
                 values,
                 method,
+                start: self.selected_start.filter(|_| method == START_REPAIR_METHOD),
                 is_offered: false,
                 are_values_requested: false,
             });
@@ -87,26 +94,33 @@ impl Findings {
         self.waiting_starts.push_back((hash, start));
     }
 
-    fn is_repairing(&self) -> bool {
-        self.repairing_start.is_some()
-    }
-
     pub fn take_next_start(&mut self) -> Option<Bytes> {
-        if self.is_repairing() {
+        if self.is_repairing {
             return None;
         }
         let (hash, start) = self.waiting_starts.pop_front()?;
-        self.repairing_start = Some(hash);
+        self.is_repairing = true;
         self.given_starts.push(hash);
         Some(start)
     }
 
-    pub fn finish_start(&mut self, outcome: StartOutcome) {
-        self.start_outcomes.extend(self.repairing_start.take().map(|hash| (hash, outcome)));
+    /// Call this when the start with `index` no longer delays the next one.
+    pub fn admit_next_start(&mut self, index: usize) {
+        self.is_repairing &= index + 1 < self.given_starts.len();
     }
 
-    pub fn correct_start(&mut self, index: usize) {
-        self.start_outcomes.push((self.given_starts[index], StartOutcome::Repaired));
+    pub fn select_start(&mut self, index: usize) {
+        self.selected_start = Some(self.given_starts[index]);
+    }
+
+    pub fn finish_start(
+        &mut self,
+        index: usize,
+        outcome: StartOutcome,
+        solution: Option<Solution>,
+    ) {
+        self.admit_next_start(index);
+        self.start_outcomes.push((self.given_starts[index], outcome, solution));
     }
 
     /// A start whose outcome was lost stays pending in the ledger, and is assigned again.
@@ -133,27 +147,34 @@ impl Findings {
         let is_offer_due = self.poll_timeout().is_none_or(|timeout| now >= timeout);
         match &mut self.candidate {
             Some(candidate) if is_offer_due => {
-                let mut values = Bytes::from(encode_solution(&candidate.values));
+                let values = Bytes::from(encode_solution(&candidate.values));
                 let is_sent = std::mem::take(&mut candidate.are_values_requested)
                     || values.len() <= MAX_INLINE_BYTES;
-                while is_sent && values.len() > MAX_PART_BYTES {
-                    messages
-                        .push_back(ToCoordinator::SolutionPart(values.split_to(MAX_PART_BYTES)));
-                }
+                let values = is_sent.then(|| send_leading_parts(values, messages));
                 messages.push_back(ToCoordinator::OfferSolution {
                     run_id,
                     objective: candidate.objective,
                     method: candidate.method.to_owned(),
-                    values: is_sent.then_some(values),
+                    values,
+                    start: candidate.start,
                 });
                 (candidate.is_offered, self.offered_at) = (true, Some(now));
             }
             Some(_) => {}
             // An outcome follows the commit of the solution that it announces.
-            None => messages
-                .extend((self.start_outcomes.drain(..)).map(|(blob, outcome)| {
-                    ToCoordinator::StartProcessed { run_id, blob, outcome }
-                })),
+            None => {
+                for (blob, outcome, solution) in self.start_outcomes.drain(..) {
+                    let solution = solution.map(|Solution { objective, values }| {
+                        (objective, send_leading_parts(encode_solution(&values).into(), messages))
+                    });
+                    messages.push_back(ToCoordinator::StartProcessed {
+                        run_id,
+                        blob,
+                        outcome,
+                        solution,
+                    });
+                }
+            }
         }
     }
 
@@ -161,4 +182,12 @@ impl Findings {
         let is_offered = self.candidate.as_ref()?.is_offered;
         Some(self.offered_at? + if is_offered { OFFER_REPEAT_INTERVAL } else { MIN_OFFER_INTERVAL })
     }
+}
+
+/// Returns the last part of the encoded `values`.
+fn send_leading_parts(mut values: Bytes, messages: &mut VecDeque<ToCoordinator>) -> Bytes {
+    while values.len() > MAX_PART_BYTES {
+        messages.push_back(ToCoordinator::SolutionPart(values.split_to(MAX_PART_BYTES)));
+    }
+    values
 }

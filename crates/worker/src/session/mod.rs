@@ -331,8 +331,12 @@ impl<S: Search> Session<S> {
                 let run_id = self.job.run_id;
                 self.messages.push_back(ToCoordinator::PresolveInfeasible { run_id, conflict });
             }
-            SearchEvent::StartProcessed(outcome) => self.findings.finish_start(outcome),
-            SearchEvent::IgnoredStartRepaired(index) => self.findings.correct_start(index),
+            SearchEvent::StartProcessed { start_index, outcome, solution } => {
+                let solution = solution.filter(|_| self.job.has_plan_order);
+                self.findings.finish_start(start_index, outcome, solution);
+            }
+            SearchEvent::StartDeferred(index) => self.findings.admit_next_start(index),
+            SearchEvent::StartSelected(index) => self.findings.select_start(index),
             SearchEvent::Failed(message) => return Err(message),
         }
         Ok(())
@@ -347,7 +351,7 @@ impl<S: Search> Session<S> {
         self.search.set_incumbent(objective, values);
     }
 
-    /// The search gets one start at a time, so that each outcome belongs to a known one.
+    /// The search gets a start once the previous one has an outcome or is deferred.
     pub fn add_start(&mut self, hash: BlobHash, start: bytes::Bytes) {
         self.findings.add_start(hash, start);
     }

@@ -3,8 +3,6 @@
 The start ties the first level and is cheaper. With --control, it is complete and needs no repair.
 """
 
-import pytest
-
 from support.base import require
 from support.cluster import Cluster
 from support.commands import require_success
@@ -18,8 +16,6 @@ from support.level_jobs import (
 from support.solves import write_solution
 
 
-# Not strict: on a slow machine, the level `cost` can begin before the cancel.
-@pytest.mark.xfail(reason="A repaired start has to improve the current level")
 def test_repaired_start_that_ties_is_not_the_plan(directory, is_control):
     demand = create_odd_split()
     objectives = {"shortage": demand.total_slack, "cost": "400 own + 1900 agency"}

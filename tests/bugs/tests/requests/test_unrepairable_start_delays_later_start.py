@@ -1,7 +1,5 @@
 """A start that needs only its completion does not wait for the repair of an earlier start."""
 
-import pytest
-
 from support.cluster import Cluster
 from support.commands import require_success
 from support.level_jobs import MarketSplit, wait_for_status, write_plan
@@ -11,7 +9,6 @@ from support.models import write_lp
 MAX_NODE_COUNT = 1_000_000
 
 
-@pytest.mark.xfail(strict=False, reason="a worker repairs one start at a time, in order")
 def test_unrepairable_start_delays_later_start(directory, is_control):
     hard, soft = MarketSplit("hard", 7, seed=1), MarketSplit("soft", 7, seed=2)
     path, point = directory / "model.lp", hard.point | soft.point
@@ -38,3 +35,4 @@ def test_unrepairable_start_delays_later_start(directory, is_control):
 
         job = wait_for_status(cluster, job_id, is_decided, "the node limit", timeout_seconds=300)
         assert job["objective"] == 0, job["start"]
+        assert job["start"]["outcome"] in ("pending", "repaired"), job["start"]

@@ -8,7 +8,9 @@ use std::{
 
 use futures::future::OptionFuture;
 use shunter_client::ApiError;
-use shunter_ledger::{BlobHash, Incumbent, JobRecord, Level, LevelSetup, compare_level_values};
+use shunter_ledger::{
+    BlobHash, Incumbent, JobRecord, Level, LevelSetup, LevelSwitch, compare_level_values,
+};
 use shunter_model::{Array, Problem, decode_row_blocks, decode_solution, encode_solution};
 use shunter_reformulate::{JobModel, LevelSolution};
 use shunter_search::{complete_start, has_exact_completion};
@@ -27,6 +29,8 @@ struct NewSearch {
     /// The first of the levels that break ties of its objective.
     next_index: usize,
     completion_timeout: Duration,
+    /// See [`Service::prepare_switch`].
+    published_blobs: Vec<BlobHash>,
 }
 
 impl NewSearch {
@@ -37,13 +41,73 @@ impl NewSearch {
 }
 
 impl Service {
-    /// Returns `None` for a level that has begun. A new search starts from the best of the job's starts and
-    /// the published plan, which is the incumbent of the level that its model derives from.
-    pub(super) async fn prepare_search(
+    /// Returns the switch to the level with `index`, to its guide, or to a feasibility guide that has to precede it.
+    /// `published_blobs` are starts that were plans under earlier limits. They are completed under the new ones.
+    pub(in crate::service) async fn prepare_switch(
         &self,
         record: &JobRecord,
         index: usize,
         is_guide: bool,
+        published_blobs: &[BlobHash],
+    ) -> Result<LevelSwitch, ApiError> {
+        let setup = self.prepare_search(record, index, is_guide, published_blobs).await?;
+        if setup.as_ref().and_then(|setup| setup.previous_limit).is_some_and(|limit| limit > 0.0)
+            && let setup @ Some(_) = self.prepare_feasibility_guide(record, index - 1).await?
+        {
+            return Ok(LevelSwitch { index: index - 1, setup });
+        }
+        Ok(LevelSwitch { index, setup })
+    }
+
+    /// A violation within its optimality tolerance can admit a cheaper plan than a feasible model has. So if the
+    /// plan has no completion without it, a guide searches for another plan before the violation sets a limit.
+    async fn prepare_feasibility_guide(
+        &self,
+        record: &JobRecord,
+        index: usize,
+    ) -> Result<Option<LevelSetup>, ApiError> {
+        let (level, model) = (&record.list_levels()[index], self.load_model(record).await?);
+        let is_due = level.is_feasibility_guide_due() && model.is_violation_level(index);
+        let Some(incumbent) = level.incumbent.as_ref().filter(|_| is_due) else { return Ok(None) };
+        let (model, problem) =
+            self.store_derived_model(record.spec.model, JobModel::build_feasibility_guide).await?;
+        let mut values = self.load_incumbent(incumbent).await?;
+        values
+            .iter_mut()
+            .zip(&*problem.column_upper)
+            .for_each(|(value, &upper)| *value = value.min(upper));
+        let plan_blob = self.put_blob(encode_solution(&values).into()).await?;
+        let completion_timeout = self.compute_completion_timeout(record);
+        let search = NewSearch {
+            model,
+            problem,
+            next_index: index + 1,
+            completion_timeout,
+            published_blobs: Vec::new(),
+        };
+        Ok(self.complete_plan(&search, values).await?.is_none().then(|| LevelSetup {
+            model,
+            previous_objective: None,
+            solution: None,
+            unrepaired_starts: vec![plan_blob],
+            previous_limit: None,
+            candidate_key: Some(record.get_candidate_key()),
+        }))
+    }
+
+    fn compute_completion_timeout(&self, record: &JobRecord) -> Duration {
+        let seconds = COMPLETION_TIME_FRACTION * self.read_job_time(record).1;
+        Duration::from_secs_f64(seconds.clamp(0.0, MAX_COMPLETION_SECONDS))
+    }
+
+    /// Returns `None` for a level that has begun. A new search starts from the best of the job's starts and
+    /// the published plan, which is the incumbent of the level that its model derives from.
+    async fn prepare_search(
+        &self,
+        record: &JobRecord,
+        index: usize,
+        is_guide: bool,
+        published_blobs: &[BlobHash],
     ) -> Result<Option<LevelSetup>, ApiError> {
         let levels = record.list_levels();
         let (base_model, incumbent) = match &levels[..=index] {
@@ -77,10 +141,17 @@ impl Service {
             true => None,
             false => Some(self.read_level_limit(base_model, &problem, index - 1).await?),
         };
-        let seconds = COMPLETION_TIME_FRACTION * self.read_job_time(record).1;
-        let completion_timeout =
-            Duration::from_secs_f64(seconds.clamp(0.0, MAX_COMPLETION_SECONDS));
-        let search = NewSearch { model, problem, next_index: index + 1, completion_timeout };
+        let completion_timeout = match published_blobs {
+            [] => self.compute_completion_timeout(record),
+            _ => Duration::from_secs_f64(MAX_COMPLETION_SECONDS),
+        };
+        let search = NewSearch {
+            model,
+            problem,
+            next_index: index + 1,
+            completion_timeout,
+            published_blobs: published_blobs.to_vec(),
+        };
         let (solution, unrepaired_starts) =
             self.select_first_incumbent(&search, plan_blob, record).await?;
         Ok(Some(LevelSetup {
@@ -142,18 +213,20 @@ impl Service {
             let values =
                 decode_solution(&self.get_blob(blob).await?, search.problem.column_count());
             let values = values.map_err(ApiError::failed)?;
-            let Some(given) = self.verify_plan(search, None, values.clone()).await? else {
+            let given = self.verify_plan(search, None, values.clone()).await?;
+            let was_published = search.published_blobs.contains(&blob);
+            if given.is_none() && !was_published {
                 unrepaired_starts.push(blob);
                 continue;
-            };
+            }
             let is_better =
                 |plan: &Incumbent| best.as_ref().is_none_or(|best| search.is_better(plan, best));
-            if !is_better(&given) {
+            if !given.as_ref().is_none_or(is_better) {
                 continue;
             }
             let completed = self.complete_plan(search, values).await?;
             unrepaired_starts.extend(completed.is_none().then_some(blob));
-            let plan = completed.or((Some(blob) == plan_blob).then_some(given));
+            let plan = completed.or(given.filter(|_| was_published || Some(blob) == plan_blob));
             best = plan.filter(is_better).or(best);
         }
         Ok((best, unrepaired_starts))

@@ -9,7 +9,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use jiff::Timestamp;
 use shunter_client::ApiError;
 use shunter_coordinator::{CoordinatorError, LedgerMachine};
-use shunter_ledger::{Action, Incumbent, JobId, JobRecord, LevelSwitch, RunId};
+use shunter_ledger::{Action, Incumbent, JobId, JobRecord, RunId};
 use shunter_transport::run_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -107,9 +107,9 @@ impl Service {
         let Some((index, is_guide)) = self.select_search(record)? else { return Ok(()) };
         // Frequent improvements would otherwise outdate each new model before its commit.
         let _exclusive = self.coordinator.get_solution_lock(job).write_owned().await;
-        let setup = self.prepare_search(&self.read_record(job).await?, index, is_guide).await?;
-        self.propose_level_action(run_id, Action::SwitchLevel(job, LevelSwitch { index, setup }))
-            .await
+        let switch =
+            self.prepare_switch(&self.read_record(job).await?, index, is_guide, &[]).await?;
+        self.propose_level_action(run_id, Action::SwitchLevel(job, switch)).await
     }
 
     async fn propose_level_action(&self, run_id: RunId, action: Action) -> Result<(), ApiError> {
