@@ -1,4 +1,4 @@
-# A job with levels returns an integer plan beyond its cutoff as optimal (open)
+# A job with levels returned an integer plan beyond its cutoff as optimal
 
 **Found by** the second core tester, in a comparison of integer models with their enumeration.
 
@@ -12,7 +12,11 @@ start or the seed can change the status.
 
 **Cause.** From the code. A worker and a start check call `Problem::is_objective_within`, which gives integer terms no tolerance. `complete_plan`
 (crates/api/src/service/levels/setup.rs) passes no limit to `complete_start`, so the first incumbent of the last level meets only `CutoffRule::admits_objective` in
-the ledger. Before presolve there is no lattice, and that test admits `limit_allowance` above the limit. `find_trivial_solution` in the coordinator omits the
-limit in the same way, which was not run.
+the ledger. Before presolve there is no lattice, and that test admits `limit_allowance` above the limit. A plan that was verified for an earlier level reached the last one through the same test.
 
-**Test.** `test_last_level_begins_beyond_cutoff`.
+**Fix.** The first incumbent of the last level has to pass `is_objective_within`. In the ledger, a value that was not verified for the last level gets no tolerance, and a worker of that level
+decides such a start. The trivial solution is not affected, because a job with a cutoff has none.
+
+**Cost.** A rule of cluster version 5.
+
+**Test.** `test_last_level_begins_beyond_cutoff`, and `plan_of_an_earlier_level_gets_no_tolerance_at_the_cutoff` in `crates/ledger/tests/integration/plan_order.rs`.

@@ -200,7 +200,7 @@ impl Job {
     }
 
     /// `is_verified` means that `objective` is confirmed for the level with `index`. Any other value may
-    /// gain from rounding errors, so it refutes no bound and no proof.
+    /// gain from rounding errors, so it refutes no bound and no proof, and gets no tolerance at the cutoff.
     fn is_level_improved(
         &self,
         index: usize,
@@ -211,7 +211,8 @@ impl Job {
         let Some(search) = self.get_level_search(index) else { return false };
         let (rule, states) = (search.record.get_cutoff_rule(), &self.record.levels.states);
         let is_refuting = rule.refutes_bound(objective, search.record.bound);
-        if !is_verified && (is_refuting || states[index].is_proven()) {
+        let is_beyond_cutoff = rule.objective_limit.is_some_and(|limit| objective > limit);
+        if !is_verified && (is_refuting || is_beyond_cutoff || states[index].is_proven()) {
             return false;
         }
         let clamped = if is_refuting { objective } else { objective.max(search.record.bound) };

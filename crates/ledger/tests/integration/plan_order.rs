@@ -290,3 +290,15 @@ fn solution_that_refutes_a_guide_becomes_the_plan() {
         assert_eq!(fixture.get_record().get_retirement().is_some(), is_leaf_refuted);
     }
 }
+
+#[test]
+fn plan_of_an_earlier_level_gets_no_tolerance_at_the_cutoff() {
+    let options = JobOptions { objective_limit: Some(64.9999999), ..JobOptions::default() };
+    let mut fixture = Fixture::start_with_plan([1.0, 1.0, 80.0], options);
+    fixture.begin_next_level(0.0);
+    fixture.apply_action(fixture.prepare_next_level(0.0).unwrap());
+    fixture.submit_plan([1.0, 1.0, 65.0]);
+    assert_eq!(fixture.list_objectives(), [Some(1.0), Some(1.0), None]);
+    fixture.submit_plan([1.0, 1.0, 64.0]);
+    assert_eq!(fixture.list_objectives(), [Some(1.0), Some(1.0), Some(64.0)]);
+}

@@ -4,8 +4,6 @@ The cheapest plan costs 65, and the cutoff asks for a strictly cheaper one. The 
 plan. With --control, no row is relaxed, so the job has one objective.
 """
 
-import pytest
-
 from support.solves import solve_model
 
 MODEL = """Minimize
@@ -20,11 +18,6 @@ End
 CUTOFF = 64.9999999
 
 
-@pytest.mark.xfail(
-    reason="The first plan of the last level gets the cutoff tolerance of continuous terms",
-    raises=AssertionError,
-    strict=True,
-)
 def test_last_level_begins_beyond_cutoff(directory, is_control):
     model_path = directory / "model.lp"
     model_path.write_text(MODEL)

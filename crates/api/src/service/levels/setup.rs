@@ -29,6 +29,8 @@ struct NewSearch {
     /// The first of the levels that break ties of its objective.
     next_index: usize,
     completion_timeout: Duration,
+    /// The cutoff, if this is the last level.
+    objective_limit: Option<f64>,
     /// See [`Service::prepare_switch`].
     published_blobs: Vec<BlobHash>,
 }
@@ -83,6 +85,7 @@ impl Service {
             problem,
             next_index: index + 1,
             completion_timeout,
+            objective_limit: None,
             published_blobs: Vec::new(),
         };
         Ok(self.complete_plan(&search, values).await?.is_none().then(|| LevelSetup {
@@ -150,6 +153,11 @@ impl Service {
             problem,
             next_index: index + 1,
             completion_timeout,
+            objective_limit: record
+                .spec
+                .options
+                .objective_limit
+                .filter(|_| index + 1 == levels.len()),
             published_blobs: published_blobs.to_vec(),
         };
         let (solution, unrepaired_starts) =
@@ -227,9 +235,26 @@ impl Service {
             let completed = self.complete_plan(search, values).await?;
             unrepaired_starts.extend(completed.is_none().then_some(blob));
             let plan = completed.or(given.filter(|_| was_published || Some(blob) == plan_blob));
-            best = plan.filter(is_better).or(best);
+            if let Some(plan) = plan.filter(is_better)
+                && self.is_within_cutoff(search, &plan).await?
+            {
+                best = Some(plan);
+            }
         }
         Ok((best, unrepaired_starts))
+    }
+
+    /// The ledger would give every plan the tolerance that only continuous terms have.
+    async fn is_within_cutoff(
+        &self,
+        search: &NewSearch,
+        plan: &Incumbent,
+    ) -> Result<bool, ApiError> {
+        let Some(limit) = search.objective_limit.filter(|&limit| plan.objective > limit) else {
+            return Ok(true);
+        };
+        let (problem, values) = (search.problem.clone(), self.load_incumbent(plan).await?);
+        Ok(run_blocking(move || problem.is_objective_within(&values, limit)).await)
     }
 
     /// Returns `None` if `values` are partial, or no solution of `search`.
@@ -249,9 +274,10 @@ impl Service {
         search: &NewSearch,
         values: Vec<f64>,
     ) -> Result<Option<Incumbent>, ApiError> {
-        let problem = search.problem.clone();
-        let check =
-            move |stop: &AtomicBool| complete_start(&problem, values, None, &|| stop.load(Relaxed));
+        let (problem, limit) = (search.problem.clone(), search.objective_limit);
+        let check = move |stop: &AtomicBool| {
+            complete_start(&problem, values, limit, &|| stop.load(Relaxed))
+        };
         let Some(start) = run_with_timeout(search.completion_timeout, check).await else {
             return Ok(None);
         };
