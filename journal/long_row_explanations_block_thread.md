@@ -15,5 +15,6 @@ resolution after 20 million entries. What it holds then is a valid conflict.
 **Cost.** The clauses of such an analysis are longer.
 
 **A wrong test.** Without `--gap`, 3 of 50 runs had no new result for over 12 s. Their stacks showed ordinary search for the last unit of the objective, so the test ends at a gap of 1e-6.
+That can precede the slow conflict, so a second test has a job that [finds no solution](loosened_tests.md).
 
-**Tests.** `test_long_row_explanations_block_thread`. `absorbed_rows_keep_the_optimum` forces the new path on 300 small models.
+**Tests.** `test_long_row_explanations_block_thread` and `test_long_row_explanations_outlast_job`. `absorbed_rows_keep_the_optimum` forces the new path on 300 small models.

@@ -214,6 +214,19 @@ mod tests {
     }
 
     #[test]
+    fn received_mark_outlasts_the_damage_of_its_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = create_store(directory.path());
+        store.save_mark("10.a.c0.e1.0.51", &[]);
+        let [(path, _)] = &store.read_stored_marks()[..] else { panic!("expected one file") };
+        fs::write(path, "\0\n").unwrap();
+        assert!(create_store(directory.path()).load_marks().is_empty());
+        assert_eq!(store.load_marks(), ["10.a.c0.e1.0.51"]);
+        store.save_mark("10.a.c0.e1.0.51", &store.load_marks());
+        assert_eq!(create_store(directory.path()).load_marks(), ["10.a.c0.e1.0.51"]);
+    }
+
+    #[test]
     fn mark_count_is_limited() {
         let directory = tempfile::tempdir().unwrap();
         let store = create_store(directory.path());

@@ -71,6 +71,7 @@ def summarize_status(status: JsonObject) -> JsonObject:
     summary = {name: status[name] for name in STATUS_FIELDS}
     summary |= {name: status.get(name, 0) for name in WORKER_FIELDS}
     summary["owner"] = status.get("owner")
+    summary["waiting_reason"] = status.get("waiting_reason")
     summary["request_id"] = qualify_request_id(summary["owner"], status["options"]["request_id"])
     summary["start"] = status["start"] and status["start"]["outcome"]
     summary["time_limit"] = status["options"]["time_limit"]

@@ -85,7 +85,24 @@ def create_level_history(*values, text=None):
     return records
 
 
+def create_after_history(*records):
+    """Job 2 waits for job 1, which has ended at the time 3."""
+    submit = create_submit(1, job_id="2", request_id="b", after="1")
+    submit.jobs[0] |= WAITING
+    return [SUBMIT, submit, create_read(2.5, "optimal", **OPTIMAL), *records]
+
+
+def create_after_list(start, *newer_jobs, **fields):
+    older = create_status("queued", job_id="2", request_id="b", **fields)
+    return create_operation("list", start, create_status("optimal", **OPTIMAL), older, *newer_jobs)
+
+
+def create_overtaking_list(start, **fields):
+    return create_after_list(start, create_status(job_id="3", request_id="c"), **fields)
+
+
 SUBMIT = create_submit()
+WAITING = {"waiting_reason": "queued until job 1 ends"}
 FORBIDDEN_UPDATE = replace(create_update(1, 5, "timeout"), is_permitted=False)
 COUNT_SUBMIT = create_submit(spec=COUNTING, count=True)
 CANCEL = create_operation("cancel", 1, create_status("cancelled"))
@@ -131,6 +148,15 @@ CORRECT_HISTORIES = {
         create_operation("status", 2, outcome="unknown_job"),
         create_submit(3, job_id="2"),
     ],
+    "job that starts before the release of an older one": create_after_history(
+        create_submit(4, job_id="3", request_id="c"),
+        create_overtaking_list(5, **WAITING),
+        create_overtaking_list(6),
+    ),
+    "release that a fault delays": create_after_history(
+        Interval("fault", 3, 30),
+        create_after_list(40, **WAITING),
+    ),
     "late reply of a paused replica": [SUBMIT, Interval("paused", 2, 8, ["replica"]), LATE_REFUSAL],
     "answer after the quorum returns": [
         SUBMIT,
@@ -370,6 +396,20 @@ DOCTORED_HISTORIES = {
         "check_queue",
         "status",
         [SUBMIT, create_operation("list", 1, create_status("queued"), create_status(job_id="2"))],
+    ),
+    "job that starts after the release of an older one": (
+        "check_queue",
+        "status",
+        create_after_history(
+            create_after_list(4),
+            create_submit(5, job_id="3", request_id="c"),
+            create_overtaking_list(6),
+        ),
+    ),
+    "job that waits for an ended one": (
+        "check_releases",
+        "status",
+        create_after_history(create_after_list(40, **WAITING)),
     ),
     "internal error": (
         "check_outcomes",

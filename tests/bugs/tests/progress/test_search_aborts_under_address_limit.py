@@ -8,12 +8,21 @@ from support.cpu_time import wait_within_cpu_limit
 from support.rail_jobs import generate_rail_model
 
 
-@pytest.mark.parametrize("limit", ["--as=700000000", "--as=1200000000", "--data=450000000"])
-def test_search_aborts_under_address_limit(directory, limit):
+@pytest.mark.parametrize(
+    ("limit", "thread_count"),
+    [
+        ("--as=700000000", 16),
+        ("--as=1200000000", 16),
+        ("--data=450000000", 16),
+        # The address space has no room for the stacks of this many threads.
+        ("--as=3000000000", 256),
+    ],
+)
+def test_search_aborts_under_address_limit(directory, limit, thread_count):
     require_programs("prlimit")
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()
-        worker = cluster.start_worker(thread_count=16, prefix=["prlimit", limit])
+        worker = cluster.start_worker(thread_count=thread_count, prefix=["prlimit", limit])
         job_id = cluster.submit_job(generate_rail_model(cluster, 20000))
 
         def is_decided():

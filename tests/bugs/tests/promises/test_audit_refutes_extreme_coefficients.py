@@ -46,7 +46,9 @@ def test_audit_refutes_extreme_coefficients(directory, is_control, name):
     model_path.write_text(text.format(coefficient) + "General\n z\nEnd\n")
     job, export_path = export_audit(directory, model_path, "--feasibility-tolerance", 0)
     require(job["objective"] == pytest.approx(compute_optimum(coefficient)), f"wrong result: {job}")
-    if name == "dropped_by_highs":
-        assert_not_refuted(export_path)
-    else:
-        assert run_audit_checker(export_path) == (0, "")
+    # The allowance of a small coefficient moves the optimum of the default solve.
+    for path in export_path, export_audit(directory, model_path)[1]:
+        if name == "dropped_by_highs":
+            assert_not_refuted(path)
+        else:
+            assert run_audit_checker(path) == (0, "")

@@ -16,6 +16,7 @@ CHECKS = (
     ordering.check_register,
     requests.check_request_ids,
     requests.check_queue,
+    requests.check_releases,
     requests.check_allocation,
     requests.check_outcomes,
     quorum.check_silence,

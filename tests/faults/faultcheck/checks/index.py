@@ -34,6 +34,8 @@ class Job:
     observations: list[Observation]
     operations: list[Operation]
     oracle: Oracle
+    #: The start of the first submit with the job's request id.
+    submit_start: float
 
     def list_writes(self, kind: str) -> list[Operation]:
         """Returns the operations of `kind` that took effect or may have."""
@@ -82,10 +84,11 @@ class HistoryIndex:
         self.jobs: list[Job] = []
         for (job_id, request_id), seen in self.observations.items():
             if request_id in self.submits:
-                request = self.submits[request_id][0].request
+                submit = self.submits[request_id][0]
+                request, operations = submit.request, operations_by_job[job_id]
                 oracle = self._get_oracle(request)
                 seen = [hide_provisional_level(observation, oracle) for observation in seen]
-                self.jobs.append(Job(job_id, request, seen, operations_by_job[job_id], oracle))
+                self.jobs.append(Job(job_id, request, seen, operations, oracle, submit.start))
 
     def _get_oracle(self, request: JsonObject) -> Oracle:
         model = request["model"]

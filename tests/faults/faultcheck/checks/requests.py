@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import combinations, pairwise
 
-from ..history import COMMAND_LINE, INDETERMINATE_OUTCOMES, REFUSAL_OUTCOMES
+from ..history import COMMAND_LINE, INDETERMINATE_OUTCOMES, REFUSAL_OUTCOMES, JsonObject
 from .index import HistoryIndex, Job, Violation
 
 #: The documented answers to the workload's requests, besides `ok`.
@@ -22,6 +22,8 @@ ERROR_ANSWERS = {
     "delete": {"unknown_job", "conflict"},
 }
 EXIT_CODES = {"ok": 0, "no_solution": 1, "outcome_unknown": 1, "no_quorum": 3}
+#: Includes the election after a fault.
+RELEASE_TIMEOUT_SECONDS = 30.0
 
 
 def check_request_ids(index: HistoryIndex) -> Iterator[Violation]:
@@ -46,11 +48,51 @@ def check_request_ids(index: HistoryIndex) -> Iterator[Violation]:
                 yield Violation("request_id", message)
 
 
+def is_waiting_for_predecessor(status: JsonObject) -> bool:
+    reason = status.get("waiting_reason") or ""
+    return reason.startswith(("queued until job", "retrying to read the solution"))
+
+
+def has_started_after_release(older: Job, newer: Job) -> bool:
+    """Returns whether `newer` had not started at some time after the `after` of `older` was over."""
+    releases = [seen for seen in older.observations if not is_waiting_for_predecessor(seen.job)]
+    if not releases:
+        return False
+    first = min((seen.operation for seen in releases), key=lambda operation: operation.end)
+    return newer.submit_start > first.end or any(
+        seen.job["status"] == "queued"
+        and (seen.operation is first or seen.operation.start > first.end)
+        for seen in newer.observations
+    )
+
+
+def check_releases(index: HistoryIndex) -> Iterator[Violation]:
+    """Checks that a job with `after` stops waiting once that job has ended, unless a fault delays it."""
+    jobs = {job.job_id: job for job in index.jobs}
+    for job in index.jobs:
+        predecessor = jobs.get(job.request["options"].get("after"))
+        if predecessor is None or predecessor.list_writes("resume"):
+            continue
+        end_times = [
+            seen.operation.end
+            for seen in predecessor.observations
+            if seen.job["status"] not in ("queued", "running")
+        ]
+        due_time = max(min(end_times, default=math.inf), job.observations[0].operation.end)
+        for seen in job.observations:
+            operation = seen.operation
+            faults = [fault for fault in index.history.intervals if fault.start < operation.end]
+            delay_seconds = operation.start - max([due_time, *(fault.end for fault in faults)])
+            if is_waiting_for_predecessor(seen.job) and delay_seconds > RELEASE_TIMEOUT_SECONDS:
+                message = f"job {job.job_id} waits for job {predecessor.job_id}, which has ended"
+                yield Violation("status", f"{message}, in {operation.describe()}")
+
+
 def check_queue(index: HistoryIndex) -> Iterator[Violation]:
     """Checks that no job has started before an older one, without a documented reason.
 
-    The reasons are a deadline, a replacement, another priority, and a `resume` or an `after` of
-    the older job.
+    The reasons are a deadline, a replacement, another priority, a `resume` of the older job, and
+    a start while the older job waited for its `after`.
     A higher priority of the older job is no reason, unless an update may have set it later.
     """
     moved_ids = {
@@ -59,8 +101,9 @@ def check_queue(index: HistoryIndex) -> Iterator[Violation]:
         if any("priority" in write.request for write in job.list_writes("update"))
     }
     resumed_ids = {job.job_id for job in index.jobs if job.list_writes("resume")}
+    jobs = {job.job_id: job for job in index.jobs}
     waiting_ids = {job.job_id for job in index.jobs if "after" in job.request["options"]}
-    ordered_ids = {job.job_id for job in index.jobs} - resumed_ids - moved_ids - waiting_ids
+    ordered_ids = jobs.keys() - resumed_ids - moved_ids
     exempt_ids = moved_ids | {
         job["job_id"]
         for operation in index.operations
@@ -76,6 +119,13 @@ def check_queue(index: HistoryIndex) -> Iterator[Violation]:
                 and older["job_id"] in ordered_ids
                 and newer["job_id"] not in exempt_ids
                 and priorities[older["job_id"]] >= priorities.get(newer["job_id"], 0)
+                and (
+                    older["job_id"] not in waiting_ids
+                    or (
+                        newer["job_id"] in jobs
+                        and has_started_after_release(jobs[older["job_id"]], jobs[newer["job_id"]])
+                    )
+                )
             ):
                 message = f"job {newer['job_id']} overtook job {older['job_id']}"
                 yield Violation("status", f"{message} in {operation.describe()}")
