@@ -7,6 +7,8 @@ use crate::{activity::Sum, number::Decimal, rows::find_integral_scale};
 
 /// A smaller step prunes little more than the optimality tolerance does.
 const MIN_DECIMAL_STEP: f64 = 1e-4;
+/// The relative distance of a cost with full precision from the multiple of the step that it is taken for.
+const MAX_COST_ERROR: f64 = 1e-15;
 
 /// Returns the greatest common divisor of `costs`, as fractions or as decimal numbers.
 fn find_step(costs: &[f64]) -> Option<f64> {
@@ -26,6 +28,19 @@ fn find_step(costs: &[f64]) -> Option<f64> {
         Some(unit * divisor / denominator)
     };
     decimal_step.or_else(find_unit_step).filter(|&step| step >= MIN_DECIMAL_STEP)
+}
+
+/// Returns an upper bound on the total magnitude of the objective terms that cancel at a point.
+fn compute_cancelling_magnitude(problem: &Problem) -> f64 {
+    let offset = problem.objective_offset;
+    let (mut positive, mut negative) = (offset.max(0.0), (-offset).max(0.0));
+    for (column, &cost) in problem.objective.iter().enumerate().filter(|entry| *entry.1 != 0.0) {
+        let (first, second) =
+            (cost * problem.column_lower[column], cost * problem.column_upper[column]);
+        positive += first.max(second).max(0.0);
+        negative -= first.min(second).min(0.0);
+    }
+    2.0 * positive.min(negative)
 }
 
 /// Returns a lattice that contains the objective value of every feasible point that is integral in
@@ -58,9 +73,13 @@ pub fn find_objective_lattice(
         costs[column] = 0.0;
     }
     let step = if costs.iter().all(|&cost| cost == 0.0) { 1.0 } else { find_step(&costs)? };
+    let lattice = ObjectiveLattice { step, offset: problem.objective_offset + shift.get_value() };
+    // The slack grows with the objective, so it covers the error of the terms that do not cancel.
+    let are_costs_accurate = (costs.iter().chain(&*problem.objective))
+        .all(|&cost| Decimal::from_float(cost).is_some())
+        || MAX_COST_ERROR * compute_cancelling_magnitude(problem) <= 1e-6 * step.min(1.0);
     // An inexact shift must be far more accurate than the slack with which bounds are rounded.
-    (shift.get_error() <= 1e-7 * step.min(1.0))
-        .then(|| ObjectiveLattice { step, offset: problem.objective_offset + shift.get_value() })
+    (are_costs_accurate && shift.get_error() <= 1e-7 * step.min(1.0)).then_some(lattice)
 }
 
 /// Returns the lattice with a step of 1, if the costs sum to an integer at each integer point.

@@ -315,6 +315,9 @@ fn solve_root_lp(
         let mut bound = relaxation.certify_bound(context);
         if status == LpStatus::Optimal && bound == CertifiedBound::TRIVIAL {
             bound = certify_weaker_bound(&mut relaxation.lp);
+            if bound == CertifiedBound::TRIVIAL && unbounded::certify_shallow_ray(context) {
+                return Err(unbounded::decide_feasibility(context, &relaxation.problem));
+            }
         }
         if status == LpStatus::Infeasible {
             report_conflict(context);

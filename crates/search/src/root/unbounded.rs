@@ -36,6 +36,15 @@ pub(super) fn certify_ray(context: &ThreadContext) -> bool {
         || is_unbounded(&cone, &should_stop)
 }
 
+/// Like [`certify_ray`], for an LP that ends as optimal without a bound. The simplex method misses a ray
+/// whose cost is within its dual tolerance.
+pub(super) fn certify_shallow_ray(context: &ThreadContext) -> bool {
+    let problem = &context.shared.original;
+    context.shared.settings.diagnoses_root
+        && !crate::sources::is_large(problem)
+        && is_unbounded(&create_cone(problem), &|| context.should_stop())
+}
+
 /// The simplex method finds a ray only after a feasible point, which can take hours on a large problem.
 /// The LP of the rays alone has no bounded column, and is often trivial.
 pub(super) fn report_early_ray(context: &ThreadContext, presolved: &Problem) {
