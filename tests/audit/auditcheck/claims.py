@@ -64,6 +64,8 @@ def check_counted_region(export: Export, model: Model, claim: Claim, time_limit:
     if claim.point_count == SATURATED_COUNT and export.job["status"] == "failed":
         # Any leaf may carry the overflow of a model with infinitely many points.
         return False
+    if claim.is_partial and claim.point_count == 0:
+        return True
     threshold = export.round_up(claim.threshold)
     if export.get_lattice_at(threshold):
         threshold = compute_cutoff(export, claim)
@@ -75,7 +77,7 @@ def check_counted_region(export: Export, model: Model, claim: Claim, time_limit:
     if count is None:
         return claim.point_count == 0 and check_empty_region(export, model, claim, time_limit)
     message = f"{claim.description} claims {claim.point_count} points, but has {count}"
-    require(count == claim.point_count, message)
+    require(count == claim.point_count or (claim.is_partial and count > claim.point_count), message)
     return True
 
 

@@ -129,7 +129,9 @@ def is_at_least(export: Export, value: float, minimum: float) -> bool:
 
 def compute_result_bound(export: Export) -> float:
     """Returns the threshold of the claims that the reported result rests on."""
-    if export.job["status"] in ("infeasible", "cutoff"):
+    if export.job["status"] == "infeasible":
+        return math.inf
+    if export.job["status"] == "cutoff":
         return compute_limit_cutoff(export)
     return -math.inf if export.is_counting else export.get_value("bound", -math.inf)
 
@@ -142,9 +144,8 @@ def check_bound(export: Export, tree: Tree, certified_bound: float) -> None:
     bound = export.get_value("bound", -math.inf)
     require(is_at_least(export, proven, bound), f"the bound is {bound}, but {proven} is proven")
     if export.job["status"] in ("infeasible", "cutoff"):
-        limit = compute_limit_cutoff(export)
         message = f"the status is {export.job['status']}, but only the bound {proven} is proven"
-        require(is_at_least(export, proven, limit), message)
+        require(is_at_least(export, proven, compute_result_bound(export)), message)
 
 
 def check_count(export: Export, tree: Tree) -> None:

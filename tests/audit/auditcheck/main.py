@@ -77,6 +77,15 @@ def remove_lattice(export: Export) -> Export:
     return replace(export, header={**export.header, "objective_lattice": None})
 
 
+def derive_lattice(export: Export, original: Model) -> Export:
+    """Replaces the lattice of presolve, with which a count could include points beyond the cutoff."""
+    costs = zip(original.costs, original.is_integer, strict=True)
+    is_integral = all(cost == 0 or (is_integer and cost % 1 == 0) for cost, is_integer in costs)
+    offset = original.offset if original.offset % 1 else 0
+    lattice = {"step": 1, "offset": offset} if is_integral else None
+    return replace(export, header={**export.header, "objective_lattice": lattice})
+
+
 def describe_unconfirmed_result(export: Export, counts: Counter[str]) -> str | None:
     """Returns None if a proof of the result is confirmed, or it claims nothing but a solution."""
     job = export.job
@@ -191,13 +200,18 @@ def check_original(export: Export, original: Model, time_limit_seconds: float) -
     The lattice comes from presolve, so it may strengthen the claim, but never weaken it.
     """
     status, limit = export.job["status"], export.get_value("objective_limit", math.inf)
-    claim = Claim("the job", None, export.get_limit_cutoff(), 0, math.nextafter(limit, math.inf))
-    if status == "counted":
-        claim = replace(claim, point_count=export.job["solution_count"])
-        return check_counted_region(export, original, claim, time_limit_seconds)
     if status in UNBOUNDED_STATUSES:
         return check_unboundedness(original, status, time_limit_seconds)
-    if status not in ("infeasible", "cutoff"):
+    if export.is_counting:
+        export = derive_lattice(export, original)
+    claim = Claim("the job", None, export.get_limit_cutoff(), 0, math.nextafter(limit, math.inf))
+    if status == "infeasible":
+        claim = Claim("the job", None, math.inf)
+    elif export.is_counting:
+        point_count, is_partial = export.job["solution_count"] or 0, status != "counted"
+        claim = replace(claim, point_count=point_count, is_partial=is_partial)
+        return check_counted_region(export, original, claim, time_limit_seconds)
+    elif status != "cutoff":
         claim = create_bound_claim(export, original)
     return check_empty_region(export, original, claim, time_limit_seconds)
 

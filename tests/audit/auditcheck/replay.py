@@ -42,6 +42,8 @@ class Claim:
     point_count: int = 0
     #: No tolerance lowers `threshold` below this value.
     min_cutoff: float = -math.inf
+    #: The region may have more points than `point_count`.
+    is_partial: bool = False
 
 
 @dataclass(frozen=True)

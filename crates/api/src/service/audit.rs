@@ -99,6 +99,7 @@ impl Service {
             false => AUDIT_FORMAT_VERSION,
         };
         record.restore_earlier_result();
+        snapshots.iter_mut().for_each(|snapshot| snapshot.record.restore_earlier_result());
         if !record.spec.options.is_audited {
             let message = format!("job {job_id} kept no refinements; submit it with --audit");
             return Err(ApiError::bad_input(message));
@@ -109,7 +110,6 @@ impl Service {
             complete_proven_levels(&mut job, &JobMetadata::decode(&record)?, &mut snapshots);
         }
         for mut snapshot in snapshots {
-            snapshot.record.restore_earlier_result();
             if record.has_failed_by_refutation() {
                 snapshot.record.bound = f64::NEG_INFINITY;
             }
@@ -206,8 +206,14 @@ fn complete_proven_levels(
 ) {
     let Some((_, earlier_levels)) = metadata.levels.split_last() else { return };
     for ((level, summary), snapshot) in job.levels.iter_mut().zip(earlier_levels).zip(snapshots) {
-        if level.is_proven && !level.is_current {
-            let bound = cap_bound(snapshot.record.bound, snapshot.record.get_objective());
+        if level.is_proven {
+            let (objective, record) = (snapshot.record.get_objective(), &mut snapshot.record);
+            // A job can stop between the proof of its current level and the switch, which sets this bound.
+            if let Some(objective) = objective.filter(|_| level.is_current) {
+                let bound = record.get_cutoff_rule().compute_optimal_bound(objective);
+                record.bound = record.bound.max(bound);
+            }
+            let bound = cap_bound(record.bound, objective);
             level.bound = Some(summary.convert_value(bound));
             let trivial_bound = summary.get_trivial_bound();
             for (leaf_id, bound) in
