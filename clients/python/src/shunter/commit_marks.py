@@ -72,10 +72,18 @@ def write_synced_file(path: Path, text: str) -> None:
                 os.close(descriptor)
 
 
+def find_mark_directory() -> Path | None:
+    """Return the directory that the command line uses, which ignores a relative path."""
+    # Without a home directory, `expanduser` leaves the `~`.
+    for name in (os.environ.get("XDG_STATE_HOME", ""), os.path.expanduser("~/.local/state")):
+        if os.path.isabs(name):
+            return Path(name, "shunter", "commit-marks")
+    return None
+
+
 class MarkStore:
     def __init__(self, cluster_id: int) -> None:
-        directory = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
-        self._directory = Path(directory, "shunter", "commit-marks")
+        self._directory = find_mark_directory()
         self._file_prefix = f"{cluster_id:032x}"
         # Suffice for one process that cannot write the files. The latest is the first.
         self._received_marks: list[Mark] = []
@@ -99,7 +107,7 @@ class MarkStore:
 
     def _store_mark(self, mark: Mark, sent_marks: Collection[str]) -> None:
         stored_marks = self._read_stored_marks()
-        if mark.is_covered_by(stored_marks.values()):
+        if self._directory is None or mark.is_covered_by(stored_marks.values()):
             return
         write_synced_file(self._directory / f"{self._file_prefix}.{mark.signature}", mark.text)
         kept_count = 1
@@ -126,6 +134,8 @@ class MarkStore:
         return {path: mark for _, path, text in files if (mark := parse_mark(text))}
 
     def _list_paths(self) -> list[Path]:
+        if self._directory is None:
+            return []
         try:
             names = os.listdir(self._directory)
         except OSError:

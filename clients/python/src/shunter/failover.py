@@ -14,7 +14,7 @@ import threading
 import time
 import tomllib
 from collections.abc import Callable, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, wait
+from concurrent.futures import FIRST_COMPLETED, CancelledError, Future, wait
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -32,6 +32,9 @@ UPLOAD_TIMEOUT_SECONDS = 330.0
 MAX_SHORT_BODY_BYTES = 1 << 20
 PROBE_TIMEOUT_SECONDS = 3.0
 PROBE_RETRY_SECONDS = 0.1
+# The other replicas are probed this long after the last leader. A silent one holds a socket and a
+# thread for PROBE_TIMEOUT_SECONDS, so this also limits their number in a fast loop of requests.
+OTHER_PROBE_DELAY_SECONDS = 0.05
 LIVENESS_INTERVAL_SECONDS = 0.75
 # Time without a leader after which a search adds the latest members, and reloads `cluster.toml`.
 RELOAD_DELAY_SECONDS = 1.0
@@ -112,6 +115,7 @@ class LeaderRouter:
         self._marks = MarkStore(cluster_id)
         # From the latest response. Only a fallback, since the file may prescribe other routes.
         self._member_addresses: list[str] = []
+        self._leader_address: str | None = None
         self._certificates = ""
         self._load_credentials()
 
@@ -253,7 +257,16 @@ class LeaderRouter:
         return leader if probe.done() and not probe.exception() else None
 
     def _find_leader(self, deadline: float) -> ReplicaConnection:
-        """Probe all replicas concurrently, so that an unresponsive one delays nothing."""
+        is_finished = threading.Event()
+        try:
+            leader = self._probe_replicas(deadline, is_finished)
+        finally:
+            is_finished.set()
+        self._leader_address = leader.address
+        return leader
+
+    def _probe_replicas(self, deadline: float, is_finished: threading.Event) -> ReplicaConnection:
+        """Probe all replicas concurrently, so that no probe waits for an unresponsive one."""
         completed: queue.SimpleQueue[tuple[str, Future[ReplicaConnection]]] = queue.SimpleQueue()
         causes: dict[str, str] = {}
         foreign_addresses: set[str] = set()
@@ -261,7 +274,8 @@ class LeaderRouter:
 
         def start_probe(address: str, delay_seconds: float) -> None:
             def probe_after_delay() -> ReplicaConnection:
-                time.sleep(delay_seconds)
+                if is_finished.wait(delay_seconds):
+                    raise CancelledError
                 return self._probe_leader(self._create_connection(address), PROBE_TIMEOUT_SECONDS)
 
             probe = run_in_background(probe_after_delay)
@@ -277,7 +291,8 @@ class LeaderRouter:
                     self._add_addresses(read_cluster_file(self._cluster_file)[1])
             for address in set(self._addresses) - causes.keys():
                 causes[address] = "no response"
-                start_probe(address, 0)
+                is_first = self._leader_address in (None, address)
+                start_probe(address, 0 if is_first else OTHER_PROBE_DELAY_SECONDS)
             try:
                 address, probe = completed.get(timeout=remaining_seconds)
                 return probe.result()

@@ -201,10 +201,9 @@ def select_suffixes(model: Any, requested: Sequence[str]) -> set[str]:
 
 
 def add_suffix_values(solution: Solution, duals: Duals, model_file: ModelFile) -> None:
-    symbol_map = model_file.symbol_map
     # A range has two rows, whose duals add up.
-    for label in model_file.row_names:
-        symbol = symbol_map.byObject[id(symbol_map.getObject(label))]
+    for label, constraint in model_file.rows.items():
+        symbol = model_file.symbol_map.byObject[id(constraint)]
         entry = solution.constraint.setdefault(symbol, {"Dual": 0.0})
         entry["Dual"] += duals.rows.get(label, 0.0)
     for label, entry in solution.variable.items():

@@ -93,20 +93,30 @@ class ModelFile:
         path.write_text(insert_labels(text), encoding="utf-8")
         # The second row of a range is an alias.
         symbol_map = self.symbol_map
-        # Labels are unique only within a component type, so variables take precedence.
-        entries = sorted(symbol_map.bySymbol.items(), key=lambda entry: get_ctype(entry[1]) is Var)
-        symbol_map.bySymbol = {insert_labels(k): item for k, item in entries}
-        symbol_map.aliases = {insert_labels(k): item for k, item in symbol_map.aliases.items()}
-        symbol_map.byObject = {id(item): label for label, item in symbol_map.bySymbol.items()}
         symbols = symbol_map.aliases | symbol_map.bySymbol
-        self.variables = {label: item for label, item in symbols.items() if get_ctype(item) is Var}
+        self.variables, self.rows = (
+            {insert_labels(key): item for key, item in symbols.items() if get_ctype(item) is ctype}
+            for ctype in (Var, Constraint)
+        )
         for variable in self.variables.values():
             check_domain(variable)
-        self.row_names = {
-            label: str(item.name)
-            for label, item in symbols.items()
-            if get_ctype(item) is Constraint
+        self.row_names = {label: str(item.name) for label, item in self.rows.items()}
+
+        def create_symbol(key: str, item: Any) -> str:
+            """Labels are unique only within a component type, and none contains a space."""
+            label, ctype = insert_labels(key), get_ctype(item)
+            is_unique = ctype is Var or (
+                label not in self.variables and (ctype is Constraint or label not in self.rows)
+            )
+            return label if is_unique else f"{label} {key}"
+
+        symbol_map.bySymbol = {
+            create_symbol(*entry): entry[1] for entry in symbol_map.bySymbol.items()
         }
+        symbol_map.aliases = {
+            create_symbol(*entry): entry[1] for entry in symbol_map.aliases.items()
+        }
+        symbol_map.byObject = {id(item): symbol for symbol, item in symbol_map.bySymbol.items()}
 
     def translate_decomposition(self, source: StrPath, target: Path) -> None:
         """Copy a `.dec` file, with the marker of each relaxed row."""
