@@ -87,6 +87,11 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
             "warning: `shunter audit` can export a finished solve only from its --data-dir",
         );
     }
+    if job.options.pool_size.is_some() && directory.is_temporary {
+        print_notice(
+            "warning: `shunter pool` can export a finished solve only from its --data-dir",
+        );
+    }
     directory.is_removable = false;
     let resume_hint =
         format!("To resume, repeat the command with --data-dir {}", quote_path(&directory.path));
@@ -259,6 +264,9 @@ async fn submit_or_resume(
     let Some(previous) = service.list_jobs().await?.jobs.pop() else {
         return service.submit_job(submission, None).await;
     };
+    if previous.earlier_result.is_some() {
+        inherit_options(&mut submission.options, previous.options.clone());
+    }
     // The ledger compares a submission with the job that has the same request id.
     submission.options.request_id = previous.options.request_id;
     let job = service.submit_job(submission.clone(), None).await.map_err(|error| match error.code {
@@ -304,14 +312,17 @@ async fn submit_or_resume(
         "failed"
     };
     output.print_progress(&format!("The earlier run {reason}. Restarting from its solution."));
-    submission.options.audit = job.options.audit;
-    submission.options.seed = job.options.seed;
-    submission.options.name = job.options.name;
-    if submission.options.pool_size.is_none() {
-        submission.options.pool_size = job.options.pool_size;
-        submission.options.min_distance = job.options.min_distance;
-    }
+    inherit_options(&mut submission.options, job.options);
     service.replace_job_keeping_solution(&job.job_id, submission).await
+}
+
+/// Gives a job that repeats the search of the directory's job the options that a resumed job would keep.
+fn inherit_options(options: &mut JobOptions, stored: JobOptions) {
+    options.audit |= stored.audit;
+    (options.seed, options.name) = (stored.seed, stored.name);
+    if options.pool_size.is_none() {
+        (options.pool_size, options.min_distance) = (stored.pool_size, stored.min_distance);
+    }
 }
 
 /// A job that cannot resume does not take the pool options of `options`.

@@ -9,7 +9,7 @@ use shunter_model::{
     AllowanceSummary, Logic, Model, ParsedModel, apply_allowances, read_model_with_warnings,
     write_file_atomically, write_mps_with_logic,
 };
-use shunter_reformulate::reformulate_model;
+use shunter_reformulate::{Options, check_integer_magnitudes, reformulate_model};
 
 use crate::{
     CommandResult,
@@ -109,7 +109,9 @@ fn inspect_model(file: &ModelFile, decomposition: Option<&Path>, output: Output)
     );
     result["allowances"] = json!(allowances);
     text += &format!("\nAllowances {allowances}");
-    reformulate_model(Model { problem, ..model }, &canonical_logic, &Default::default())
+    let options = Options { levels, ..Options::default() };
+    reformulate_model(Model { problem, ..model }, &canonical_logic, &options)
+        .and_then(|model| check_integer_magnitudes(&model.linear))
         .map_err(ApiError::bad_input)?;
     output.print_result(&result, &text)
 }

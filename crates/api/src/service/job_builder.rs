@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use shunter_client::{ApiError, JobOptions, ModelSummary, Upload};
 use shunter_model::{
-    AllowanceOptions, EXACT_INTEGER_LIMIT, Model, NamedSolution, ObjectiveLevel, ParsedModel,
-    add_optional_lists, compress_blob,
+    AllowanceOptions, Model, NamedSolution, ObjectiveLevel, ParsedModel, add_optional_lists,
+    compress_blob,
 };
 use shunter_reformulate::{
-    ChangePenalty, Options, RowPattern, canonicalize_model, reformulate_model,
-    restore_fractional_bounds,
+    ChangePenalty, Options, RowPattern, canonicalize_model, check_integer_magnitudes,
+    reformulate_model, restore_fractional_bounds,
 };
 
 use super::{
@@ -86,7 +86,7 @@ pub fn build_job(
     let constraints = model.list_stated_constraints(&stated, &logic);
     drop(stated);
     (summary.allowance_count, summary.allowance_names) = list_allowance_names(&model);
-    check_integer_magnitudes(&model.linear)?;
+    check_integer_magnitudes(&model.linear).map_err(ApiError::bad_input)?;
     row_blocks.iter_mut().for_each(|blocks| blocks.resize(model.linear.problem.row_count(), None));
     let solutions = job_solution.iter().chain(&file_solution);
     let mut starts = Vec::from_iter(solutions.map(|solution| prepare_start(&model, solution)));
@@ -122,35 +122,6 @@ fn build_reformulation_options(
         is_counting: options.count,
         levels,
     })
-}
-
-/// Refuses an integer column that is not fixed, and that a bound or a singleton row keeps beyond 2^53.
-fn check_integer_magnitudes(model: &Model) -> Result<(), ApiError> {
-    let problem = &model.problem;
-    let get_bounds = |column: usize| (problem.column_lower[column], problem.column_upper[column]);
-    let implied_bounds = (0..problem.row_count()).filter_map(|row| {
-        let entries = problem.get_row(row);
-        let (column, value) = entries.iter().next().filter(|_| entries.len() == 1)?;
-        let (first, second) = (problem.row_lower[row] / value, problem.row_upper[row] / value);
-        Some((column, (first.min(second), first.max(second))))
-    });
-    let is_out_of_range = |&(column, (lower, upper)): &(usize, (f64, f64))| {
-        problem.is_integer[column]
-            && problem.column_lower[column] < problem.column_upper[column]
-            // Contradicting bounds make the model infeasible.
-            && lower <= problem.column_upper[column]
-            && upper >= problem.column_lower[column]
-            && lower.max(-upper) >= EXACT_INTEGER_LIMIT
-    };
-    let bounds = (0..problem.column_count()).map(|column| (column, get_bounds(column)));
-    match bounds.chain(implied_bounds).find(is_out_of_range) {
-        Some((column, _)) => Err(ApiError::bad_input(format!(
-            "integer variable {} needs a magnitude of at least 2^53 (9e15), where floating point does \
-             not represent every integer; rescale it or make it continuous",
-            model.column_names[column]
-        ))),
-        None => Ok(()),
-    }
 }
 
 /// Allows fixed continuous columns, such as the constants that PuLP and Pyomo write.

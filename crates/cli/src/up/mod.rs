@@ -11,7 +11,7 @@ use serde_json::json;
 use shunter_client::{ApiError, Client, ClusterStatus, ErrorCode};
 use shunter_replication::FileDisk;
 use shunter_transport::ClusterConfig;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::children::{Node, Role, run_unless_node_exits, spawn_node, stop_nodes, wait_for_exit};
 use crate::{
@@ -24,6 +24,7 @@ use crate::{
 };
 
 const CLUSTER_FILE_NAME: &str = "cluster.toml";
+const PROCESSES_FILE_NAME: &str = "processes.json";
 const NODES_FILE_NAME: &str = "nodes.toml";
 const DEFAULT_REPLICA_COUNT: u8 = 3;
 /// Below the kernel's default range for outgoing connections, so that the port of a stopped
@@ -34,6 +35,8 @@ const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The time between two messages about what is not ready.
 const NOTICE_INTERVAL: Duration = Duration::from_secs(5);
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The time for the handler of a stop signal that has already been sent.
+const SIGNAL_TIMEOUT: Duration = Duration::from_millis(500);
 /// Another process can take a free port before the coordinator binds it.
 const START_ATTEMPT_COUNT: usize = 3;
 
@@ -48,7 +51,7 @@ pub async fn run_cluster(arguments: UpArguments, output: Output) -> CommandResul
         let is_out_of_space = start_workers(&arguments, &config, &mut nodes).await?;
         publish_config(&directory, &config).map_err(ApiError::failed)?;
         let processes = serde_json::to_vec_pretty(&nodes).map_err(ApiError::failed)?;
-        let write_processes = || write_file(&directory.join("processes.json"), &processes);
+        let write_processes = || write_file(&directory.join(PROCESSES_FILE_NAME), &processes);
         let mut is_written = match write_processes() {
             Err(error) if !is_out_of_space => return Err(error),
             result => result.is_ok(),
@@ -75,12 +78,18 @@ pub async fn run_cluster(arguments: UpArguments, output: Output) -> CommandResul
     for role in [Role::Worker, Role::Coordinator] {
         stop_nodes(&mut nodes, role).await;
     }
-    result.unwrap_or(Ok(std::process::ExitCode::SUCCESS))
+    // Scripts take the file as the sign that the cluster is ready, and signal its process ids.
+    let _ = fs::remove_file(directory.join(PROCESSES_FILE_NAME));
+    match result {
+        // A signal to the process group can end a node before this process has handled it.
+        Some(result) if timeout(SIGNAL_TIMEOUT, stop.cancelled()).await.is_err() => result,
+        _ => Ok(std::process::ExitCode::SUCCESS),
+    }
 }
 
 /// Fails while a coordinator of an earlier `up` runs, because the file has the nodes' process ids.
 fn remove_processes_file(directory: &Path) -> Result<(), ApiError> {
-    let path = directory.join("processes.json");
+    let path = directory.join(PROCESSES_FILE_NAME);
     let nodes: Vec<serde_json::Value> =
         serde_json::from_slice(&fs::read(&path).unwrap_or_default()).unwrap_or_default();
     let lock_error = (nodes.iter().filter(|node| node["role"] == json!(Role::Coordinator)))

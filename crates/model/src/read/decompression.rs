@@ -1,13 +1,16 @@
 //! Selects a decoder from the first bytes of a file.
 
-use std::io::{self, Read};
+use std::io::{self, BufRead, BufReader, Read};
 
+use bzip2::bufread::BzDecoder;
+use flate2::bufread::GzDecoder;
 use liblzma::{
     read::XzDecoder,
     stream::{self, CONCATENATED, Stream},
 };
 
 const MAX_MAGIC_BYTES: u64 = 10;
+const INPUT_BUFFER_BYTES: usize = 32 << 10;
 /// A decoder holds this much of its output. `xz -9` needs 64 MiB, and `zstd --long` all of it.
 const MAX_WINDOW_BYTES: u64 = 128 << 20;
 /// For the state of the xz decoder, beside its window.
@@ -44,6 +47,44 @@ impl<R: Read> Read for WindowErrorReader<R> {
     }
 }
 
+/// Decodes concatenated streams, and skips the zero bytes after each, with which tapes and `dd` fill a block.
+struct PaddedStreams<R, D> {
+    /// `None` after the last stream.
+    decoder: Option<D>,
+    open_stream: fn(BufReader<R>) -> D,
+    close_stream: fn(D) -> BufReader<R>,
+}
+
+impl<R: Read, D> PaddedStreams<R, D> {
+    fn new(
+        input: R,
+        open_stream: fn(BufReader<R>) -> D,
+        close_stream: fn(D) -> BufReader<R>,
+    ) -> Self {
+        let input = BufReader::with_capacity(INPUT_BUFFER_BYTES, input);
+        Self { decoder: Some(open_stream(input)), open_stream, close_stream }
+    }
+}
+
+impl<R: Read, D: Read> Read for PaddedStreams<R, D> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while let Some(decoder) = &mut self.decoder {
+            let count = decoder.read(buffer)?;
+            if count > 0 || buffer.is_empty() {
+                return Ok(count);
+            }
+            let mut input =
+                (self.close_stream)(self.decoder.take().expect("it has just been read"));
+            while let count @ 1.. = input.fill_buf()?.iter().take_while(|&&byte| byte == 0).count()
+            {
+                input.consume(count);
+            }
+            self.decoder = (!input.buffer().is_empty()).then(|| (self.open_stream)(input));
+        }
+        Ok(0)
+    }
+}
+
 /// Returns the text that the readers get for `input`, which may be compressed.
 pub fn decompress_stream<'a>(input: impl Read + 'a) -> io::Result<Box<dyn Read + 'a>> {
     Ok(create_decoder(input)?.output)
@@ -54,9 +95,14 @@ pub(super) fn create_decoder<'a>(mut input: impl Read + 'a) -> io::Result<Decode
     input.by_ref().take(MAX_MAGIC_BYTES).read_to_end(&mut prefix)?;
     let input = io::Cursor::new(prefix.clone()).chain(input);
     let (output, density_factor): (Box<dyn Read>, _) = match prefix[..] {
-        [0x1f, 0x8b, ..] => (Box::new(flate2::read::MultiGzDecoder::new(input)), 1),
-        [b'B', b'Z', b'h', _, b'1', b'A', b'Y', b'&', b'S', b'Y'] => {
-            (Box::new(bzip2::read::MultiBzDecoder::new(input)), STRONG_DENSITY_FACTOR)
+        [0x1f, 0x8b, ..] => {
+            (Box::new(PaddedStreams::new(input, GzDecoder::new, GzDecoder::into_inner)), 1)
+        }
+        // The first block, or the end of an empty stream.
+        [b'B', b'Z', b'h', _, b'1', b'A', b'Y', b'&', b'S', b'Y']
+        | [b'B', b'Z', b'h', _, 0x17, 0x72, 0x45, 0x38, 0x50, 0x90] => {
+            let streams = PaddedStreams::new(input, BzDecoder::new, BzDecoder::into_inner);
+            (Box::new(streams), STRONG_DENSITY_FACTOR)
         }
         [0xfd, b'7', b'z', b'X', b'Z', ..] => {
             let stream =

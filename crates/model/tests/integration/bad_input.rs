@@ -65,7 +65,7 @@ fn lp_errors_name_the_line_and_the_value() {
         ("x >= 1 -> y = 0", "expected COLUMN = 0 or COLUMN = 1"),
         ("x + y = S1", "expected a number, found \"S1\""),
         ("1 <= x >= 0", "the two relations"),
-        ("1e30 x >= 1", "coefficient inf is too large"),
+        ("1e30 x >= 1", "coefficient 1e30 is too large"),
     ] {
         assert_error(
             &format!("min\n x\nst\n {line}\nend\n"),

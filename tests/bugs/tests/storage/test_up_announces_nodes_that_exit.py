@@ -30,7 +30,7 @@ def test_up_announces_nodes_that_exit(directory, is_control):
     require_success(run_shunter("generate", "rail", "--variables", 50000, "--output", model))
     with UpCluster(original, *OPTIONS) as cluster:
         require_success(cluster.run_command("submit", model))
-    (original / "processes.json").unlink()
+    (original / "processes.json").unlink(missing_ok=True)
     copy = shutil.copytree(original, directory / "copy", symlinks=True)
     with contextlib.nullcontext() if is_control else UpCluster(original, *OPTIONS):
         for _ in range(1 if is_control else 10):

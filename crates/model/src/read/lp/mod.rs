@@ -203,8 +203,12 @@ impl LpParser<'_, '_> {
         Ok(product)
     }
 
-    /// Parses a signed number or infinity.
+    /// Parses a signed number or infinity, and takes a large number as infinite.
     fn parse_limit(&mut self) -> ParseResult<f64> {
+        self.parse_number().map(normalize_bound)
+    }
+
+    fn parse_number(&mut self) -> ParseResult<f64> {
         let sign = self.parse_signs()?;
         let value = match self.lexer.token {
             Token::Number(value) => value,
@@ -212,7 +216,7 @@ impl LpParser<'_, '_> {
             _ => return self.lexer.reject_token("a number"),
         };
         self.lexer.advance_token()?;
-        Ok(normalize_bound(sign * value))
+        Ok(sign * value)
     }
 
     fn parse_relation(&mut self) -> ParseResult<Relation> {
@@ -238,9 +242,9 @@ impl LpParser<'_, '_> {
             if has_number {
                 self.record_exponent_name();
             }
-            let coefficient = if has_number { sign * self.parse_limit()? } else { sign };
+            let coefficient = if has_number { sign * self.parse_number()? } else { sign };
             if has_number && may_be_limit && self.terms.is_empty() && self.lexer.starts_line {
-                constant.add_term(coefficient);
+                constant.add_term(normalize_bound(coefficient));
                 return Ok(constant);
             }
             let is_product = has_number && self.lexer.token == Token::Times;
@@ -248,7 +252,7 @@ impl LpParser<'_, '_> {
                 self.lexer.advance_token()?;
             }
             if has_number && !is_product && !self.is_at_column() {
-                constant.add_term(coefficient);
+                constant.add_term(normalize_bound(coefficient));
             } else {
                 let coefficient = check_coefficient(coefficient)?;
                 let column = self.parse_column()?;
