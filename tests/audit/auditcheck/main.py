@@ -78,7 +78,7 @@ def remove_lattice(export: Export) -> Export:
 
 
 def derive_lattice(export: Export, original: Model) -> Export:
-    """Replaces the lattice of presolve, with which a count could include points beyond the cutoff."""
+    """Replaces the lattice of presolve, with which a count could pass the cutoff."""
     costs = zip(original.costs, original.is_integer, strict=True)
     is_integral = all(cost == 0 or (is_integer and cost % 1 == 0) for cost, is_integer in costs)
     offset = original.offset if original.offset % 1 else 0

@@ -54,7 +54,7 @@ def is_waiting_for_predecessor(status: JsonObject) -> bool:
 
 
 def has_started_after_release(older: Job, newer: Job) -> bool:
-    """Returns whether `newer` had not started at some time after the `after` of `older` was over."""
+    """Returns whether `older` is known to have stopped waiting before `newer` started."""
     releases = [seen for seen in older.observations if not is_waiting_for_predecessor(seen.job)]
     if not releases:
         return False
@@ -67,7 +67,7 @@ def has_started_after_release(older: Job, newer: Job) -> bool:
 
 
 def check_releases(index: HistoryIndex) -> Iterator[Violation]:
-    """Checks that a job with `after` stops waiting once that job has ended, unless a fault delays it."""
+    """Checks that a wait for `after` ends with that job, unless a fault delays it."""
     jobs = {job.job_id: job for job in index.jobs}
     for job in index.jobs:
         predecessor = jobs.get(job.request["options"].get("after"))
