@@ -1,4 +1,4 @@
-# `replica check-stop` misses a disk that filled while its replica ran (open)
+# `replica check-stop` misses a disk that filled while its replica ran
 
 **Found by** the second operator tester.
 
@@ -9,4 +9,8 @@ The next submit ended the full replica with `outcome_unknown`. The cluster then 
 
 **Cause.** A replica enters `full_disk_ids` only at its start. `watch_disk_space` can clear that flag, but never sets it, and a poll reports the flag without asking the file system.
 
-**Test.** `test_check_stop_misses_disk_that_filled_later`, which is expected to fail.
+**Fix.** Each replica checks its disk twice a second, and a poll reports that. The leader polls its peers every 2 s, so `status` shows it too.
+
+**Rejected.** Setting the flag of a start: it also opens the reserve and refuses workers and files, although a disk with less than twice the reserve may never fill.
+
+**Cost.** One poll of each follower every 2 s. **Test.** The test of this name.

@@ -1,4 +1,4 @@
-# `resume` proves a wrong optimum for a job of 0.2.0 that 0.3.0 has retired (open)
+# `resume` proves a wrong optimum for a job of 0.2.0 that 0.3.0 has retired
 
 **Found by** the second operator tester.
 
@@ -11,4 +11,7 @@ After an upgrade straight from 0.2.0, the same job has `is_resumable: false`.
 **Cause.** 0.3.0 committed `Retire { is_model_reusable: true }` without the test `may_be_normalized`. `needs_upgrade` is false for a job that has a `conversion`, so no later check sees it,
 and `store_successor_model` trusts the stored flag. By the code, the same holds for every other outdated model of a job that 0.3.0 retired after a refuted leaf.
 
-**Test.** `test_twice_upgraded_job_resumes_altered_model`, which is expected to fail.
+**Fix.** A retirement records the rules under which its model was judged. The upgrade also checks each retired job whose model an earlier version found reusable, and can only withdraw that.
+While the cluster version is 4, `resume` runs the same check itself.
+
+**Cost.** One more check for each such job. **Test.** The test of this name.

@@ -1,4 +1,4 @@
-# After an upgrade on full disks, an active job cannot be read, cancelled or deleted (open)
+# After an upgrade on full disks, an active job cannot be read, cancelled or deleted
 
 **Found by** the second operator tester.
 
@@ -11,4 +11,9 @@ Other jobs can be deleted, but no command lists them. The cluster version has ri
 **Cause.** Each read of a job first commits its upgrade. For an active job that restarts, `prepare_restart` stores its plans as starts, and `put_blob` refuses that while the cluster is out of space.
 `check_converted_jobs` repeats that job, so it reaches no other.
 
-**Test.** `test_upgrade_on_full_disks_blocks_delete`, which is expected to fail.
+**Fix.** A restart that fails is postponed. The job is then read as active and without its bound and count, as `recover` shows it, and the other jobs are checked first.
+A cancelled job is retired, which stores nothing. Otherwise the leader restarts it once the disks have space. Until then `update`, `resume` and a repeated submit report the full disks.
+
+**Rejected.** Storing the starts in the reserve: large or many jobs would use it up. Retiring the job: a read would cancel it.
+
+**Cost.** None. **Test.** The test of this name, with a deletion and with freed space.

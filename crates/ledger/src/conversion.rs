@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{JobRecord, JobStatus};
+use crate::{JobRecord, JobStatus, Rules};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -24,6 +24,9 @@ pub struct Retirement {
     pub message: Option<String>,
     /// Whether a successor can take the stored model. Otherwise it needs the model file.
     pub is_model_reusable: bool,
+    /// Those of the last [`crate::JobUpgrade`] that has decided `is_model_reusable`.
+    #[serde(default, skip_serializing_if = "Rules::is_default")]
+    pub rules: Rules,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,8 +59,11 @@ impl JobRecord {
         }
     }
 
-    /// Retires a job whose results an earlier version may have got wrong.
+    /// Retires a job whose results an earlier version may have got wrong. A retired one can only lose its model.
     pub fn withdraw_result(&mut self, is_model_reusable: bool) {
+        if let Some(Conversion::Retired(retirement)) = &mut self.conversion {
+            return retirement.is_model_reusable &= is_model_reusable;
+        }
         let status = match self.status {
             JobStatus::Queued | JobStatus::Running => JobStatus::Cancelled,
             JobStatus::TimeLimit | JobStatus::Cancelled | JobStatus::Failed => self.status,
@@ -74,6 +80,7 @@ impl JobRecord {
             solution_count: std::mem::take(&mut self.solution_count),
             message: self.message.take(),
             is_model_reusable,
+            rules: Rules::default(),
         }));
     }
 

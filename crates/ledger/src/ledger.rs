@@ -132,10 +132,8 @@ impl Ledger {
             Action::UpgradeJob(id, upgrade) => return self.upgrade_job(id, upgrade, unix_ms),
             Action::RetireJob(id) => {
                 let record = &mut self.get_job_mut(id, |_| true)?.record;
-                if record.conversion.is_none() {
-                    record.withdraw_result(false);
-                    record.finished_unix_ms.get_or_insert(unix_ms);
-                }
+                record.withdraw_result(false);
+                record.finished_unix_ms.get_or_insert(unix_ms);
             }
             Action::RecordReplicaAddition(addition) => self.record_addition(addition),
             Action::ReplicateBlob(_) => {}

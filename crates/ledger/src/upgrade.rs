@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobHash, CheckedStart, Job, JobId, JobRecord, Ledger, LedgerError, Levels, Reply, Rules,
+    BlobHash, CheckedStart, Conversion, Job, JobId, JobRecord, Ledger, LedgerError, Levels, Reply,
+    Retirement, Rules,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,9 +45,12 @@ impl JobUpgrade {
 }
 
 impl JobRecord {
-    /// Returns whether the job waits for a [`JobUpgrade`] to `rules`.
+    /// Returns whether the job waits for a [`JobUpgrade`] to `rules`. That of a retired job concerns only its model.
     pub fn needs_upgrade(&self, rules: Rules) -> bool {
-        self.rules < rules && self.conversion.is_none()
+        let has_unchecked_model =
+            |retirement: &Retirement| retirement.is_model_reusable && retirement.rules < rules;
+        self.rules < rules
+            && (self.conversion.is_none() || self.get_retirement().is_some_and(has_unchecked_model))
     }
 }
 
@@ -67,6 +71,7 @@ impl Ledger {
         let is_active = job.record.status.is_active();
         match upgrade {
             _ if !job.record.needs_upgrade(rules) => return Ok(Reply::Ignored),
+            JobUpgrade::Keep if job.record.conversion.is_some() => {}
             JobUpgrade::Keep => job.record.rules = rules,
             JobUpgrade::Retire { is_model_reusable } if !(is_model_reusable && is_active) => {
                 job.record.withdraw_result(is_model_reusable);
@@ -79,6 +84,9 @@ impl Ledger {
             }
             // The job has changed since the leader read it.
             _ => return Ok(Reply::Ignored),
+        }
+        if let Some(Conversion::Retired(retirement)) = &mut job.record.conversion {
+            retirement.rules = rules;
         }
         Ok(Reply::Done)
     }

@@ -21,6 +21,7 @@ use crate::admission::Admissions;
 use crate::disk_monitor::SyncTimes;
 use crate::history::{History, HistoryId};
 use crate::history_selection::select_newest_log;
+use crate::term_starts::TermStarts;
 use crate::terms::FORCED_TERM_INCREMENT;
 use crate::types::{LogId, Vote};
 
@@ -34,6 +35,8 @@ pub(crate) struct Report {
     pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
     pub committed: Option<LogId>,
+    #[serde(default)]
+    pub term_starts: TermStarts,
     /// The replica found part of its storage unreadable and has not recovered yet.
     pub is_damaged: bool,
     /// The operator overrode the barrier for this boot, which has not passed it yet.
@@ -44,6 +47,9 @@ pub(crate) struct Report {
     pub is_leader: bool,
     pub is_disk_stalled: bool,
     pub is_disk_full: bool,
+    /// The disk is full now, even if the replica has started with space.
+    #[serde(default)]
+    pub has_disk_filled: bool,
     /// It has got a stop signal, and still runs.
     #[serde(default)]
     pub is_stopping: bool,
@@ -134,6 +140,12 @@ pub(crate) enum Obstacle {
          stop the replicas of the log to discard, and empty their data directories"
     )]
     LogConflict { source_id: ReplicaId, index: u64 },
+    #[error(
+        "the log of replica {source_id} lacks entry {index}, which replica {holder_id} holds as \
+         committed, so one of their disks was rolled back. Compare both with `recover`; then stop \
+         the replicas of the log to discard, and empty their data directories"
+    )]
+    MissingCommit { source_id: ReplicaId, holder_id: ReplicaId, index: u64 },
     #[error("replicas {0:?} reach another process, or none, at the member address of this replica")]
     NotAdmitted(Vec<ReplicaId>),
     #[error("waiting for the override of replica {0}")]

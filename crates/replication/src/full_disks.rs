@@ -76,7 +76,9 @@ fn list_acknowledging_ids(metrics: &Metrics, max_age: Duration) -> Vec<ReplicaId
 pub(crate) async fn watch_disk_space(node: &Arc<Node>, raft: &Raft) {
     let mut is_compacted = false;
     loop {
-        if node.is_disk_full() && !node.disk.is_full().await {
+        let is_full = node.disk.is_full().await;
+        node.record_filled_disk(node.id, is_full);
+        if node.is_disk_full() && !is_full {
             tracing::info!("the disk has space again");
             node.record_disk_state(node.id, false);
         }

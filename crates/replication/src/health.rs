@@ -109,7 +109,8 @@ pub(crate) fn list_peers(node: &Node, metrics: &Metrics) -> Vec<PeerHealth> {
             member: member.clone(),
             is_voter: membership.voter_ids().any(|voter| voter == *id),
             is_reachable: *id == metrics.id || is_recent(node, last_contact),
-            is_disk_full: node.full_disk_ids.lock().contains_key(id),
+            is_disk_full: node.full_disk_ids.lock().contains_key(id)
+                || node.filled_disk_ids.lock().contains(id),
             version: node.peer_versions.lock().get(id).cloned(),
             matched_index: matched.map(|log_id| log_id.index),
         }

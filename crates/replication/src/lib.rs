@@ -20,7 +20,9 @@ mod blob_store;
 mod blob_transfer;
 mod disk;
 mod disk_monitor;
+mod disk_reports;
 mod disk_reserve;
+mod diverged_logs;
 mod elections;
 mod error;
 mod full_disks;
@@ -55,6 +57,7 @@ mod space_check;
 mod state_machine;
 #[cfg(test)]
 mod storage_suite;
+mod term_starts;
 mod terms;
 mod transfer_failures;
 mod types;

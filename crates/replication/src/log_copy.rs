@@ -17,7 +17,7 @@ use crate::peer_client::{CONTROL_TIMEOUT, PeerClient, create_unexpected_reply_er
 use crate::peer_link::{PeerLink, TRANSFER_STEP_TIMEOUT};
 use crate::released_blobs::write_tombstones;
 use crate::state_machine::read_snapshot;
-use crate::terms::count_overrides;
+use crate::terms::is_overridden;
 use crate::types::{LogId, Snapshot};
 
 #[derive(Debug, thiserror::Error)]
@@ -135,10 +135,7 @@ async fn fetch_surviving_blobs(
 
 /// Returns whether `log` lacks the entry `committed` of its own history.
 pub(crate) fn lacks_commit(log: &LogImage, committed: LogId) -> bool {
-    // An override under format 2 or 3 shows only in the terms.
-    let is_overridden =
-        log.get_last_log_id().map(count_overrides) > Some(count_overrides(committed));
-    !is_overridden && !log.covers_log_id(committed)
+    !is_overridden(committed, log.get_last_log_id()) && !log.covers_log_id(committed)
 }
 
 /// Returns the peer's log, reusing the prefix that `own` has in common with it, and the

@@ -9,6 +9,7 @@ use shunter_transport::{Member, ReplicaId};
 use crate::admission::Admissions;
 use crate::blob_store::{BlobId, BlobReference, BlobStore};
 use crate::history::History;
+use crate::term_starts::TermStarts;
 use crate::types::{Entry, LogId, Membership, Snapshot, Vote, list_entry_blobs_mut};
 
 /// A change to a [`LogImage`], as the log file stores it.
@@ -112,7 +113,23 @@ impl LogImage {
     /// Returns whether the log has the entry `log_id`, or a snapshot that can include it.
     pub fn covers_log_id(&self, log_id: LogId) -> bool {
         let is_later = |last: LogId| last > log_id && last.index > log_id.index;
-        self.contains_log_id(log_id) || self.get_snapshot_log_id().is_some_and(is_later)
+        self.contains_log_id(log_id)
+            || self.snapshot.as_ref().is_some_and(|snapshot| {
+                snapshot.meta.last_log_id.is_some_and(is_later)
+                    && !snapshot.contradicts_entry(log_id)
+            })
+    }
+
+    pub fn list_term_starts(&self) -> TermStarts {
+        let mut starts = self.snapshot.as_ref().map(Snapshot::list_term_starts).unwrap_or_default();
+        let mut position = self.count_entries_through(self.get_snapshot_log_id());
+        while let Some(Entry { log_id, .. }) = self.entries.get(position) {
+            starts.record_entry(*log_id);
+            let end =
+                self.entries.partition_point(|entry| entry.log_id.leader_id <= log_id.leader_id);
+            position = end.max(position + 1);
+        }
+        starts
     }
 
     /// Returns whether a log with the entry `log_id` lacks one that this log holds as committed.

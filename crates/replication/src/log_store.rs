@@ -321,6 +321,7 @@ mod tests {
             meta,
             state: BlobReference::new([0; 32]),
             blobs: Vec::new(),
+            term_starts: Default::default(),
         });
         assert_eq!(memory.bytes_since_snapshot, 7 * estimate_entry_bytes(&create_entry(0)) as u64);
     }

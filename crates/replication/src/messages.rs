@@ -79,7 +79,7 @@ pub(crate) enum Request {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum RaftRequest {
     Append(AppendEntriesRequest<Types>),
-    InstallSnapshot(Vote, Snapshot),
+    InstallSnapshot(Vote, Box<Snapshot>),
     Vote(VoteRequest<Types>),
     PreVote(VoteRequest<Types>),
     /// The pre-vote of `elections.rs`, with the sender's last log id.

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::address_check::watch_own_address;
 use crate::api_tokens::watch_api_tokens;
+use crate::disk_reports::watch_peer_disks;
 use crate::elections::{ELECTION_DELAY_MS, run_elections};
 use crate::full_disks::{has_space_for_snapshot, reclaim_space_after_shortages, watch_disk_space};
 use crate::health::derive_leadership;
@@ -115,6 +116,7 @@ async fn run_replica(node: &Arc<Node>, compaction_bytes: u64) -> io::Result<()> 
         () = release_followers(node, &raft) => Ok(()),
         () = run_elections(node, &raft) => Ok(()),
         () = watch_disk_space(node, &raft), if !node.is_standalone => Ok(()),
+        () = watch_peer_disks(node), if !node.is_standalone => Ok(()),
         result = reclaim_space_after_shortages(node, &raft) => result,
     }
 }

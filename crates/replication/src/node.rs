@@ -66,6 +66,8 @@ pub(crate) struct Node {
     /// The replicas, this one included, that started on a full disk and have reported no space since.
     /// Each has the time at which this replica learned that.
     pub full_disk_ids: Mutex<BTreeMap<ReplicaId, Instant>>,
+    /// The replicas whose disks were full at their last check. Only a leader checks those of its peers.
+    pub filled_disk_ids: Mutex<BTreeSet<ReplicaId>>,
     /// Held while a snapshot may draw from the reserve, which then stays open.
     pub reserve_lock: tokio::sync::Mutex<()>,
     /// The software version of each replica that has connected to this one.
@@ -249,6 +251,7 @@ impl Node {
             api_token_hash: options.api_token_hash.clone(),
             accepted_token_hashes: options.accepted_token_hashes.clone(),
             full_disk_ids: full_disk_ids.into(),
+            filled_disk_ids: Default::default(),
             reserve_lock: Default::default(),
             peer_versions: BTreeMap::from([(options.id, env!("CARGO_PKG_VERSION").to_owned())])
                 .into(),
@@ -411,6 +414,7 @@ impl Node {
             vote: image.vote,
             last_log_id: image.get_last_log_id(),
             committed: image.committed,
+            term_starts: image.list_term_starts(),
             is_damaged,
             is_forced,
             is_bootstrapping,
@@ -419,6 +423,7 @@ impl Node {
             sync_times: *self.disk.sync_times.lock(),
             is_disk_stalled: *self.disk.is_stalled.borrow(),
             is_disk_full: self.is_disk_full(),
+            has_disk_filled: self.filled_disk_ids.lock().contains(&self.id),
             is_stopping: self.is_stopping.load(Ordering::SeqCst),
             is_fenced: false,
             restarted_logs: BTreeMap::new(),

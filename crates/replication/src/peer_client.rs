@@ -338,7 +338,7 @@ impl RaftNetworkV2<Types> for PeerClient {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let request = RaftRequest::InstallSnapshot(vote, snapshot.snapshot);
+        let request = RaftRequest::InstallSnapshot(vote, snapshot.snapshot.into());
         tokio::select! {
             closed = cancel => Err(closed.into()),
             reply = self.call_raft(request, option.soft_ttl()) => match reply? {

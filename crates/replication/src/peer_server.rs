@@ -26,7 +26,7 @@ use crate::peer_client::MAX_DATA_TIMEOUT;
 use crate::peer_link::{PeerLink, TRANSFER_STEP_TIMEOUT};
 use crate::replica::confirm_leadership;
 use crate::space_check::compute_missing_bytes;
-use crate::types::{LogId, Raft, Types, list_entry_blobs_mut};
+use crate::types::{LogId, Raft, Snapshot, Types, Vote, list_entry_blobs_mut};
 
 /// Frees the connections of peers that vanished without closing them.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -75,9 +75,22 @@ fn check_committed_entries(node: &Node, request: &AppendEntriesRequest<Types>) -
         let is_current = Some(request.vote) >= image.vote;
         log_ids.find(|log_id| is_current && image.contradicts_commit(*log_id))
     });
+    report_log_conflict(request.vote, conflict)
+}
+
+/// As [`check_committed_entries`], for the snapshot of the leader with `vote`.
+fn check_snapshot(node: &Node, vote: Vote, snapshot: &Snapshot) -> io::Result<()> {
+    let committed = node
+        .storage
+        .log
+        .with_image(|image| image.get_committed_log_id().filter(|_| Some(vote) >= image.vote));
+    let conflict = committed.filter(|&log_id| snapshot.contradicts_entry(log_id));
+    report_log_conflict(vote, conflict)
+}
+
+fn report_log_conflict(vote: Vote, conflict: Option<LogId>) -> io::Result<()> {
     conflict.map_or(Ok(()), |LogId { index, .. }| {
-        let source_id = request.vote.leader_id().node_id;
-        Err(io::Error::other(Obstacle::LogConflict { source_id, index }))
+        Err(io::Error::other(Obstacle::LogConflict { source_id: vote.leader_id().node_id, index }))
     })
 }
 
@@ -209,6 +222,7 @@ impl PeerSession {
                 result.ok().map(|result| Reply::Append(result.map_err(Into::into)))
             }
             RaftRequest::InstallSnapshot(vote, mut snapshot) => {
+                self.node.stop_signal.stop_on_error(check_snapshot(&self.node, vote, &snapshot))?;
                 self.obtain_blobs(snapshot.list_blobs_mut().collect()).await?;
                 let install = raft.install_full_snapshot(vote, snapshot.into_raft_snapshot());
                 self.connection.report_during(install).await.map(Reply::InstallSnapshot).ok()

@@ -24,7 +24,8 @@ impl<M: StateMachine> Replica<M> {
                 true => Some(node.create_report()),
                 false => poll_member(node, &peer.member, &Request::Poll).await.ok(),
             };
-            peer.is_disk_full |= report.as_ref().is_some_and(|report| report.is_disk_full);
+            peer.is_disk_full |=
+                report.as_ref().is_some_and(|report| report.is_disk_full || report.has_disk_filled);
             peer.is_reachable = report.is_some_and(|report| {
                 report.has_passed_barrier && !report.is_disk_stalled && !report.is_stopping
             });

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::barrier::{
     Obstacle, Plan, PollRound, Report, decide_from_polls, find_restore_conflict, hide_other_logs,
 };
+use crate::diverged_logs::{check_configured_logs, hide_diverged_logs};
 use crate::history::HistoryId;
 use crate::history_selection::select_newest_log;
 use crate::log_copy::{CopyError, copy_log, lacks_commit};
@@ -172,9 +173,11 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted: &mut PollRound) -> 
             node.report_obstacle(Obstacle::RestoreBlocked(running_id));
             continue;
         }
+        let divergence = hide_diverged_logs(node.id, &mut round);
         add_reported_contacts(node, &round);
         merge_member_admissions(node, &round);
-        let decision = decide_from_polls(node.id, &previous_round, &round);
+        let decision = decide_from_polls(node.id, &previous_round, &round)
+            .and_then(|plan| check_configured_logs(node.id, plan, &round));
         let current = match decision.and_then(|plan| check_own_log(node, plan, &round)) {
             Ok(plan) => {
                 // The only member has no peer that would report its admission.
@@ -188,6 +191,7 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted: &mut PollRound) -> 
                 };
             }
             Err(obstacle @ Obstacle::Unreachable(_)) => conflict.unwrap_or(obstacle),
+            Err(obstacle @ Obstacle::NotMember) => divergence.unwrap_or(obstacle),
             Err(obstacle) => obstacle,
         };
         // Only the answer to a claim implies that the admission is durable.

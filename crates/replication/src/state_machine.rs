@@ -21,6 +21,7 @@ use crate::blob_store::{BlobId, BlobReference, BlobStore};
 use crate::history::HistoryId;
 use crate::log_image::LogImage;
 use crate::log_store::LogStore;
+use crate::term_starts::TermStarts;
 use crate::types::{
     ErasedReply, LogId, RaftSnapshot, Snapshot, SnapshotMeta, StoredMembership, Types,
 };
@@ -56,6 +57,11 @@ pub trait StateMachine: Clone + Send + Sync + Serialize + DeserializeOwned + 'st
         true
     }
 
+    /// Returns whether no replica of protocol version 4 can get a snapshot of this state.
+    fn excludes_protocol_version_4(&self) -> bool {
+        true
+    }
+
     /// Returns the blobs that the state refers to. Each was listed by an applied command.
     fn list_blobs(&self) -> Vec<BlobId>;
 
@@ -85,6 +91,7 @@ pub(crate) trait ErasedState: Send + Sync {
     /// Returns the reply, and [`StateMachine::releases_blobs`] unless the command was refused.
     fn apply_command(&self, command: &[u8]) -> io::Result<(Box<dyn Any + Send + Sync>, bool)>;
     fn permits_promotion(&self, learner: &Member, id: HistoryId, hashes: &[TokenHash]) -> bool;
+    fn excludes_protocol_version_4(&self) -> bool;
     fn capture_state(&self) -> SerializeState;
     fn restore_state(&self, data: &[u8]) -> io::Result<()>;
     /// [`StateMachine::list_undeleted_blobs`] at the end of `log`. `self` is the initial state.
@@ -121,6 +128,10 @@ impl<M: StateMachine> ErasedState for RwLock<M> {
 
     fn permits_promotion(&self, learner: &Member, id: HistoryId, hashes: &[TokenHash]) -> bool {
         self.read().permits_promotion(learner, id, hashes)
+    }
+
+    fn excludes_protocol_version_4(&self) -> bool {
+        self.read().excludes_protocol_version_4()
     }
 
     fn capture_state(&self) -> SerializeState {
@@ -194,11 +205,12 @@ impl Storage {
 pub(crate) struct Applier {
     storage: Storage,
     meta: SnapshotMeta,
+    term_starts: TermStarts,
 }
 
 impl Applier {
     pub fn new(storage: Storage) -> Self {
-        Self { storage, meta: SnapshotMeta::default() }
+        Self { storage, meta: SnapshotMeta::default(), term_starts: TermStarts::default() }
     }
 
     fn publish_applied_index(&self) {
@@ -220,6 +232,7 @@ impl RaftStateMachine<Types> for Applier {
     {
         while let Some((entry, responder)) = entries.try_next().await? {
             self.meta.last_log_id = Some(entry.log_id);
+            self.term_starts.record_entry(entry.log_id);
             if let Some(observer) = &self.storage.observer {
                 let command = match &entry.payload {
                     EntryPayload::Normal(proposal) => Some(&proposal.command[..]),
@@ -258,7 +271,16 @@ impl RaftStateMachine<Types> for Applier {
         let state = self.storage.state.clone();
         let serialize_state = Some(run_blocking(move || state.capture_state()).await);
         let serialize_state = parking_lot::Mutex::new(serialize_state);
-        SnapshotBuilder { storage: self.storage.clone(), meta: self.meta.clone(), serialize_state }
+        let term_starts = match self.storage.state.excludes_protocol_version_4() {
+            true => self.term_starts.clone(),
+            false => TermStarts::default(),
+        };
+        SnapshotBuilder {
+            storage: self.storage.clone(),
+            meta: self.meta.clone(),
+            term_starts,
+            serialize_state,
+        }
     }
 
     async fn install_snapshot(&mut self, _: &SnapshotMeta, snapshot: Snapshot) -> io::Result<()> {
@@ -266,7 +288,7 @@ impl RaftStateMachine<Types> for Applier {
         let (state, restored_data) = (self.storage.state.clone(), data.clone());
         run_blocking(move || state.restore_state(&restored_data)).await?;
         self.storage.blobs.mark_blobs_committed(&snapshot.blobs);
-        self.meta = snapshot.meta.clone();
+        (self.meta, self.term_starts) = (snapshot.meta.clone(), snapshot.list_term_starts());
         self.publish_applied_index();
         self.storage.save_snapshot(snapshot, data).await
     }
@@ -280,6 +302,7 @@ impl RaftStateMachine<Types> for Applier {
 pub(crate) struct SnapshotBuilder {
     storage: Storage,
     meta: SnapshotMeta,
+    term_starts: TermStarts,
     /// The mutex only makes the builder `Sync`.
     serialize_state: parking_lot::Mutex<Option<SerializeState>>,
 }
@@ -298,7 +321,8 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
         blobs.retain_mut(|reference| self.storage.blobs.pin_blob(reference));
         let data = bytes::Bytes::from(data);
         let state = self.storage.blobs.write_blob(data.clone()).await?;
-        let snapshot = Snapshot { meta: self.meta.clone(), state, blobs };
+        let (meta, term_starts) = (self.meta.clone(), self.term_starts.clone());
+        let snapshot = Snapshot { meta, state, blobs, term_starts };
         self.storage.save_snapshot(snapshot.clone(), data).await?;
         Ok(snapshot.into_raft_snapshot())
     }

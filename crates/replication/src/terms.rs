@@ -14,8 +14,10 @@ const SKIP_UNIT: u64 = FORCED_TERM_INCREMENT << 4;
 /// The average skip lets a cluster start 8 million times.
 const MAX_SKIP_UNIT_COUNT: u64 = 1 << 18;
 
-pub(crate) fn count_overrides(log_id: LogId) -> u64 {
-    log_id.leader_id.term % SKIP_UNIT / FORCED_TERM_INCREMENT
+/// Returns whether an override lies between `earlier` and `later`. Under format 2 or 3 it shows only in the terms.
+pub(crate) fn is_overridden(earlier: LogId, later: Option<LogId>) -> bool {
+    let count_overrides = |log_id: LogId| log_id.leader_id.term % SKIP_UNIT / FORCED_TERM_INCREMENT;
+    later.map(count_overrides) > Some(count_overrides(earlier))
 }
 
 /// Raises the vote of `plan` unless a member in `round` has passed the barrier. The members derive

@@ -11,6 +11,7 @@ use shunter_transport::Member;
 
 use crate::blob_store::BlobReference;
 use crate::state_machine::Applier;
+use crate::term_starts::TermStarts;
 
 pub(crate) type SeededRuntime = DeterministicRng<openraft::impls::TokioRuntime>;
 
@@ -66,9 +67,25 @@ pub(crate) struct Snapshot {
     pub meta: SnapshotMeta,
     pub state: BlobReference,
     pub blobs: Vec<BlobReference>,
+    /// Empty before cluster version 5.
+    #[serde(default, skip_serializing_if = "TermStarts::is_empty")]
+    pub term_starts: TermStarts,
 }
 
 impl Snapshot {
+    /// Includes the last entry also if the snapshot records no others.
+    pub fn list_term_starts(&self) -> TermStarts {
+        let mut starts = self.term_starts.clone();
+        self.meta.last_log_id.into_iter().for_each(|log_id| starts.record_entry(log_id));
+        starts
+    }
+
+    /// Returns whether the snapshot reaches the index of `log_id`, and certainly has another entry there.
+    pub fn contradicts_entry(&self, log_id: LogId) -> bool {
+        let Some(last) = self.meta.last_log_id else { return false };
+        log_id.index <= last.index && (log_id > last || self.term_starts.contradicts_entry(log_id))
+    }
+
     pub fn list_blobs_mut(&mut self) -> impl Iterator<Item = &mut BlobReference> {
         std::iter::once(&mut self.state).chain(&mut self.blobs)
     }

@@ -114,7 +114,7 @@ impl Service {
         loop {
             let (mut changed_id, mut findings) = (id, None);
             let prepare_operation = async {
-                let mut record = self.read_record(id).await?;
+                let mut record = self.read_job(id, |job| job.record.clone()).await?;
                 if kind == ChangeKind::Resume && record.get_retirement().is_some() {
                     record = self.follow_successors(record).await?;
                     changed_id = record.id;

@@ -49,9 +49,14 @@ impl Service {
     pub(super) async fn check_converted_jobs(self) {
         let replica = self.coordinator.get_replica();
         let mut changes = self.coordinator.subscribe_changes();
+        // A postponed restart delays no other job.
         let find_job = |LedgerMachine(ledger): &LedgerMachine| {
-            let mut records = ledger.iter_queue().chain(ledger.iter_jobs()).map(|job| &job.record);
-            records.find(|record| ledger.needs_check(record)).map(|record| record.id)
+            let records = ledger.iter_queue().chain(ledger.iter_jobs()).map(|job| &job.record);
+            let mut records = records.filter(|record| ledger.needs_check(record));
+            let record = records.find(|record| !self.is_restart_postponed(record));
+            let mut queue = ledger.iter_queue().map(|job| &job.record);
+            let record = record.or_else(|| queue.find(|record| ledger.needs_check(record)))?;
+            Some((record.id, self.is_restart_postponed(record)))
         };
         // A leader has applied every command of an earlier format, and later jobs get the present rules.
         let get_stage = || {
@@ -61,9 +66,11 @@ impl Service {
         loop {
             let stage = get_stage();
             while self.is_leader()
-                && let Some(id) = replica.with_state(find_job)
+                && let Some((id, is_postponed)) = replica.with_state(find_job)
             {
-                if let Err(error) = self.check_converted_job(id).await {
+                if is_postponed && replica.is_out_of_space() {
+                    sleep(RETRY_DELAY).await;
+                } else if let Err(error) = self.check_converted_job(id).await {
                     tracing::warn!(job = id.0, %error, "cannot check a job of an earlier version; retrying");
                     sleep(RETRY_DELAY).await;
                 }

@@ -45,7 +45,7 @@ mod variable_keys;
 mod verdict;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -95,6 +95,8 @@ pub struct Service {
     membership_locks: Arc<Mutex<BTreeMap<BlobHash, Weak<tokio::sync::Mutex<()>>>>>,
     /// Held while a job of an earlier version is checked, which needs the memory of its model.
     conversion_lock: Arc<tokio::sync::Mutex<()>>,
+    /// The jobs whose restart by the upgrade has failed once. It is repeated in the background.
+    postponed_restarts: Arc<Mutex<BTreeSet<JobId>>>,
 }
 
 fn parse_job_id(job_id: &str) -> Result<JobId, ApiError> {
@@ -120,6 +122,7 @@ impl Service {
             change_lock: Arc::default(),
             membership_locks: Arc::default(),
             conversion_lock: Arc::default(),
+            postponed_restarts: Arc::default(),
         };
         service.coordinator.spawn_task(service.clone().switch_levels());
         service.coordinator.spawn_task(service.clone().check_converted_jobs());
@@ -252,7 +255,13 @@ impl Service {
     }
 
     async fn read_record(&self, id: JobId) -> Result<JobRecord, ApiError> {
-        self.read_job(id, |job| job.record.clone()).await
+        if let Some(record) = self.read_postponed_record(self.check_job_id(id)?).await? {
+            return Ok(record);
+        }
+        match self.read_job(id, |job| job.record.clone()).await {
+            Err(error) => self.read_postponed_record(id).await?.ok_or(error),
+            result => result,
+        }
     }
 
     /// Checks a job of an earlier version first, so that no reply has an unchecked result.

@@ -162,7 +162,7 @@ impl Service {
         };
         let mut retired = None;
         if let Some(id) = self.coordinator.read(find_id).await.map_err(convert_error)? {
-            let record = self.read_record(id).await?;
+            let record = self.read_job(id, |job| job.record.clone()).await?;
             let record = self.retire_if_snapped(record, &submission).await?;
             if record.get_retirement().is_none() {
                 return self.prepare_resubmit(record, submission, submission_hash, findings).await;

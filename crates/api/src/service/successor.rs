@@ -2,8 +2,8 @@
 
 use shunter_client::{ApiError, ErrorCode, ModelSummary, Upload};
 use shunter_ledger::{
-    BlobHash, CheckedStart, JobChange, JobId, JobRecord, Ledger, LedgerError, NewJob, Operation,
-    Rules, Start, StartOutcome,
+    BlobHash, CheckedStart, JobChange, JobId, JobRecord, JobUpgrade, Ledger, LedgerError, NewJob,
+    Operation, Rules, Start, StartOutcome,
 };
 use shunter_model::{
     Array, DecodeError, add_optional_lists, decode_row_blocks, decode_variable_keys,
@@ -201,7 +201,12 @@ impl Service {
     }
 
     async fn store_successor_model(&self, retired: &JobRecord) -> Result<BlobHash, ApiError> {
-        if !retired.is_resumable() {
+        // Until the cluster version has risen, the record has the verdict of the earlier version.
+        let outdated = JobUpgrade::Retire { is_model_reusable: false };
+        if !retired.is_resumable()
+            || retired.needs_upgrade(Rules::LATEST)
+                && self.judge_upgrade(retired).await? == outdated
+        {
             let message = format!(
                 "the stored model of job {0} may differ from that of its files, because an earlier \
                  version reformulated it or changed its numbers, or because a part of the job is \

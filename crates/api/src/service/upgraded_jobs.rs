@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use shunter_client::ApiError;
-use shunter_ledger::{Action, JobId, JobRecord, JobUpgrade, SearchRestart};
+use shunter_ledger::{Action, JobId, JobRecord, JobUpgrade, Rules, SearchRestart};
 use shunter_model::{Array, Problem};
 use shunter_reformulate::JobModel;
-use shunter_search::may_have_hidden_rounding_error;
+use shunter_search::{complete_start, may_have_hidden_rounding_error};
 use shunter_transport::run_blocking;
 use shunter_tree::get_optimality_tolerance;
 use tokio::time::timeout;
@@ -75,8 +75,16 @@ pub(super) fn may_have_wrong_result(
 ) -> bool {
     let (problem, options) = (&model.linear.problem, &record.spec.options);
     let has_cutoff = options.objective_limit.is_some();
+    // Versions before 0.3.0 did not complete their solutions, which could gain from the rounding error of a row.
+    let gains_from_rounding = |values: &[f64]| {
+        complete_start(problem, values.to_vec(), None, &|| false)
+            .is_none_or(|start| start.is_repaired)
+    };
     !record.levels.is_empty()
         || may_have_hidden_rounding_error(problem, options.is_counting, has_cutoff, values)
+        || has_literal_model(record)
+            && !options.is_counting
+            && values.is_some_and(gains_from_rounding)
 }
 
 /// Returns [`JobUpgrade::Keep`] or [`JobUpgrade::Retire`]. `values` is the solution of `record`, if it has one.
@@ -109,23 +117,55 @@ impl Service {
         let lock = self.coordinator.get_solution_lock(id);
         let _exclusive = timeout(SOLUTION_LOCK_TIMEOUT, lock.write_owned()).await;
         let Some(record) = self.find_unchecked_record(id).await? else { return Ok(()) };
-        let mut upgrade = JobUpgrade::Retire { is_model_reusable: false };
-        if let Some((model_blob, values)) = self.load_judged_data(&record).await? {
-            let has_hash = self.coordinator.get_replica().with_state(|state| {
-                state.0.get_job(id).is_ok_and(|job| job.submission_hash.is_some())
-            });
-            let record = record.clone();
-            let result =
-                run_blocking(move || judge_upgraded_job(&record, has_hash, model_blob, values));
-            upgrade = result.await.unwrap_or(upgrade);
-        }
+        let mut upgrade = self.judge_upgrade(&record).await?;
         tracing::info!(job = id.0, ?upgrade, "checked a job of an earlier version");
         if record.status.is_active() && upgrade == (JobUpgrade::Retire { is_model_reusable: true })
         {
-            upgrade = JobUpgrade::Restart(Box::new(self.prepare_restart(&record).await?));
+            let restart = self.prepare_restart(&record).await;
+            if restart.as_ref().is_err_and(|error| !error.is_transient()) {
+                self.postponed_restarts.lock().insert(id);
+            }
+            upgrade = JobUpgrade::Restart(Box::new(restart?));
         }
         let commit = self.coordinator.propose(Action::UpgradeJob(id, upgrade));
         commit.await.map(drop).map_err(convert_error)
+    }
+
+    pub(super) async fn judge_upgrade(&self, record: &JobRecord) -> Result<JobUpgrade, ApiError> {
+        let outdated = JobUpgrade::Retire { is_model_reusable: false };
+        let Some((model_blob, values)) = self.load_judged_data(record).await? else {
+            return Ok(outdated);
+        };
+        let has_hash = self.coordinator.get_replica().with_state(|state| {
+            state.0.get_job(record.id).is_ok_and(|job| job.submission_hash.is_some())
+        });
+        let record = record.clone();
+        let result =
+            run_blocking(move || judge_upgraded_job(&record, has_hash, model_blob, values));
+        Ok(result.await.unwrap_or(outdated))
+    }
+
+    /// Returns whether the restart of the active job of `record` has failed, as it does on full disks.
+    pub(super) fn is_restart_postponed(&self, record: &JobRecord) -> bool {
+        record.status.is_active()
+            && record.needs_upgrade(Rules::LATEST)
+            && self.postponed_restarts.lock().contains(&record.id)
+    }
+
+    /// Returns the record of job `id` without its claims, if its restart is postponed. It stays active.
+    pub(super) async fn read_postponed_record(
+        &self,
+        id: JobId,
+    ) -> Result<Option<JobRecord>, ApiError> {
+        if !self.postponed_restarts.lock().contains(&id) {
+            return Ok(None);
+        }
+        let record = self.find_unchecked_record(id).await?;
+        Ok(record.filter(|record| self.is_restart_postponed(record)).map(|mut record| {
+            let status = record.status;
+            record.withdraw_result(true);
+            JobRecord { status, ..record }
+        }))
     }
 
     /// The incumbent of an earlier level sets that level's limit, so that no tolerance is added twice.

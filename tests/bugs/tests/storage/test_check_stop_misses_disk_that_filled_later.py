@@ -3,14 +3,11 @@
 With --control, the replicas restart after the disk has filled.
 """
 
-import pytest
-
 from support.base import fill_disk, rerun_in_mount_namespace, wait_until
 from support.cluster import Cluster
 from support.full_disks import mount_replica_disks, wait_for_reserves
 
 
-@pytest.mark.xfail(strict=True, reason="only a start finds that a disk is full")
 def test_check_stop_misses_disk_that_filled_later(request, directory, is_control):
     if rerun_in_mount_namespace(request, directory):
         return
@@ -31,3 +28,9 @@ def test_check_stop_misses_disk_that_filled_later(request, directory, is_control
             return result.get("error") == "conflict"
 
         assert wait_until(is_stop_refused, 5, interval_seconds=0.5)
+
+        def list_full_ids():
+            replicas = cluster.run_command("status")["replicas"]
+            return [replica["id"] for replica in replicas if replica["is_disk_full"]]
+
+        assert wait_until(list_full_ids, 20) == [full_id]

@@ -7,8 +7,6 @@ Then the only disk with the lost job returns. With --control there is no `delete
 import shutil
 import signal
 
-import pytest
-
 from support.base import wait_until
 from support.cluster import Cluster
 from support.commands import require_success, run_shunter
@@ -29,7 +27,6 @@ def start_from_copy(cluster, replica_id, name):
     cluster.start_coordinator(replica_id)
 
 
-@pytest.mark.xfail(strict=True, reason="a later snapshot counts as including every earlier log id")
 def test_snapshot_hides_diverged_disk(directory, is_control, monkeypatch):
     with Cluster(directory) as cluster:
         model = cluster.write_file("model.lp", SMALL_MODEL)

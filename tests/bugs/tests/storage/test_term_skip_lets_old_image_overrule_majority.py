@@ -7,8 +7,6 @@ All three then start with the current file. With --control, the first start is l
 import shutil
 import signal
 
-import pytest
-
 from support.base import wait_until
 from support.cluster import Cluster
 from support.models import SMALL_MODEL
@@ -16,7 +14,6 @@ from support.models import SMALL_MODEL
 REFUSAL = "holds as committed"
 
 
-@pytest.mark.xfail(strict=True, reason="the skipped terms make the old disk the most recent log")
 def test_term_skip_lets_old_image_overrule_majority(directory, is_control):
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()
@@ -41,13 +38,9 @@ def test_term_skip_lets_old_image_overrule_majority(directory, is_control):
         for replica_id in [2, 3, 1]:
             cluster.start_coordinator(replica_id)
 
-        # These requests have no commit mark. A pause that names the conflict keeps the promise.
-        def find_outcome():
-            for replica_id in [2, 3, 1]:
-                if (names := cluster.api.list_job_names(replica_id)) is not None:
-                    return {"names": names}
-            logs = "".join(cluster.get_log_path(index).read_text() for index in [1, 2, 3])
-            return {"names": None} if REFUSAL in logs else None
-
-        names = wait_until(find_outcome, 60, "an answer or a refusal")["names"]
-        assert names in (None, ["weekly plan"])
+        # These requests have no commit mark.
+        names = wait_until(lambda: cluster.api.list_job_names(2), 60)
+        assert names == ["weekly plan"]
+        if not is_control:
+            wait_until(lambda: REFUSAL in cluster.get_log_path(1).read_text(), 60, "the refusal")
+            assert cluster.api.list_job_names(1) is None

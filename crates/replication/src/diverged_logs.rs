@@ -1,0 +1,64 @@
+//! Logs of one history of which the most recent lacks another's committed entry, and no longer has its replica as a member.
+//!
+//! A replica that returns from an image of before a growth can lead alone. Its skipped terms then make its log
+//! the most recent one, although it lacks the growth.
+
+use shunter_transport::ReplicaId;
+
+use crate::barrier::{Obstacle, Plan, PollRound, Report, is_majority};
+use crate::terms::is_overridden;
+use crate::types::LogId;
+
+/// Returns the committed entry of `other` that `log` certainly lacks, although it is more recent.
+fn find_missing_commit(log: &Report, other: &Report) -> Option<LogId> {
+    let (last, committed) = (log.last_log_id?, other.committed.min(other.last_log_id)?);
+    let is_missing = last.index < committed.index || log.term_starts.contradicts_entry(committed);
+    (log.history == other.history
+        && last > committed
+        && !is_overridden(committed, Some(last))
+        && is_missing)
+        .then_some(committed)
+}
+
+/// Makes each recovering replica in `round` count as empty whose log lacks both `own_id` and its committed
+/// entries, if a majority of the voters has other logs. Otherwise returns the conflict with such a log.
+pub(crate) fn hide_diverged_logs(own_id: ReplicaId, round: &mut PollRound) -> Option<Obstacle> {
+    let own = round[&own_id].clone();
+    let find_conflict = |report: &Report| {
+        find_missing_commit(report, &own).filter(|_| !report.members.contains_key(&own_id))
+    };
+    let is_intact = |id: &ReplicaId| {
+        let report = &round[id];
+        report.history == own.history && report.members.contains_key(&own_id)
+    };
+    let intact_ids = Vec::from_iter(round.keys().copied().filter(is_intact));
+    let has_majority = own.voter_sets.iter().all(|voters| is_majority(&intact_ids, voters));
+    let mut obstacle = None;
+    for (&source_id, report) in round.iter_mut() {
+        let Some(LogId { index, .. }) = find_conflict(report) else { continue };
+        if has_majority && own.members.contains_key(&source_id) && !report.has_passed_barrier {
+            (report.last_log_id, report.committed) = (None, None);
+        } else {
+            obstacle = Some(Obstacle::LogConflict { source_id, index });
+        }
+    }
+    obstacle
+}
+
+/// Refuses a plan whose log lacks a committed entry of a replica that only the `cluster.toml` of `own_id` lists.
+pub(crate) fn check_configured_logs(
+    own_id: ReplicaId,
+    plan: Plan,
+    round: &PollRound,
+) -> Result<Plan, Obstacle> {
+    let source = &round[&plan.source];
+    let conflict = (round[&own_id].configured_members.keys())
+        .filter(|id| plan.fenced_boot_ids.is_none() && !source.members.contains_key(id))
+        .find_map(|id| Some((*id, find_missing_commit(source, round.get(id)?)?.index)));
+    match conflict {
+        Some((holder_id, index)) => {
+            Err(Obstacle::MissingCommit { source_id: plan.source, holder_id, index })
+        }
+        None => Ok(plan),
+    }
+}
