@@ -13,6 +13,8 @@ from typing import Any
 JsonObject = dict[str, Any]
 
 WRITE_KINDS = {"submit", "update", "cancel", "resume", "delete"}
+#: The description of the interval in which the cluster version rose.
+VERSION_RISE = "raised_version"
 SOLUTION_KINDS = {"solution", "wait"}
 #: Outcomes that state something about the ledger, and so need a quorum.
 ANSWER_OUTCOMES = {"ok", "unknown_job", "no_solution", "conflict", "forbidden"}

@@ -39,7 +39,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--scenario", choices=list(SCENARIOS), default="mixed")
     run.add_argument("--run-count", type=int, default=1, help="runs, with consecutive seeds")
     run.add_argument("--parallel", type=int, default=1, help="runs at a time; each uses 4 cores")
-    run.add_argument("--upgrade-binary", type=Path, help="the next release in `maintenance`")
+    run.add_argument("--upgrade-binary", type=Path, help="for `maintenance` and `upgrade`")
     run.add_argument("--replicas", type=int, choices=[3, 5], help="default: 5 for odd seeds")
     run.add_argument("--faults", nargs="+", default=[], choices=list(REPLICA_FAULT_WEIGHTS))
     run.add_argument("--pause-seconds", type=float, help="length of pauses and quorum losses")

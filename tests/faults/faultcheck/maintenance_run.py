@@ -11,7 +11,7 @@ from pathlib import Path
 from .client import Credentials, HttpClient, read_credentials
 from .client_pool import LivenessError
 from .cluster import Node
-from .history import Interval, JsonObject, get_time
+from .history import VERSION_RISE, Interval, JsonObject, get_time
 from .local_run import LocalRun, RunOptions, open_local_run
 
 WORKER_FILE_NAMES = {"ca.pem", "worker.pem"}
@@ -33,7 +33,7 @@ def record_maintenance_run(options: RunOptions) -> None:
                 distribute_stage(run, stage, generator)
         check_refusals(run, old_credentials)
         if read_cluster_version(run) > first_version:
-            run.recorder.append(Interval("fault", get_time(), get_time(), [], "raised_version"))
+            run.recorder.append(Interval("fault", get_time(), get_time(), [], VERSION_RISE))
         run.workload.drain()
 
 

@@ -37,6 +37,9 @@ def parse_plan(text: str) -> Values:
 
 
 class PlanOrderWorkload(Workload):
+    #: While this is false, a worse plan is no violation, and becomes the one to compare with.
+    has_plan_order = True
+
     def start(self, addresses: list[str]) -> None:
         self._model = PlanOrderModel(self._seed)
         self._model_path = self._output_directory / "plan-order.lp"
@@ -108,14 +111,14 @@ class PlanOrderWorkload(Workload):
         if not (job := self._plan_job):
             return
         with self._lock:
-            best_levels, source = job.best_levels, job.source
+            best_levels, source, is_checked = job.best_levels, job.source, self.has_plan_order
         operation = self._send_unrecorded(generator, client, "solution", job.job_id)
         if operation.outcome == "no_solution":
             self._recorder.record_check("P2", f"{operation.describe()} has a plan", False)
         if operation.outcome != "ok" or not operation.text:
             return
         levels = self._model.evaluate_levels(parse_plan(operation.text))
-        if is_worse(levels, best_levels):
+        if is_checked and is_worse(levels, best_levels):
             description = (
                 f"{levels} of {operation.describe()} is no worse than {best_levels} of {source}"
             )
@@ -126,5 +129,5 @@ class PlanOrderWorkload(Workload):
 
     def _acknowledge_plan(self, job: PlanJob, levels: list[float], operation: Operation) -> None:
         with self._lock:
-            if is_worse(job.best_levels, levels):
+            if is_worse(job.best_levels, levels) or not self.has_plan_order:
                 job.best_levels, job.source = levels, operation.describe()

@@ -12,11 +12,13 @@ from .plan_order_workload import PlanOrderWorkload
 from .progress_run import record_progress_run
 from .request_workload import RequestWorkload
 from .restore_run import record_restore_run
+from .upgrade_run import record_upgrade_run
 from .users_workload import UsersWorkload
 
 SCENARIOS: dict[str, Callable[[RunOptions], None]] = {
     "mixed": record_local_run,
     "maintenance": record_maintenance_run,
+    "upgrade": record_upgrade_run,
     "restores": record_restore_run,
     "jobs": partial(record_local_run, workload_type=JobsWorkload),
     "levels": partial(record_local_run, workload_type=LevelsWorkload),

@@ -24,6 +24,7 @@ SCHEDULES["levels"] = ("kill_minority", "isolate_minority", "kill_all")
 SCHEDULES["users"] = ("kill_minority", "isolate_minority", "kill_all")
 SCHEDULES["plans"] = ("kill_minority", "isolate_minority", "kill_all")
 SCHEDULES["maintenance"] = ()
+SCHEDULES["upgrade"] = ()
 
 
 @pytest.fixture(scope="module")
@@ -89,6 +90,13 @@ def test_promises_hold_through_a_rolling_restart_and_a_rotation(runs, binary):
     assert (counts["fault upgrade"], counts["fault rotation_stage"]) == (5, 3)
     assert counts["fault raised_version"] or binary.parent.name != "debug"
     assert counts["jobs counted"] and counts["jobs optimal"]
+
+
+def test_replicas_have_the_same_state_after_a_rolling_upgrade(runs, binary):
+    if binary.parent.name != "debug":
+        pytest.skip("only a debug build offers a further protocol version")
+    counts = check_scenario(runs, "upgrade")
+    assert counts["fault raised_version"] and counts["jobs counted"] and counts["jobs optimal"]
 
 
 def test_promises_hold_for_jobs_that_preempt_each_other(runs):

@@ -10,6 +10,7 @@ CHECKS = (
     answers.check_plans,
     answers.check_starts,
     levels.check_levels,
+    levels.check_upgraded_plans,
     ordering.check_monotonicity,
     ordering.check_lifecycle,
     ordering.check_existence,

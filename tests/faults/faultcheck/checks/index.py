@@ -2,10 +2,10 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
-from ..history import SOLUTION_KINDS, History, JsonObject, Operation
+from ..history import SOLUTION_KINDS, VERSION_RISE, History, JsonObject, Operation
 from ..models import ModelSpec
 from ..plan_models import PlanSpec
 from .oracles import Oracle, create_file_oracle, create_generated_oracle, create_plan_oracle
@@ -82,13 +82,30 @@ class HistoryIndex:
         self._file_oracles: dict[str, Oracle] = {}
         #: The jobs of this history's clients. A cluster may also hold the jobs of others.
         self.jobs: list[Job] = []
+        #: The whole of each job whose parts are in `jobs`.
+        self.upgraded_jobs: list[Job] = []
         for (job_id, request_id), seen in self.observations.items():
             if request_id in self.submits:
                 submit = self.submits[request_id][0]
                 request, operations = submit.request, operations_by_job[job_id]
                 oracle = self._get_oracle(request)
                 seen = [hide_provisional_level(observation, oracle) for observation in seen]
-                self.jobs.append(Job(job_id, request, seen, operations, oracle, submit.start))
+                self._add_job(Job(job_id, request, seen, operations, oracle, submit.start))
+
+    def _add_job(self, job: Job) -> None:
+        """Splits a job with levels at the rise of the cluster version, which withdraws its claims.
+
+        The part after the rise is absent for a job that had ended, and so is `unverified`.
+        """
+        rise = next((it for it in self.history.intervals if it.description == VERSION_RISE), None)
+        if not (rise and job.oracle.first_level and job.observations[0].operation.start < rise.end):
+            self.jobs.append(job)
+            return
+        self.upgraded_jobs.append(job)
+        earlier = [seen for seen in job.observations if seen.operation.end < rise.start]
+        later = [seen for seen in job.observations if seen.operation.start > rise.end]
+        later = [seen for seen in later if seen.job["status"] != "unverified"]
+        self.jobs += [replace(job, observations=part) for part in (earlier, later) if part]
 
     def _get_oracle(self, request: JsonObject) -> Oracle:
         model = request["model"]

@@ -40,6 +40,15 @@ def check_levels(index: HistoryIndex) -> Iterator[Violation]:
                 yield Violation("P2", message)
 
 
+def check_upgraded_plans(index: HistoryIndex) -> Iterator[Violation]:
+    """Checks that a job keeps the value of its first level while an upgrade withdraws its claims."""
+    for job in index.upgraded_jobs:
+        for earlier, later in job.pair_with_maximum(partial(get_plan_rank, job)):
+            if get_plan_rank(job, later.job) < get_plan_rank(job, earlier.job):
+                message = f"{later.operation.describe()} has {later.job}, after {earlier.job}"
+                yield Violation("P2", message)
+
+
 def get_plan_rank(job: Job, status: JsonObject) -> float:
     objective = status["levels"][0]["objective"]
     return -math.inf if objective is None else float(job.oracle.sign * objective)

@@ -42,6 +42,8 @@ def check_request_ids(index: HistoryIndex) -> Iterator[Violation]:
             yield Violation("P5", f"job {job.job_id} appeared after the refusals {attempts}")
     for request_id, jobs in jobs_by_request.items():
         for earlier, later in pairwise(jobs):
+            if earlier.job_id == later.job_id:
+                continue
             starts = [delete.start for delete in earlier.list_writes("delete")]
             if min(seen.operation.end for seen in later.observations) < min([math.inf, *starts]):
                 message = f"{request_id} created the jobs {earlier.job_id} and {later.job_id}"
