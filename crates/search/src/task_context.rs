@@ -97,7 +97,8 @@ impl TaskContext for ThreadContext<'_> {
         self.shared.spawn_background(move |shared| {
             let mut context = ThreadContext::new(shared, 0, None);
             (context.kind, context.random) = (kind, Xoshiro256PlusPlus::seed_from_u64(seed));
-            work(&mut BackgroundContext(context));
+            let method = shunter_task::describe_method(kind);
+            shunter_task::run_as_method(method, || work(&mut BackgroundContext(context)));
         });
         true
     }
