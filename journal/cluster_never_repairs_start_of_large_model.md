@@ -27,6 +27,15 @@ Each run ended as `repaired`. The table has the seconds from the submit, one run
 | 9 | | 32 | 15 | |
 | 32 | | 484 | | 35 |
 
+With a release build of `7f6a5a2b`, on 8 otherwise idle cores, all 16 combinations ended as `repaired`. A killed worker was replaced by a new one. The last cell has four runs.
+
+| Workers | Isolated | Isolated, killed | Lending | Lending, killed |
+|---:|---:|---:|---:|---:|
+| 1 | 12 | 17 | 17 | 21 |
+| 4 | 13 | 16 | 13 | 15 |
+| 9 | 18 | 17 | 16 | 15 |
+| 32 | 40 | 38 | 25 | 17 to 34 |
+
 **Test.** `test_cluster_never_repairs_start_of_large_model.py`, and the unit tests `overdue_or_abandoned_start_goes_to_another_worker`, `start_precedes_an_interrupted_dive` and `repair_of_a_start_calls_its_callback`.
 
 **Cost.** While a start is pending, the other tasks of its worker lose one thread, or 70% of the only one. A slow repair runs on several workers: on 4 after 70 s.
