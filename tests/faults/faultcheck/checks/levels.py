@@ -41,7 +41,7 @@ def check_levels(index: HistoryIndex) -> Iterator[Violation]:
 
 
 def check_upgraded_plans(index: HistoryIndex) -> Iterator[Violation]:
-    """Checks that a job keeps the value of its first level while an upgrade withdraws its claims."""
+    """Checks that a job keeps the value of its first level when an upgrade withdraws claims."""
     for job in index.upgraded_jobs:
         for earlier, later in job.pair_with_maximum(partial(get_plan_rank, job)):
             if get_plan_rank(job, later.job) < get_plan_rank(job, earlier.job):
