@@ -21,8 +21,8 @@ the later leaves whose fixed objective is no lower. After over 1,000 tied leaves
 **Rejected.** Closing the leaf on its completion brings back the [wrong optimum](presolve_drops_margin_at_epoch_times.md). Fixing every integer column that presolve keeps
 is no proof, since dominance can move a dropped point to other values of those columns. Neither was built.
 
-**Still open.** If a row connects the hard part to the times, or that part has continuous columns, the search without presolve still includes it, and the job can fail.
-`test_connected_epoch_leaf_repeats_search` is the known issue. A full fix needs presolve to record or avoid the dual reductions that read a widened row.
+**Left open.** If a row connects the hard part to the times, or that part has continuous columns, the search without presolve includes it.
+[A later fix](connected_epoch_leaf_repeats_search.md) keeps presolve from adding such errors.
 
 **Cost.** One search of the components with continuous columns for each improving leaf that stays above its presolved bound.
 

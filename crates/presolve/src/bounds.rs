@@ -11,7 +11,7 @@ use crate::{
 
 impl WorkingProblem<'_> {
     /// Intersects the bounds of `column` with `lower..=upper`, which must not be disjoint from
-    /// them, and removes the column if that fixes it.
+    /// them, and calls [`Self::fix_column`] if that fixes it.
     pub fn tighten_bounds(&mut self, column: usize, lower: f64, upper: f64) {
         let (old_lower, old_upper) = (self.columns[column].lower, self.columns[column].upper);
         let lower = lower.clamp(old_lower, old_upper) + 0.0;
@@ -23,15 +23,8 @@ impl WorkingProblem<'_> {
                 _ => lower.midpoint(upper),
             };
             return self.fix_column(column, Number { value, error: upper - lower });
-        } else if (lower, upper) == (old_lower, old_upper) {
-            return;
         }
-        let state = &mut self.columns[column];
-        (state.lower, state.upper, self.is_column_dirty[column]) = (lower, upper, true);
-        self.change_count += 1;
-        for &(row, _) in &state.entries {
-            self.is_row_dirty[row as usize] = true;
-        }
+        self.set_bounds(column, (lower, upper));
     }
 
     /// Returns whether moving `column` by `range` changes no row and no cost by more than `NEGLIGIBLE_ERROR`.
@@ -133,12 +126,14 @@ impl WorkingProblem<'_> {
         if state.is_integral() {
             return false;
         }
-        let [negated_lower, upper] = [-coefficient, coefficient].map(|sign| {
-            let side = Number::from(self.rows[row].get_side(sign)).add_error(error);
-            (side / coefficient.abs()).get_upper_bound()
+        let bounds = [-coefficient, coefficient].map(|sign| {
+            Number::from(self.rows[row].get_side(sign)).add_error(error) / coefficient.abs()
         });
+        let [negated_lower, upper] = bounds.map(Number::get_upper_bound);
         // The search decides on a conflict that is within the rounding error.
-        if state.lower.max(-negated_lower) > state.upper.min(upper) {
+        if state.lower.max(-negated_lower) > state.upper.min(upper)
+            || !self.can_round_bounds(column, bounds)
+        {
             return false;
         }
         self.reasons.push((column as u32, row as u32));
@@ -191,9 +186,19 @@ impl WorkingProblem<'_> {
 
     /// Returns the minimum of `constant + sign * a x` without its infinite terms.
     pub fn sum_finite_minimum_terms(&self, row: usize, sign: f64, constant: f64) -> Number {
+        self.sum_finite_minima(self.iterate_row(row), sign, constant)
+    }
+
+    /// As [`Self::sum_finite_minimum_terms`], for a row with `entries`.
+    pub fn sum_finite_minima(
+        &self,
+        entries: impl Iterator<Item = (usize, f64)>,
+        sign: f64,
+        constant: f64,
+    ) -> Number {
         let mut sum = SplitSum::default();
         sum.add_term(constant.into());
-        for (column, value) in self.iterate_row(row) {
+        for (column, value) in entries {
             let bound = self.columns[column].get_minimizer(sign * value);
             if bound != 0.0 && !is_unbounded_term(bound * sign * value) {
                 sum.add_term(Number::from(bound) * (sign * value));

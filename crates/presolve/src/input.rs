@@ -11,20 +11,40 @@ use crate::{
     activity::is_integer,
     number::{Number, SplitSum},
     pair_cover::PairCover,
-    working::{Column, Conflict, Outcome, Row, WorkingProblem},
+    working::{Column, Conflict, Kind, Outcome, Row, WorkingProblem},
 };
 
 /// A smaller problem fits into the cache in any order (`journal/presolve.md`).
 const MIN_REORDERED_NONZERO_COUNT: usize = 500_000;
 
 impl<'a> WorkingProblem<'a> {
-    /// Copies the columns with `lower != upper` and the rows that contain one.
+    /// Copies the columns with `lower != upper` and the rows that contain one. If that adds too much rounding
+    /// error, it also copies the columns that are fixed at a nonzero value.
     pub fn new(
         problem: &Problem,
         lower: &[f64],
         upper: &[f64],
+        options: &Options,
+        stop: &'a AtomicBool,
+    ) -> Outcome<Self> {
+        let working = Self::copy_problem(problem, (lower, upper), options, stop, |_| false)?;
+        if working.initial_values.is_empty() || working.has_acceptable_input_error(problem) {
+            return Ok(working);
+        }
+        drop(working);
+        let is_retained = |column: usize| {
+            lower[column] != 0.0 && options.mode.may_retain_fixed_column(problem.is_integer[column])
+        };
+        Self::copy_problem(problem, (lower, upper), options, stop, is_retained)
+    }
+
+    /// Omits the fixed columns for which `is_retained` is false.
+    fn copy_problem(
+        problem: &Problem,
+        (lower, upper): (&[f64], &[f64]),
         &Options { mode, assumes_large_problem, .. }: &Options,
         stop: &'a AtomicBool,
+        is_retained: impl Fn(usize) -> bool,
     ) -> Outcome<Self> {
         let mut objective_offset = SplitSum::default();
         objective_offset.add_term(problem.objective_offset.into());
@@ -42,7 +62,7 @@ impl<'a> WorkingProblem<'a> {
         let ((column_order, row_order), cover) =
             run_both(|| choose_order(problem, mode), create_cover);
         for column in column_order.into_iter().map(|column| column as usize) {
-            if !is_fixed(problem, column, lower[column], upper[column]) {
+            if !is_fixed(problem, column, lower[column], upper[column]) || is_retained(column) {
                 original_columns.push(column as u32);
                 continue;
             }
@@ -105,6 +125,7 @@ impl<'a> WorkingProblem<'a> {
         Ok(Self {
             mode,
             assumes_large_problem,
+            continuous_error_limit: mode.compute_continuous_error_limit(problem),
             initial_values,
             is_column_active: vec![true; columns.len()],
             is_column_dirty: vec![true; columns.len()],
@@ -156,12 +177,13 @@ fn fill_rows(mut rows: &mut [Row], columns: &[Column]) {
     });
     map_items(parts, |(first_row, rows)| {
         rows.iter_mut().for_each(|row| row.entries.reserve_exact(row.length as usize));
-        for (column, Column { entries, .. }) in columns.iter().enumerate() {
+        for (column, Column { entries, kind, .. }) in columns.iter().enumerate() {
             for &(row, value) in
                 &entries[entries.partition_point(|entry| (entry.0 as usize) < first_row)..]
             {
                 let Some(row) = rows.get_mut(row as usize - first_row) else { break };
                 row.entries.push((column as u32, value));
+                row.has_continuous_column |= *kind == Kind::Continuous;
             }
         }
     });

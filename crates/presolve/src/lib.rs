@@ -6,8 +6,9 @@
 //!   problem stays unbounded, and only an infeasible one is reported as infeasible.
 //! - A row carries its rounding error through every reduction, and the reduced row is widened by it.
 //!   No reduction allows any other violation, so the first invariant holds up to rounding error only.
-//! - In [`Mode::CountPreserving`], postsolve is a bijection between the feasible points. If a rounding
-//!   error leaves that in doubt, the problem is not reduced.
+//!   Except in [`Mode::Fast`], a reduction with a large error is skipped, so a fixed column can remain.
+//! - In [`Mode::CountPreserving`], postsolve is a bijection between the feasible points. Each
+//!   reduction is exact, and if a rounding error still leaves that in doubt, the problem is not reduced.
 //! - Integer columns of the reduced problem have integral bounds.
 //! - Limits count work and not time, so the result is deterministic unless `stop` is set. It is the same
 //!   in a `shunter_parallel::ThreadPool` of any size.
@@ -26,6 +27,7 @@ mod cost_totals;
 mod dominated_columns;
 mod dominated_rows;
 mod dual_substitution;
+mod error_limits;
 mod exclusive_rows;
 mod explanation;
 mod identical_parts;
@@ -188,7 +190,7 @@ fn reduce_problem(
             },
         }
     })?;
-    if options.mode == Mode::CountPreserving && !working.is_exact() {
+    if options.mode == Mode::CountPreserving && !working.is_exact(problem) {
         return Ok(Presolved::without_reductions(problem, (lower, upper), row_blocks));
     }
     let has_cardinality_column = options.add_cardinality_column && working.is_knapsack();

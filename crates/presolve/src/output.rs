@@ -2,6 +2,7 @@
 
 use shunter_model::{Problem, SparseMatrix, add_decimals, compute_shortest_residual};
 use shunter_parallel::update_elements;
+use shunter_propagate::get_representation_error;
 use shunter_tree::ObjectiveLattice;
 
 use crate::{
@@ -9,14 +10,12 @@ use crate::{
     activity::{ERROR_LIMIT, EXACT_LIMIT},
     cliques::extract_cliques,
     cost_totals::list_floored_totals,
+    error_limits::MAX_OFFSET_ERROR,
     lattice::{find_integer_lattice, find_objective_lattice},
     number::Number,
     postsolve::Step,
     working::{Kind, WorkingProblem},
 };
-
-/// A tenth of the absolute optimality tolerance.
-const MAX_OFFSET_ERROR: f64 = 1e-7;
 
 /// Returns [`find_integer_lattice`] with only the decimal fraction of an offset whose binary value
 /// would put each lattice point beside its objective.
@@ -68,11 +67,12 @@ impl Presolved {
 
 impl WorkingProblem<'_> {
     /// Returns whether each point of the reduced problem is certain to be feasible, with its stated objective.
-    pub fn is_exact(&self) -> bool {
+    pub fn is_exact(&self, original: &Problem) -> bool {
         let is_inexact = |row: usize| self.rows[row].may_admit_infeasible_point();
         !self.has_removed_inexact_row
             && !self.list_active_rows().into_iter().any(is_inexact)
-            && self.get_offset_error() <= MAX_OFFSET_ERROR
+            && self.get_offset_error()
+                <= MAX_OFFSET_ERROR.max(get_representation_error(original.objective_offset))
     }
 
     fn get_offset_error(&self) -> f64 {
@@ -217,7 +217,9 @@ impl WorkingProblem<'_> {
             } else {
                 implication.bound > state.lower
             };
-            if let Some(pair) = self.convert_implication_to_clique(&implication) {
+            if !self.columns[binary].is_binary() {
+                continue;
+            } else if let Some(pair) = self.convert_implication_to_clique(&implication) {
                 let [first, second] = pair.map(map_literal);
                 pairs.push([first.min(second), first.max(second)]);
             } else if self.is_column_active[binary] && self.is_column_active[column] && is_tighter {

@@ -6,7 +6,7 @@ use rustc_hash::FxHasher;
 use shunter_parallel::{map_indices, sort_unstable};
 
 use crate::{
-    activity::{ERROR_LIMIT, is_integer},
+    activity::is_integer,
     number::Number,
     postsolve::Step,
     working::{Kind, Outcome, WorkingProblem},
@@ -78,7 +78,7 @@ impl WorkingProblem<'_> {
         let sides = [second.lower, second.upper]
             .map(|side| Number::from(side).add_error(second.error) * scale);
         let error = error + sides[0].error.max(sides[1].error);
-        if first.length != second.length || error > ERROR_LIMIT {
+        if first.length != second.length || error > self.get_error_limit(kept) {
             return Ok(());
         }
         let lower = first.lower.max(sides[0].value.min(sides[1].value));

@@ -301,6 +301,7 @@ impl WorkingProblem<'_> {
         let old_value = self.get_coefficient(row, literal.get_column());
         let change = Number::from(slack.min(old_value.abs()).copysign(old_value));
         let value = (-change + old_value).get_exact_value()?;
+        (literal.get_value() || self.can_shift_sides(row, [change; 2])).then_some(())?;
         self.set_coefficient(row, literal.get_column(), value);
         if !literal.get_value() {
             self.rows[row].shift_sides(change, change);

@@ -1,6 +1,12 @@
 //! A row of the working problem, with the rounding error of its sides.
 
-use crate::{activity::NEGLIGIBLE_ERROR, number::Number, working::Entry};
+use shunter_model::add_decimals_exactly;
+
+use crate::{
+    activity::{ERROR_LIMIT, NEGLIGIBLE_ERROR},
+    number::Number,
+    working::Entry,
+};
 
 const MIN_FAR_SIDE_ERROR: f64 = 1e-9;
 const MIN_FAR_SIDE_RATIO: f64 = 16.0;
@@ -13,6 +19,8 @@ pub struct Row {
     pub error: f64,
     /// Whether a side has moved outward by a rounding error that `error` does not include.
     pub is_widened: bool,
+    /// Whether the row had a continuous column at the start.
+    pub has_continuous_column: bool,
     /// The number of entries in active columns.
     pub length: u32,
     /// Ascending. Entries of removed columns remain until `compact_entries`.
@@ -39,7 +47,10 @@ pub struct InexactShift {
 
 impl Sides {
     fn subtract_shift(self, [from_lower, from_upper]: [Number; 2]) -> Self {
-        let (lower, upper) = (-from_lower + self.lower, -from_upper + self.upper);
+        let (lower, upper) = (
+            subtract_from_side(self.lower, from_lower),
+            subtract_from_side(self.upper, from_upper),
+        );
         let (new_lower, new_upper) = absorb_far_side_error(lower, upper);
         Self {
             lower: new_lower.value,
@@ -48,18 +59,55 @@ impl Sides {
             is_widened: self.is_widened || (new_lower, new_upper) != (lower, upper),
         }
     }
+
+    /// Returns how far the reduced problem moves the side that is nearer to 0, which it rounds outward.
+    fn get_widening(self) -> f64 {
+        let side = self.lower.abs().min(self.upper.abs());
+        if self.error > 0.0 && side.is_finite() { self.error + f64::EPSILON * side } else { 0.0 }
+    }
+}
+
+/// A large side with over 15 digits, such as a time in epoch seconds, often has an exact difference too.
+fn subtract_from_side(side: f64, shift: Number) -> Number {
+    let difference = -shift + side;
+    let exact_shift = shift.get_exact_value().filter(|_| difference.error > 0.5 * ERROR_LIMIT);
+    exact_shift
+        .and_then(|shift| add_decimals_exactly(side, -shift))
+        .map_or(difference, Number::from)
 }
 
 impl Row {
     pub fn new(lower: f64, upper: f64) -> Self {
-        let (error, is_widened, length, entries, inexact_shift) = Default::default();
-        Self { lower, upper, error, is_widened, length, entries, inexact_shift }
+        let (error, is_widened, has_continuous_column, length, entries, inexact_shift) =
+            Default::default();
+        Self {
+            lower,
+            upper,
+            error,
+            is_widened,
+            has_continuous_column,
+            length,
+            entries,
+            inexact_shift,
+        }
+    }
+
+    fn get_sides(&self) -> Sides {
+        let Self { lower, upper, error, is_widened, .. } = *self;
+        Sides { lower, upper, error, is_widened }
+    }
+
+    /// Returns the widening that [`Self::shift_sides`] adds at most. That of a far side counts as just above 0.
+    pub fn measure_widening(&self, shift: [Number; 2]) -> f64 {
+        let (sides, result) = (self.get_sides(), self.get_sides().subtract_shift(shift));
+        let far_widening = if result.is_widened { f64::MIN_POSITIVE } else { 0.0 };
+        (result.get_widening() - sides.get_widening()).max(far_widening)
     }
 
     /// Subtracts `from_lower` and `from_upper` from the sides.
     pub fn shift_sides(&mut self, from_lower: Number, from_upper: Number) {
-        let Self { lower, upper, error, is_widened, .. } = *self;
-        let (sides, shift) = (Sides { lower, upper, error, is_widened }, [from_lower, from_upper]);
+        let (sides, shift) = (self.get_sides(), [from_lower, from_upper]);
+        let Sides { error, is_widened, .. } = sides;
         let mut result = sides.subtract_shift(shift);
         match &mut self.inexact_shift {
             Some(earlier) if earlier.result == sides => {
@@ -120,11 +168,18 @@ mod tests {
     use super::Row;
 
     #[test]
+    fn exact_shift_of_a_long_side_adds_no_error() {
+        let mut row = Row::new(1_700_000_006.133_333, f64::INFINITY);
+        row.shift_sides(1e5.into(), 1e5.into());
+        assert_eq!((row.lower, row.error), (1_699_900_006.133_333, 0.0));
+    }
+
+    #[test]
     fn shifts_that_cancel_leave_no_error() {
         let mut row = Row::new(0.000_001, f64::INFINITY);
-        row.shift_sides((-1_700_006_890.0).into(), (-1_700_006_890.0).into());
+        row.shift_sides((-1_700_000_006_890.0).into(), (-1_700_000_006_890.0).into());
         assert!(row.error > 1e-7);
-        row.shift_sides(1_700_006_906.0.into(), 1_700_006_906.0.into());
+        row.shift_sides(1_700_000_006_906.0.into(), 1_700_000_006_906.0.into());
         assert_eq!((row.lower, row.error), (-15.999_999, 0.0));
     }
 }

@@ -7,7 +7,7 @@ use shunter_propagate::derive_bound;
 
 use crate::{
     Mode,
-    activity::{ERROR_LIMIT, EXACT_LIMIT, NEGLIGIBLE_ERROR, RowActivity, is_integer},
+    activity::{EXACT_LIMIT, NEGLIGIBLE_ERROR, RowActivity, is_integer},
     number::{Decimal, Number},
     working::{Outcome, WorkingProblem},
 };
@@ -267,13 +267,21 @@ impl WorkingProblem<'_> {
         }
         // The new row is at the scale of `excess`, so the error must be negligible at that scale.
         let excess = self.compute_excess(row, sign);
-        if excess.error > ERROR_LIMIT || excess.value < MIN_EXCESS {
+        if excess.error > self.get_error_limit(row) || excess.value < MIN_EXCESS {
+            return;
+        }
+        let get_coefficient = |(column, value): (usize, f64)| {
+            let is_reduced = entries.binary_search_by_key(&column, |entry| entry.0).is_ok();
+            (column, if is_reduced { excess.value.copysign(value) } else { value })
+        };
+        let new_entries = self.iterate_row(row).map(get_coefficient);
+        let side = -self.sum_finite_minima(new_entries, -sign, 0.0) - excess;
+        if !self.allows_widening(row, side.get_upper_bound() - side.value) {
             return;
         }
         for (column, value) in entries {
             self.set_coefficient(row, column, excess.value.copysign(value));
         }
-        let side = -self.sum_finite_minimum_terms(row, -sign, 0.0) - excess;
         self.rows[row].error += side.error;
         if sign > 0.0 {
             self.set_sides(row, f64::NEG_INFINITY, side.value);

@@ -71,10 +71,12 @@ impl WorkingProblem<'_> {
     ) -> Outcome {
         let (other, value) = (equality.entries[0].0 as usize, equality.entries[0].1);
         let (side, state) = (self.get_equality_side(&equality, row), &self.columns[other]);
-        let [negated_lower, upper] = [-value.signum(), value.signum()].map(|sign| {
+        let slacks = [-value.signum(), value.signum()].map(|sign| {
             let coefficient = sign * equality.coefficient;
             let minimizer = Number::from(self.columns[column].get_minimizer(coefficient));
-            let slack = side * sign - minimizer * coefficient;
+            side * sign - minimizer * coefficient
+        });
+        let [negated_lower, upper] = slacks.map(|slack| {
             if state.is_integral() {
                 derive_bound(0.0, value.abs(), slack.get_upper_bound(), true)
             } else {
@@ -89,7 +91,10 @@ impl WorkingProblem<'_> {
                 && (1e14..1e16).contains(&bound.abs())
                 && bound - 1e-14 * bound.abs() < own_bound
         };
-        let has_inexact_bound = is_inexact(upper, state.upper) || is_inexact(-lower, -state.lower);
+        let has_inexact_bound = is_inexact(upper, state.upper)
+            || is_inexact(-lower, -state.lower)
+            || !state.is_integral()
+                && !self.can_round_bounds(other, slacks.map(|slack| slack / value.abs()));
         if state.is_integral() && violation > 0.0 {
             return Err(self.create_conflict(row.unwrap_or(usize::MAX)));
         } else if violation <= 0.0 && !has_inexact_bound {
@@ -224,11 +229,13 @@ impl WorkingProblem<'_> {
         let is_target_accurate = |(target, multiplier): (usize, f64)| {
             Some(target) == row
                 || compute_error(multiplier, &|other| self.get_coefficient(target, other))
-                    <= ERROR_LIMIT
+                    <= self.get_error_limit(target)
         };
         compute_error(self.columns[column].cost, &|other| self.columns[other].cost)
             <= OBJECTIVE_ERROR_LIMIT
             && self.iterate_column(column).all(is_target_accurate)
+            && self.can_shift_rows(column, constant, row)
+            && self.can_shift_offset(column, constant)
     }
 
     /// Eliminates `column`, whose bounds must follow from the remaining problem.
@@ -464,6 +471,7 @@ impl WorkingProblem<'_> {
             || state.cost != 0.0
             || !(self.allows_dual_reductions() || self.rows[row].is_equality())
             || ![minimum, maximum].into_iter().all(|term| term.is_infinite() || is_accurate(term))
+            || !self.can_shift_sides(row, self.get_slack_shift(column, pivot))
         {
             return false;
         }
@@ -476,12 +484,17 @@ impl WorkingProblem<'_> {
                 })
     }
 
+    /// Returns the maximum and the minimum of the term of `column`, which the two sides of its row lose.
+    fn get_slack_shift(&self, column: usize, coefficient: f64) -> [Number; 2] {
+        [-coefficient, coefficient]
+            .map(|sign| Number::from(self.columns[column].get_minimizer(sign)) * coefficient)
+    }
+
     pub fn remove_slack_column(&mut self, column: usize) {
         let (row, value) = self.iterate_column(column).next().expect("a slack column has one row");
         // The charge keeps the copies on the postsolve stack within a few times the matrix.
         self.work += 10 * u64::from(self.rows[row].length);
-        let [minimum, maximum] = [value, -value]
-            .map(|sign| Number::from(self.columns[column].get_minimizer(sign)) * value);
+        let [maximum, minimum] = self.get_slack_shift(column, value);
         let (domain, constraints) =
             (self.get_domain(column), vec![self.copy_constraint(row, column)]);
         self.steps.push(Step::Solve { column: column as u32, domain, constraints });

@@ -93,6 +93,8 @@ impl Column {
 pub struct WorkingProblem<'a> {
     pub mode: Mode,
     pub assumes_large_problem: bool,
+    /// The rounding error that one reduction may add to a continuous column's bound or row.
+    pub continuous_error_limit: f64,
     /// The nonzero values of the columns that the input bounds fix, by original index.
     pub initial_values: Vec<Entry>,
     pub columns: Vec<Column>,
@@ -195,7 +197,8 @@ impl WorkingProblem<'_> {
         entries: impl Iterator<Item = (usize, f64)>,
         source: usize,
     ) {
-        self.rows.push(Row::new(lower, upper));
+        let has_continuous_column = self.rows[source].has_continuous_column;
+        self.rows.push(Row { has_continuous_column, ..Row::new(lower, upper) });
         self.is_row_active.push(true);
         self.is_row_dirty.push(true);
         self.original_rows.push(self.original_rows[source]);
@@ -244,12 +247,33 @@ impl WorkingProblem<'_> {
         }
     }
 
+    /// Removes `column`, or only narrows its bounds to `value` if that would add too much rounding error.
     pub fn fix_column(&mut self, column: usize, value: impl Into<Number>) {
-        let number: Number = value.into();
-        if number.value != 0.0 {
+        let (number, Column { lower, upper, .. }): (Number, _) =
+            (value.into(), &self.columns[column]);
+        debug_assert!(
+            (*lower..=*upper).contains(&number.value),
+            "value={number:?} is outside the bounds {lower}..={upper} of column={column}"
+        );
+        if !self.can_remove_fixed_column(column, number) {
+            let bounds = (lower.max(number.get_lower_bound()), upper.min(number.get_upper_bound()));
+            return self.set_bounds(column, bounds);
+        } else if number.value != 0.0 {
             self.steps.push(Step::Fix { column: column as u32, value: number.value });
         }
         self.remove_column(column, number);
+    }
+
+    pub fn set_bounds(&mut self, column: usize, (lower, upper): (f64, f64)) {
+        let state = &mut self.columns[column];
+        if (lower, upper) == (state.lower, state.upper) {
+            return;
+        }
+        (state.lower, state.upper, self.is_column_dirty[column]) = (lower, upper, true);
+        self.change_count += 1;
+        for &(row, _) in &state.entries {
+            self.is_row_dirty[row as usize] = true;
+        }
     }
 
     pub fn set_sides(&mut self, row: usize, lower: f64, upper: f64) {

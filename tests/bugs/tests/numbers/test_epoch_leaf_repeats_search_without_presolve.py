@@ -7,12 +7,11 @@ from 0. With --control, the second solve does too.
 import random
 from itertools import combinations
 
-import pytest
-
 from support.base import require
 from support.cpu_time import solve_within_cpu_limit
 
-EPOCH_SECONDS = 1_700_000_000
+EPOCH_SECONDS, WEEK_SECONDS = 1_700_000_000, 604_800
+CONNECTING_ROW = "item0 + item1 + order0_1 <= 2"
 # The release time, the due time, the duration and the cost of a second of delay.
 TRAINS = [
     (1.516667, 6.133333, 7.3, 1),
@@ -61,22 +60,25 @@ def solve_model(directory, origin, cpu_seconds, extra_rows):
     return solve_within_cpu_limit(directory, cpu_seconds, model_path, "--threads", 1)
 
 
-def check_epoch_solve(directory, is_control, extra_rows):
-    reference, reference_seconds = solve_model(directory, 0, 300, extra_rows)
+def check_epoch_solve(directory, is_control, list_extra_rows, origin=EPOCH_SECONDS):
+    reference, reference_seconds = solve_model(directory, 0, 300, list_extra_rows(0))
     require(reference["status"] == "optimal", f"the reference solve is unfinished: {reference}")
-    origin = 0 if is_control else EPOCH_SECONDS
-    job, _ = solve_model(directory, origin, MAX_CPU_RATIO * reference_seconds + 2, extra_rows)
+    origin = 0 if is_control else origin
+    cpu_seconds = MAX_CPU_RATIO * reference_seconds + 2
+    job, _ = solve_model(directory, origin, cpu_seconds, list_extra_rows(origin))
     assert job["status"] == "optimal", [job[key] for key in ("status", "objective", "bound")]
 
 
 def test_epoch_leaf_repeats_search_without_presolve(directory, is_control):
-    check_epoch_solve(directory, is_control, [])
+    check_epoch_solve(directory, is_control, lambda _: [])
 
 
-@pytest.mark.xfail(
-    reason="A row connects the knapsack to the times, so the search without presolve includes it",
-    raises=AssertionError,
-    strict=False,
-)
 def test_connected_epoch_leaf_repeats_search(directory, is_control):
-    check_epoch_solve(directory, is_control, ["item0 + item1 + order0_1 <= 2"])
+    check_epoch_solve(directory, is_control, lambda _: [CONNECTING_ROW])
+
+
+def test_cost_magnifies_rounded_bound_within_a_week(directory, is_control):
+    def list_extra_rows(origin):
+        return [CONNECTING_ROW, f"3 time2 >= {3 * origin + 31}"]
+
+    check_epoch_solve(directory, is_control, list_extra_rows, WEEK_SECONDS)
