@@ -1,14 +1,18 @@
-# `duals` misses a small violation in a row with epoch times (open)
+# `duals` missed a small violation in a row with epoch times
 
 **Found by** the answers tester.
 
-**How it showed.** A relaxed row on times in epoch milliseconds is violated by 0.01, and the job charges its penalty: the objective is -1. `duals` reports `is_optimal`,
-the objective -4 and no dual. With epoch seconds, a violation of 1e-5 is missed too. A violation of 0.5 gets the right dual.
+**How it showed.** A relaxed row on times in epoch milliseconds is violated by 0.01, and the job charges its penalty: the objective is -1. `duals` reported `is_optimal`,
+the objective -4 and no dual. With epoch seconds, a violation of 1e-5 was missed too. A violation of 0.5 got the right dual.
 
 **Promise.** [Duals](../docs/cli.md#duals): the dual of a relaxed row equals its penalty if the row is violated. Version 0.3.0 has the bug too.
 
-**Cause.** Probably `run_simplex` of `crates/search/src/duals.rs`: it accepts a floating-point basis whose violation is about 6e-15 of the row's terms, even after its two refinements.
-The job's own solution goes through the exact completion, and nothing compares the two objectives. Likewise, `duals` calls the fixed model of an `optimal` job infeasible for
-the seeds 600056 and 610256 of `tests/numerics`; the first has values of about 1e18.
+**Cause.** `run_simplex` of `crates/search/src/duals.rs` accepted a basis whose violation was 6e-15 of the row's terms. It lowered its tolerance twice, but
+solved again in the same large numbers, whose rounding error stayed.
+
+**Fix.** `duals` uses the iterative refinement that completes a solution. Each round solves for the magnified changes to the previous point, with
+residuals in decimal arithmetic. That LP has the same costs and rows, so the duals of the last optimal round are the result.
+
+**Cost.** Three more factorizations, and the pivots of those rounds, within the simplex method's half of `--time-limit`.
 
 **Test.** `test_duals_miss_small_violation_at_epoch_times`.

@@ -78,9 +78,21 @@ pub(crate) fn solve_rationally(
 /// the previous point, the first one from `start` and `basis`. A `target_gap` requests a certified duality gap.
 pub(crate) fn refine_solution(
     problem: &Problem,
+    start: (&[f64], Option<Basis>),
+    target_gap: Option<f64>,
+    should_stop: &dyn Fn() -> bool,
+) -> AccurateResult {
+    run_refinement(problem, start, target_gap, should_stop, &mut |_, _| {})
+}
+
+/// As [`refine_solution`]. `on_optimum` receives the optimum of each round, and its LP, which has the row duals
+/// of `problem`.
+pub(crate) fn run_refinement(
+    problem: &Problem,
     (start, basis): (&[f64], Option<Basis>),
     target_gap: Option<f64>,
     should_stop: &dyn Fn() -> bool,
+    on_optimum: &mut dyn FnMut(&Vertex, &mut Simplex),
 ) -> AccurateResult {
     let Problem { column_lower, column_upper, .. } = problem;
     let clamp_value =
@@ -127,8 +139,10 @@ pub(crate) fn refine_solution(
             let error = (columns.len() + 4) as f64 * f64::EPSILON * magnitude;
             (objective_change - bound.get_value() / magnification).max(0.0) + error
         });
-        let vertex = Vertex::from_values(values.clone());
-        result = AccurateResult::Optimal(Vertex { objective_correction, duality_gap, ..vertex });
+        let vertex =
+            Vertex { objective_correction, duality_gap, ..Vertex::from_values(values.clone()) };
+        on_optimum(&vertex, &mut lp);
+        result = AccurateResult::Optimal(vertex);
     }
     result
 }

@@ -8,14 +8,12 @@ use std::{
 };
 
 use shunter_first_order::{FirstOrderSolver, RunOptions, RunStatus, create_crossover_source};
-use shunter_model::Problem;
+use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::{Limits, LpStatus, Simplex, set_factorization_stop};
 
-use crate::relaxation::PRIMAL_TOLERANCE_FACTOR;
+use crate::accurate_lp::{AccurateResult, run_refinement, solve_rationally};
 
 const FIRST_ORDER_TOLERANCE: f64 = 1e-8;
-const REFINEMENT_COUNT: usize = 2;
-const REFINEMENT_ITERATION_LIMIT: u64 = 1000;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct DualSolution {
@@ -36,27 +34,75 @@ fn run_simplex(
     set_factorization_stop(move || signal());
     let mut lp = Simplex::new(problem);
     lp.enable_crossover(create_crossover_source);
-    let mut limits = Limits { should_stop: Some(&*should_stop), ..Limits::default() };
-    match lp.solve(&limits) {
-        LpStatus::Optimal => {}
-        LpStatus::Infeasible => return Some(Err("infeasible")),
-        LpStatus::Unbounded => return Some(Err("unbounded")),
-        _ => return None,
-    }
-    let read_solution = |lp: &mut Simplex| {
-        build_solution(problem, true, lp.get_objective_value(), lp.get_row_duals())
+    let mut result =
+        match lp.solve(&Limits { should_stop: Some(&*should_stop), ..Limits::default() }) {
+            LpStatus::Optimal => {
+                Ok(build_solution(problem, true, lp.get_objective_value(), lp.get_row_duals()))
+            }
+            LpStatus::Infeasible => Err("infeasible"),
+            LpStatus::Unbounded => Err("unbounded"),
+            _ => return None,
+        };
+    // A violation within the tolerance or the rounding error can belong to another basis, and so can a false ray.
+    let (values, basis) = (lp.get_column_values().to_vec(), lp.get_basis());
+    drop(lp);
+    let refined =
+        run_refinement(problem, (&values, Some(basis)), None, &*should_stop, &mut |vertex, lp| {
+            result = Ok(build_solution(
+                problem,
+                true,
+                vertex.compute_objective(problem),
+                lp.get_row_duals(),
+            ));
+        });
+    let is_decided = match refined {
+        AccurateResult::Optimal(vertex) => !vertex.has_uncertified_ray,
+        refined => matches!(refined, AccurateResult::Infeasible),
     };
-    let mut solution = read_solution(&mut lp);
-    // A violation within the tolerance can belong to another basis, if a large cost or coefficient magnifies it.
-    limits.iteration_limit = REFINEMENT_ITERATION_LIMIT;
-    for _ in 0..REFINEMENT_COUNT {
-        lp.scale_primal_tolerances(PRIMAL_TOLERANCE_FACTOR);
-        if lp.solve(&limits) != LpStatus::Optimal {
-            break;
-        }
-        solution = read_solution(&mut lp);
+    Some(
+        (!is_decided)
+            .then(|| solve_dual_rationally(problem, &*should_stop))
+            .flatten()
+            .map_or(result, Ok),
+    )
+}
+
+/// Solves the dual of the relaxation of `problem` in rational arithmetic. Returns `None` if it has no optimum, and
+/// at the work limit.
+fn solve_dual_rationally(
+    problem: &Problem,
+    should_stop: &dyn Fn() -> bool,
+) -> Option<DualSolution> {
+    if should_stop() {
+        return None;
     }
-    Some(Ok(solution))
+    let mut builder = ProblemBuilder::default();
+    // The multiplier of a lower limit is nonnegative, and that of an upper one nonpositive.
+    let mut add_multipliers = |(&lower, &upper): (&f64, &f64)| {
+        let limits = [(lower, 0.0, f64::INFINITY), (upper, f64::NEG_INFINITY, 0.0)].into_iter();
+        let limits = limits.filter(|limit| limit.0.is_finite());
+        Vec::from_iter(
+            limits.map(|(limit, lower, upper)| builder.add_column(-limit, lower, upper, false)),
+        )
+    };
+    let rows =
+        Vec::from_iter(problem.row_lower.iter().zip(&*problem.row_upper).map(&mut add_multipliers));
+    let bounds = Vec::from_iter(
+        problem.column_lower.iter().zip(&*problem.column_upper).map(add_multipliers),
+    );
+    for (column, &cost) in problem.objective.iter().enumerate() {
+        let terms = problem.get_column(column).iter().map(|(row, value)| (&rows[row], value));
+        let entries = terms.chain([(&bounds[column], 1.0)]).flat_map(|(multipliers, value)| {
+            multipliers.iter().map(move |&multiplier| (multiplier, value))
+        });
+        builder.add_row(cost, cost, entries);
+    }
+    let dual = Problem { objective_offset: -problem.objective_offset, ..builder.build() };
+    let AccurateResult::Optimal(vertex) = solve_rationally(&dual, should_stop) else { return None };
+    let sum_values =
+        |multipliers: &Vec<usize>| multipliers.iter().map(|&index| vertex.values[index]).sum();
+    let row_duals = Vec::from_iter(rows.iter().map(sum_values));
+    Some(build_solution(problem, true, 0.0 - vertex.compute_objective(&dual), &row_duals))
 }
 
 /// Solves the relaxation of `problem`. The simplex method runs for half of `time_limit` or until

@@ -11,7 +11,7 @@ MODEL = """\
 Minimize
  -4 run
 Subject To
- turn: departure - arrival - 16 run >= 0.01
+ turn: departure - arrival - 16 run >= {margin}
 Bounds
  arrival >= {origin}
  departure <= {latest_departure}
@@ -21,14 +21,10 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="The simplex method of duals has a tolerance relative to the times",
-    raises=AssertionError,
-    strict=True,
-)
-def test_duals_miss_small_violation_at_epoch_times(directory, is_control):
-    origin = 0 if is_control else 1_700_000_000_000
-    text = MODEL.format(origin=origin, latest_departure=origin + 16)
+@pytest.mark.parametrize(("epoch", "margin"), [(1_700_000_000_000, 0.01), (1_700_000_000, 0.00001)])
+def test_duals_miss_small_violation_at_epoch_times(directory, is_control, epoch, margin):
+    origin = 0 if is_control else epoch
+    text = MODEL.format(origin=origin, latest_departure=origin + 16, margin=margin)
     solve_text(directory, text, "--relax-rows", "turn=300")
     objective, duals, _ = read_duals(directory)
-    assert (objective, duals.get("turn", 0)) == pytest.approx((-1, 300))
+    assert (objective, duals.get("turn", 0)) == pytest.approx((300 * margin - 4, 300))
