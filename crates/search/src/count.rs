@@ -7,7 +7,10 @@ use shunter_tree::{
     Branch, CutoffRule, Decision, Hint, ObjectiveLattice, Side, get_optimality_tolerance,
 };
 
-use crate::domain::{BoundChange, Domain};
+use crate::{
+    domain::{BoundChange, Domain},
+    objective_row::{compute_objective_side, get_side_error},
+};
 
 /// The state of a branched node.
 #[derive(Clone, Copy, Default)]
@@ -38,6 +41,8 @@ impl CountEngine {
     /// `threshold` is the one that `rule` gives. It includes the tolerances of pruning.
     pub fn new(problem: &Problem, threshold: f64, rule: CutoffRule) -> Self {
         let limit_margin = rule.objective_limit.map_or(0.0, |limit| {
+            // The highest objective that the last row may admit, with the rounding of its margin.
+            let threshold = threshold + 3.0 * get_side_error(problem, threshold);
             let is_within_limit = |ObjectiveLattice { step, offset }| {
                 let highest_value = offset + ((threshold - offset) / step).floor() * step;
                 let magnitude = limit.abs() + offset.abs();
@@ -210,6 +215,6 @@ fn append_objective_row(problem: &Problem, threshold: f64) -> Problem {
         );
     }
     let costs = problem.objective.iter().copied().enumerate();
-    builder.add_row(f64::NEG_INFINITY, threshold - problem.objective_offset, costs);
+    builder.add_row(f64::NEG_INFINITY, compute_objective_side(problem, threshold), costs);
     builder.build()
 }
