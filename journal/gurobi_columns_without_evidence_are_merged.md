@@ -4,6 +4,18 @@
 
 **Cause.** Gurobi lists a continuous column without a cost or a bound only in its rows, so the file equals that of one variable.
 
-**Not fixed.** A reader can only warn about every such column that is in two rows, which most correct files have. The test's file is typed in Gurobi's layout.
+**No fix is possible.** With gurobipy 14.0, this model was written once with one variable `overtime` and once with two:
+
+    Minimize
+      agency
+    Subject To
+     early: overtime + agency >= 3
+     late: overtime <= 1
+
+The two files are equal byte for byte, and Gurobi's optima are 2 and 0. Unlike [SCIP's](scip_columns_with_one_name_are_merged.md), the header has no count of variables, and
+there is no checksum. So any reader that solves the first model gives a wrong optimum for the second.
+
+**Rejected.** Refusing or warning about each such column in two rows. The hidden variable can also share the name of one that has a cost or a bound, so that would apply to nearly every file of Gurobi.
+Gurobi warns about the names when it writes the file, and its MPS export is right.
 
 **Test.** `test_gurobi_columns_without_evidence_are_merged`, which is expected to fail.

@@ -30,10 +30,17 @@ pub(super) fn find_writer(comment: &[u8]) -> Option<Writer> {
     HEADER_COMMENTS.into_iter().find(|(prefix, _)| is_match(prefix)).map(|(_, writer)| writer)
 }
 
-/// Returns the count in SCIP's comment `Variables : COUNT (...)`.
-pub(super) fn parse_column_count(comment: &[u8]) -> Option<usize> {
+/// Returns the count in SCIP's comment `LABEL : COUNT`.
+pub(super) fn parse_stated_count(comment: &[u8], label: &str) -> Option<usize> {
     match Vec::from_iter(split_words(comment).take(3))[..] {
-        [b"Variables", b":", count] => str::from_utf8(count).ok()?.parse().ok(),
+        [word, b":", count] if word == label.as_bytes() => str::from_utf8(count).ok()?.parse().ok(),
         _ => None,
     }
+}
+
+/// Returns the type in the comment `[TYPE] <NAME>: ...`, which SCIP writes for a constraint that LP cannot state.
+pub(super) fn parse_omitted_constraint(comment: &[u8]) -> Option<&[u8]> {
+    let mut words = split_words(comment);
+    let constraint_type = words.next()?.strip_prefix(b"[")?.strip_suffix(b"]")?;
+    words.next()?.starts_with(b"<").then_some(constraint_type)
 }

@@ -2,9 +2,7 @@
 
 use shunter_acceptance::check_solution;
 use shunter_generate::random::solve_by_enumeration;
-use shunter_model::{
-    ParsedModel, parse_model, parse_solution, read_model_with_warnings, read_solution,
-};
+use shunter_model::{ParsedModel, parse_model, parse_solution, read_solution};
 use shunter_reformulate::{JobModel, LevelSolution, Options, reformulate_model};
 
 const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../model/tests/data/writers");
@@ -25,7 +23,17 @@ fn files_of_other_programs_give_their_optimum() {
     let stems = ["gurobi_logic", "cplex_logic", "xpress_logic", "scip_indicators", "pyomo_sets"];
     let names = stems.iter().flat_map(|stem| [format!("{stem}.lp"), format!("{stem}.mps")]);
     for name in names.chain(["pulp_sets.lp".into()]) {
-        let parsed = read_model_with_warnings(format!("{DIRECTORY}/{name}"), None).unwrap();
+        let mut text = std::fs::read_to_string(format!("{DIRECTORY}/{name}")).unwrap();
+        if name.starts_with("scip") {
+            // SCIP omits semicontinuity, so its files are refused until the lines that show this are removed.
+            let error = parse_model(text.as_bytes(), &name, None).unwrap_err();
+            assert!(error.message.contains("remove this line to solve without"), "{error}");
+            let is_kept = |line: &&str| {
+                !line.contains("[bounddisjunction]") && !line.starts_with("*   Constraints")
+            };
+            text = text.split_inclusive('\n').filter(is_kept).collect();
+        }
+        let parsed = parse_model(text.as_bytes(), &name, None).unwrap();
         let job = reformulate_model(parsed.model, &parsed.logic, &Options::default()).unwrap();
         assert_eq!(
             compute_optimum(&job),

@@ -33,6 +33,7 @@ pub(super) struct ColumnState {
     pub is_in_bounds: bool,
     pub is_in_integers: bool,
     pub is_in_row: bool,
+    pub is_in_several_rows: bool,
     /// The last row with a repeated label that has the column after an earlier row, or 0.
     pub repeated_label_line_number: u64,
     /// Whether the objective, a row or a set has the column.

@@ -25,7 +25,7 @@ use super::{
         check_bounds, check_coefficient, check_name_length, check_visible, decode_text, is_keyword,
         normalize_bound, parse_number, quote_text, split_words,
     },
-    writer::{Writer, find_writer},
+    writer::{Writer, find_writer, parse_stated_count},
 };
 
 const INFINITY: f64 = f64::INFINITY;
@@ -85,6 +85,8 @@ struct MpsParser {
     has_objective_sense: bool,
     has_or_tools_comment: bool,
     pulp_maximize_line_number: Option<u64>,
+    /// The number of constraints that SCIP's header states, and the number of that line.
+    stated_constraint_count: Option<(usize, u64)>,
     objective_name: Option<Box<[u8]>>,
     rows: Vec<RowState>,
     /// The column count at each row's last entry, which detects a duplicate entry.
@@ -113,6 +115,11 @@ impl MpsParser {
                 self.pulp_maximize_line_number = Some(self.line_number);
             }
             self.draft.writer = self.draft.writer.or(find_writer(&line[1..]));
+            if self.draft.writer == Some(Writer::Scip)
+                && let Some(count) = parse_stated_count(&line[1..], "Constraints")
+            {
+                self.stated_constraint_count = Some((count, self.line_number));
+            }
             self.has_or_tools_comment |= line.trim_ascii_end().ends_with(b"MPModelProtoExporter");
             self.escape_byte = parse_escape_comment(&line[1..]).or(self.escape_byte);
             return Ok(());
@@ -364,10 +371,30 @@ impl MpsParser {
         Ok(is_first)
     }
 
+    /// SCIP omits each constraint that MPS cannot state. It counts an indicator constraint and its row separately.
+    fn check_stated_constraint_count(&self) -> ParseResult {
+        let ModelDraft { logic, free_rows, .. } = &self.draft;
+        let count = self.rows.len()
+            + free_rows.count_names().saturating_sub(1)
+            + logic.indicators.len()
+            + logic.sets.len();
+        match self.stated_constraint_count {
+            Some((stated_count, line_number)) if stated_count > count => {
+                let message = format!(
+                    "SCIP's header states {stated_count} constraints, but the file has {count}; SCIP omits those that \
+                     MPS cannot state, so state them by linear rows, or remove this line to solve without them"
+                );
+                Err(ParseError::new(message).with_line_number(line_number))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn finish_draft(mut self) -> ParseResult<ModelDraft> {
         if self.section != Section::End {
             bail!("the file ends without ENDATA, so it is probably truncated");
         }
+        self.check_stated_constraint_count()?;
         if let Some(name) =
             self.objective_name.filter(|name| self.draft.free_rows.find_index(name).is_none())
         {
