@@ -67,11 +67,11 @@ fn source_prices_an_objective_that_needs_counting() {
     assert_eq!(context.get_bound(), optimum);
 }
 
-#[test]
-fn rounded_costs_beside_penalties_give_a_bound_within_the_tolerance() {
+/// Returns the distance of the proven bound from the optimum, and the number of columns that the optimum uses.
+fn measure_gap_beside_penalties(cycle_count: u32) -> (f64, f64) {
     const UNIT_COST: f64 = 1.14017;
     // Each of the odd cycles needs two of its three columns, or a penalty column.
-    let (mut builder, cycle_count) = (shunter_model::ProblemBuilder::default(), 5);
+    let mut builder = shunter_model::ProblemBuilder::default();
     (0..3000).for_each(|_| _ = builder.add_column(UNIT_COST, 0.0, 1.0, true));
     for _ in 0..cycle_count {
         let columns = [(); 3].map(|()| builder.add_column(UNIT_COST, 0.0, 1.0, true));
@@ -92,5 +92,21 @@ fn rounded_costs_beside_penalties_give_a_bound_within_the_tolerance() {
     )
     .unwrap();
     assert!((result.objective - optimum).abs() < 1e-9, "{}", result.objective);
-    assert!((optimum - 1e-6..=optimum).contains(&result.get_bound()), "{}", result.get_bound());
+    (optimum - result.get_bound(), f64::from(2 * cycle_count))
+}
+
+#[test]
+fn rounded_costs_beside_penalties_give_a_bound_within_the_tolerance() {
+    let (gap, _) = measure_gap_beside_penalties(5);
+    assert!((0.0..=1e-6).contains(&gap), "gap={gap}");
+}
+
+/// The weights sum to at least 2^56, and each is rounded by up to half a unit. The bound allows for as much again.
+#[test]
+fn rounded_costs_beside_many_penalties_lose_only_the_error_of_used_columns() {
+    for cycle_count in [30, 100, 200] {
+        let (gap, used_count) = measure_gap_beside_penalties(cycle_count);
+        let unit = 3e8 * f64::from(cycle_count) / 2f64.powi(56);
+        assert!((0.0..=used_count * unit).contains(&gap), "cycle_count={cycle_count}, gap={gap}");
+    }
 }
