@@ -15,7 +15,7 @@ fixed binaries under a big-M still leave. Heuristics keep the old rule, and a re
 
 **Measured.** In 3,200 solves of 1,600 seeded models, half of them with `--relax-rows '*=1e6'`, 37 reached the search without presolve before, and none does now.
 
-Of 239 public models, three have a larger reduced problem: `pang`, `rentacar` and `gas11`, by 1, 9 and 53 columns.
+Of 270 public models, four have a larger reduced problem: `pang`, `rentacar`, `gas11` and `snp-02-004-104`, by 1, 9, 53 and 181 columns.
 
 **Failed attempt.** The limit of 1e-9 alone. With times of one week and the row `3 time >= 1814431`, the rounded bound times the cost of 5,000 still reached that search.
 
