@@ -15,7 +15,7 @@ A running replica also compares a snapshot that the leader sends with its own co
 
 **Rejected.** The ledger's `CommitLog`: the barrier would have to replay both logs, and entries without a command are not in it.
 
-**Limit.** 0.3.0 refuses the new field, so only snapshots from cluster version 5 on have it. For entries before the first such snapshot's predecessor, the earlier test remains.
+**Limit.** 0.3.0 refuses the new field, so only snapshots from cluster version 5 on have it. For the entries that only an earlier snapshot covered, the comparison by order remains.
 
 **Cost.** Up to 20 bytes for each leader in a snapshot's description and in a poll.
 

@@ -40,6 +40,8 @@ LIVENESS_INTERVAL_SECONDS = 0.75
 RELOAD_DELAY_SECONDS = 1.0
 # Later attempts do not extend the deadline, so that every call ends.
 MAX_EXTENDING_ATTEMPT_COUNT = 5
+#: A search for the leader that the deadline ends sooner says nothing about the quorum.
+MIN_SEARCH_SECONDS = 1.0
 CONFIG_FORMAT_VERSION = 1
 MAX_UPLOAD_BYTES = 2 << 30
 MAX_JSON_BYTES = 256 << 20
@@ -154,11 +156,21 @@ class LeaderRouter:
         deadline = time.monotonic() + QUORUM_TIMEOUT_SECONDS
         has_unknown_attempt = False
         attempt_count = 0
+        first_error: Exception | None = None
+        failure = "quorum was lost after the change was proposed"
         while True:
+            has_used_attempts = attempt_count > MAX_EXTENDING_ATTEMPT_COUNT
+            has_used_attempts &= time.monotonic() + MIN_SEARCH_SECONDS > deadline
             try:
                 leader = self._find_leader(deadline)
             except ShunterError as error:
                 last_error = error
+                if has_used_attempts and isinstance(error, NoQuorumError):
+                    failure = (
+                        "a leader with a quorum did not complete the request in "
+                        f"{attempt_count} attempts ({str(first_error) or 'no reply'})"
+                    )
+                    last_error = NoQuorumError("no_quorum", failure)
                 break
             attempt_count += 1
             token = self._token
@@ -168,9 +180,11 @@ class LeaderRouter:
             )
             try:
                 return reply.result(timeout=0)
-            except (OutcomeUnknownError, TimeoutError):
+            except (OutcomeUnknownError, TimeoutError) as error:
                 has_unknown_attempt |= request.method != "GET"
+                first_error = first_error or error
             except NoQuorumError as error:
+                first_error = first_error or error
                 if error.is_out_of_space:
                     last_error = error
                     break
@@ -187,7 +201,7 @@ class LeaderRouter:
             time.sleep(PROBE_RETRY_SECONDS)
         if not has_unknown_attempt:
             raise last_error
-        message = "quorum was lost after the change was proposed, so it may still commit"
+        message = f"{failure}, so it may still commit"
         if not isinstance(last_error, NoQuorumError):
             message = f"the change may have committed, and its retry was refused ({last_error})"
         raise OutcomeUnknownError("outcome_unknown", message) from last_error

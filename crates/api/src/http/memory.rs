@@ -8,7 +8,7 @@ use std::{
     io::{BufRead, BufReader, Read},
     sync::{
         Arc, LazyLock, OnceLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -35,6 +35,8 @@ const SMALL_POOL_DIVISOR: usize = 8;
 /// A growing request keeps its part of the small pool while it waits for the large one. So the last eighth
 /// of that pool is for growing requests up to this fraction of the limit.
 const TINY_REQUEST_DIVISOR: usize = 128;
+/// With the blocks that the allocator retains, a request can add this multiple of its estimate to the resident memory.
+const RESIDENT_FACTOR: usize = 2;
 
 static PROCESS_LIMIT_BYTES: LazyLock<usize> = LazyLock::new(|| {
     // These limits also count the address space that the allocator reserves and does not use.
@@ -43,6 +45,13 @@ static PROCESS_LIMIT_BYTES: LazyLock<usize> = LazyLock::new(|| {
     let limit = limits.into_iter().chain([find_memory_limit()]).flatten().min();
     limit.map_or(usize::MAX, |bytes| bytes as usize)
 });
+
+/// While its latest argument is true, the allocator returns each freed block to the system at once.
+pub static FREE_MEMORY_HOOK: OnceLock<fn(bool)> = OnceLock::new();
+
+fn release_free_memory(is_memory_low: bool) {
+    FREE_MEMORY_HOOK.get().inspect(|release| release(is_memory_low));
+}
 
 /// Returns the memory limit of this process's cgroup, or else the memory of the machine.
 pub fn find_memory_limit() -> Option<u64> {
@@ -99,14 +108,27 @@ struct ReservationState {
     required_bytes: AtomicUsize,
     peak_bytes: AtomicUsize,
     allocation: Allocation,
+    /// That of the process when the request became large.
+    initial_resident_bytes: OnceLock<usize>,
+    has_cleared_caches: AtomicBool,
     /// What is left of the time for all waits, if that is limited.
     wait_timeout: Mutex<Option<Duration>>,
+}
+
+impl Drop for ReservationState {
+    fn drop(&mut self) {
+        if *self.has_cleared_caches.get_mut() {
+            release_free_memory(false);
+        }
+    }
 }
 
 impl Reservation {
     pub fn new(service: &Service, kind: RequestKind) -> Self {
         let (service, allocation) = (Some(service.clone()), Allocation::new(kind));
-        Self(Arc::new(ReservationState { service, allocation, ..Default::default() }))
+        let mut state = ReservationState::default();
+        (state.service, state.allocation) = (service, allocation);
+        Self(Arc::new(state))
     }
 
     /// Limits the total time that further demands wait for memory to `timeout`.
@@ -135,8 +157,8 @@ impl Reservation {
 
     async fn reserve_demand(&self, demand: Demand, can_grow: bool) -> Result<(), ApiError> {
         self.0.required_bytes.fetch_add(demand.required_bytes, Relaxed);
-        let previous_bytes = self.0.peak_bytes.fetch_add(demand.peak_bytes, Relaxed);
-        let total_bytes = previous_bytes + demand.peak_bytes;
+        let total_bytes =
+            self.0.peak_bytes.fetch_add(demand.peak_bytes, Relaxed) + demand.peak_bytes;
         self.check_limit()?;
         if self.try_small_pool(total_bytes, can_grow) {
             return Ok(());
@@ -145,15 +167,15 @@ impl Reservation {
         let resize = self.0.allocation.resize_large(total_bytes.min(limit), limit, can_grow);
         self.wait_for_resize(resize).await?;
         // No estimate counts the caches, so they yield to a request that needs their memory.
-        let lacks_room = || {
-            demand.peak_bytes > limit / LARGE_REQUEST_DIVISOR
-                && measure_resident_bytes()
-                    .is_some_and(|bytes| bytes + demand.peak_bytes > *PROCESS_LIMIT_BYTES)
-        };
+        let initial_bytes =
+            *self.0.initial_resident_bytes.get_or_init(|| measure_resident_bytes().unwrap_or(0));
+        let room_bytes = PROCESS_LIMIT_BYTES.saturating_sub(initial_bytes) / RESIDENT_FACTOR;
         if let Some(service) = &self.0.service
-            && ((previous_bytes..total_bytes).contains(&(limit / 2)) || lacks_room())
+            && total_bytes > room_bytes.min(limit / 2)
+            && !self.0.has_cleared_caches.swap(true, Relaxed)
         {
             service.clear_caches().await;
+            release_free_memory(true);
         }
         Ok(())
     }

@@ -5,54 +5,24 @@ use std::{
     time::{Duration, Instant},
 };
 
-use parking_lot::Mutex;
 use shunter_client::{ApiError, ErrorCode, JobDuals, MAX_DUALS_SECONDS, NamedValue};
-use shunter_model::{Model, Problem, StatedConstraint};
+use shunter_model::{Model, StatedConstraint};
 use shunter_reformulate::{DualOptions, DualProgram};
 use shunter_search::{DualSolution, compute_duals};
 use tokio::sync::Semaphore;
 
-use super::{JobPart, Service, parse_job_id, start::run_preparation, status::JobMetadata};
-use crate::http::memory::{Demand, Reservation, measure_resident_bytes};
+use super::{
+    JobPart, Service, parse_job_id,
+    solver_memory::{create_memory_guard, estimate_solver_bytes},
+    start::run_preparation,
+    status::JobMetadata,
+};
+use crate::http::memory::Demand;
 
 /// The leader solves one large linear program at a time, on one thread. Small ones do not wait for it.
 static LARGE_SOLVER_PERMITS: Semaphore = Semaphore::const_new(1);
 static SMALL_SOLVER_PERMITS: Semaphore = Semaphore::const_new(1);
 const MAX_SMALL_NONZERO_COUNT: usize = 20_000;
-
-/// The program and the solvers, without the fill of the factors.
-const NONZERO_BYTES: usize = 80;
-const ROW_OR_COLUMN_BYTES: usize = 500;
-const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
-
-fn estimate_solver_bytes(problem: &Problem) -> usize {
-    NONZERO_BYTES * problem.nonzero_count()
-        + ROW_OR_COLUMN_BYTES * (problem.row_count() + problem.column_count())
-}
-
-/// No estimate bounds the fill of the factors. The result extends `memory` as the process grows beyond
-/// `reserved_bytes`, and returns true from the first time that this fails.
-fn create_memory_guard(
-    memory: Option<Reservation>,
-    reserved_bytes: usize,
-) -> impl Fn() -> bool + Send + Sync {
-    let initial_bytes = memory.as_ref().and_then(|_| measure_resident_bytes());
-    let state = Mutex::new((Instant::now(), false));
-    move || {
-        let (last_poll, is_exhausted) = &mut *state.lock();
-        if let Some((memory, initial_bytes)) = memory.as_ref().zip(initial_bytes)
-            && !*is_exhausted
-            && last_poll.elapsed() >= MEMORY_POLL_INTERVAL
-        {
-            let resident_bytes = measure_resident_bytes().unwrap_or(0);
-            let excess_bytes = resident_bytes.saturating_sub(initial_bytes + reserved_bytes);
-            // The arrays of the factors double.
-            *is_exhausted = excess_bytes > 0 && !memory.try_hold_extra_bytes(2 * excess_bytes);
-            *last_poll = Instant::now();
-        }
-        *is_exhausted
-    }
-}
 
 fn name_duals(model: &Model, program: &DualProgram, solution: &DualSolution) -> JobDuals {
     let name_values = |names: &[String], values: Vec<f64>| {

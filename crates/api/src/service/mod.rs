@@ -28,6 +28,7 @@ mod revocation;
 mod snapped_bounds;
 mod solution;
 mod solver_log;
+mod solver_memory;
 mod start;
 mod start_checks;
 mod status;

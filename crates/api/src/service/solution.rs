@@ -24,7 +24,9 @@ use super::{
     error::convert_error,
     parse_job_id,
     start::PreparedStart,
-    status::{CHECK_TIMEOUT_MESSAGE, JobMetadata, convert_state, describe_history},
+    status::{
+        CHECK_MEMORY_MESSAGE, CHECK_TIMEOUT_MESSAGE, JobMetadata, convert_state, describe_history,
+    },
 };
 use crate::sized_buffer::format_text;
 
@@ -130,7 +132,7 @@ impl Service {
     }
 
     /// Stores a start of the job `spec`. One that is feasible within 1e-6 gets its completion as its
-    /// solution. Any other is left to a worker, and so is one whose completion takes too long.
+    /// solution. Any other is left to a worker, and so is one whose completion takes too much time or memory.
     pub(super) async fn check_start(
         &self,
         spec: &JobSpec,
@@ -141,11 +143,22 @@ impl Service {
         let create_pending =
             |message: &str| Ok(CheckedStart::create_pending(blob, message.to_owned()));
         let Some(values) = feasible_values else { return create_pending("") };
+        let guard = self.create_completion_guard(&problem);
+        let is_out_of_memory = Arc::new(AtomicBool::new(false));
+        let flag = is_out_of_memory.clone();
         let check = move |stop: &AtomicBool| {
-            complete_start(&problem, values, limit, &|| stop.load(Relaxed))
+            let should_stop = || {
+                if guard() {
+                    flag.store(true, Relaxed);
+                    stop.store(true, Relaxed);
+                }
+                stop.load(Relaxed)
+            };
+            complete_start(&problem, values, limit, &should_stop)
         };
         let key = (spec.model, blob, START_CHECK_TIMEOUT, limit.map(f64::to_bits));
         match self.start_checks.run_check(key, check).await {
+            None if is_out_of_memory.load(Relaxed) => create_pending(CHECK_MEMORY_MESSAGE),
             None => create_pending(CHECK_TIMEOUT_MESSAGE),
             Some(None) => create_pending(INACCURATE_START_MESSAGE),
             Some(Some(completed)) => self.accept_start(spec, blob, completed).await,

@@ -25,6 +25,7 @@ const MIN_REPORTED_STALL_SECONDS: f64 = 30.0;
 /// The message of a feasible start that the leader has left to a worker.
 pub const CHECK_TIMEOUT_MESSAGE: &str =
     "its check timed out in the coordinator, and is left to a worker of the running job";
+pub const CHECK_MEMORY_MESSAGE: &str = "its check needs more memory than the coordinator has, and is left to a worker of the running job";
 
 /// What the API stores with a job, as JSON, and the ledger does not interpret.
 #[derive(Serialize, Deserialize)]
@@ -262,9 +263,10 @@ pub fn describe_start(
             (StartOutcome::Repaired, "")
         }
         ledger::StartOutcome::Pending
-            if record.is_resumable() && start.message == CHECK_TIMEOUT_MESSAGE =>
+            if record.is_resumable()
+                && [CHECK_TIMEOUT_MESSAGE, CHECK_MEMORY_MESSAGE].contains(&&*start.message) =>
         {
-            (StartOutcome::Pending, CHECK_TIMEOUT_MESSAGE)
+            (StartOutcome::Pending, &*start.message)
         }
         ledger::StartOutcome::Pending if start.message.is_empty() => {
             (StartOutcome::Ignored, "the job ended before its repair")

@@ -1,6 +1,8 @@
 //! The size of a model while it is read, by which a caller can limit its memory.
 
 const NONZERO_BYTES: usize = 64;
+/// One derived row or column is enough for a second copy of the matrix, built in growing arrays.
+const REFORMULATED_NONZERO_BYTES: usize = 160;
 const ROW_OR_COLUMN_BYTES: usize = 256;
 const NAME_COPY_COUNT: usize = 4;
 /// For the rows and columns that one penalty or logical constraint adds.
@@ -34,8 +36,9 @@ impl ModelSize {
             + is_charged * self.column_count;
         let derived_name_bytes = (is_relaxed + has_indicators) * self.row_name_bytes
             + (is_charged + usize::from(self.disjunction_count > 0)) * self.column_name_bytes;
-        // An equality with an indicator becomes two rows.
-        NONZERO_BYTES * (1 + has_indicators) * self.nonzero_count
+        let nonzero_bytes =
+            if derived_count > 0 { REFORMULATED_NONZERO_BYTES } else { NONZERO_BYTES };
+        nonzero_bytes * self.nonzero_count
             + ROW_OR_COLUMN_BYTES * (self.row_count + self.column_count)
             + NAME_COPY_COUNT * (self.row_name_bytes + self.column_name_bytes)
             + DERIVED_BYTES * derived_count

@@ -297,3 +297,37 @@ async fn restore_does_not_stop_a_follower_whose_leader_it_cannot_reach() {
     cluster.append_value(4, None).await;
     cluster.assert_converges(&[1, 4], None).await;
 }
+
+#[tokio::test]
+async fn running_replica_refuses_a_snapshot_without_its_committed_entry() {
+    let mut cluster = Cluster::new().bootstrap_replicas(1).await;
+    cluster.stop_replicas().await;
+    let old_disk = cluster.back_up_disk(1);
+    cluster.start_replica(1).await;
+    cluster.add_replica(2).await;
+    cluster.append_value(1, None).await;
+    cluster.assert_converges(&[1], None).await;
+    cluster.faults.lock().isolated_hosts.insert(2);
+    cluster.stop_replica(1).await;
+    cluster.restore_disk(1, &old_disk);
+    (cluster.configured_ids, cluster.compaction_bytes) = (vec![1], 0);
+    // Each start skips a random number of terms, and their sum must exceed the one skip of the lost log.
+    for _ in 0..20 {
+        cluster.start_replica(1).await;
+        cluster.wait_for_leader().await;
+        cluster.stop_replica(1).await;
+    }
+    cluster.start_replica(1).await;
+    let leader = cluster.wait_for_leader().await;
+    join_all((2..1000).map(|value| leader.propose((value, None)))).await;
+    let has_snapshot = async || (leader.get_health().snapshot_index > Some(900)).then_some(());
+    wait_until("a snapshot", has_snapshot).await;
+    cluster.faults.lock().isolated_hosts.clear();
+    tokio::select! {
+        result = leader.add_member(create_member(2)) => assert!(result.is_err()),
+        _ = cluster.replicas[&2].wait_for_failure() => {}
+    }
+    let failure = cluster.replicas[&2].wait_for_failure().await;
+    assert!(failure.to_string().contains("holds as committed"), "{failure}");
+    assert_eq!(cluster.replicas[&2].with_state(|state| state.values.clone()), [1]);
+}

@@ -275,8 +275,9 @@ impl Service {
         values: Vec<f64>,
     ) -> Result<Option<Incumbent>, ApiError> {
         let (problem, limit) = (search.problem.clone(), search.objective_limit);
+        let is_out_of_memory = self.create_completion_guard(&problem);
         let check = move |stop: &AtomicBool| {
-            complete_start(&problem, values, limit, &|| stop.load(Relaxed))
+            complete_start(&problem, values, limit, &|| stop.load(Relaxed) || is_out_of_memory())
         };
         let Some(start) = run_with_timeout(search.completion_timeout, check).await else {
             return Ok(None);

@@ -1,0 +1,54 @@
+//! Limits the memory of the linear programs that a coordinator solves: for `duals`, and to complete a start or a plan.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use shunter_model::Problem;
+
+use super::Service;
+use crate::http::memory::{Reservation, measure_resident_bytes};
+
+/// The program and the solvers, without the fill of the factors.
+const NONZERO_BYTES: usize = 80;
+const ROW_OR_COLUMN_BYTES: usize = 500;
+const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(super) fn estimate_solver_bytes(problem: &Problem) -> usize {
+    NONZERO_BYTES * problem.nonzero_count()
+        + ROW_OR_COLUMN_BYTES * (problem.row_count() + problem.column_count())
+}
+
+/// No estimate bounds the fill of the factors. The result extends `memory` as the process grows beyond
+/// `reserved_bytes`, and returns true from the first time that this fails.
+pub(super) fn create_memory_guard(
+    memory: Option<Reservation>,
+    reserved_bytes: usize,
+) -> impl Fn() -> bool + Send + Sync {
+    let initial_bytes = memory.as_ref().and_then(|_| measure_resident_bytes());
+    let state = Mutex::new((Instant::now(), false));
+    move || {
+        let (last_poll, is_exhausted) = &mut *state.lock();
+        if let Some((memory, initial_bytes)) = memory.as_ref().zip(initial_bytes)
+            && !*is_exhausted
+            && last_poll.elapsed() >= MEMORY_POLL_INTERVAL
+        {
+            let resident_bytes = measure_resident_bytes().unwrap_or(0);
+            let excess_bytes = resident_bytes.saturating_sub(initial_bytes + reserved_bytes);
+            // The arrays of the factors double.
+            *is_exhausted = excess_bytes > 0 && !memory.try_hold_extra_bytes(2 * excess_bytes);
+            *last_poll = Instant::now();
+        }
+        *is_exhausted
+    }
+}
+
+impl Service {
+    /// Returns the guard of a completion in `problem`. It has a reservation of its own, since it can outlast its request.
+    pub(super) fn create_completion_guard(
+        &self,
+        problem: &Problem,
+    ) -> impl Fn() -> bool + Send + Sync + use<> {
+        let memory = Reservation::new(self, Default::default());
+        create_memory_guard(Some(memory), estimate_solver_bytes(problem))
+    }
+}

@@ -1,0 +1,17 @@
+# The factors of a start, the caches and a reformulation exceed a coordinator's memory
+
+**Found by** following a limit that [the memory budget](duals_request_aborts_coordinators.md) had left. The third row showed during that. The coordinator counts 256 MiB, under `ulimit -d` of 512 MiB.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| The submit of 5,000 random equations with a start within 1e-8 aborted it | The completion of the start factors the matrix, whose fill no estimate bounds | The guard of `duals` also stops the completion of a start or a plan. The start stays pending for a worker. |
+| Eight submits of 1.4 million nonzeros peaked at 271 MiB; now 217 | The test for room looked at one step of a request, and a submit grows in steps of 1 MiB | A large request empties the caches once its total exceeds half of what the process had left at its beginning |
+| 2.8 million nonzeros with one relaxed row or a change penalty aborted it | A reformulation builds the matrix again, at about 120 bytes for each nonzero in all. The estimate had 64. | 160 bytes, since 1.4 million nonzeros still aborted it now and then, by the address space of the growing arrays |
+
+**Wrong guess.** The first aborts with a change penalty were blamed on the caches alone.
+
+**Cost.** A model with penalties or logical constraints needs a larger coordinator, and a small coordinator reads its blobs again more often.
+
+**Not guarded.** The completion of a trivial solution, which ends after 5 s, and that of a stored solution in the upgrade's check.
+
+**Tests.** `test_coordinator_memory_outside_budget.py`.
