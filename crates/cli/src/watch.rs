@@ -60,7 +60,10 @@ impl JobSource for Client {
 
 impl JobSource for Service {
     async fn poll_status(&self, job_id: &str, revision: &str) -> Result<JobStatus, ApiError> {
-        self.poll_job(job_id, revision, POLL_TIMEOUT).await
+        let mut job = self.poll_job(job_id, revision, POLL_TIMEOUT).await?;
+        // After a pause of this process its worker reconnects, and no other one could join.
+        job.waiting_reason.take_if(|_| job.worker_count == 0);
+        Ok(job)
     }
 
     async fn fetch_solution(&self, job_id: &str) -> Result<JobSolution, ApiError> {

@@ -77,12 +77,12 @@ fn create_key(description: &WorkerDescription, process_id: u64) -> (String, u32,
 }
 
 impl FailureRecords {
-    /// Returns what is known of a worker that has failed before. A process that `has_search` has not
+    /// Returns what is known of a worker that has failed before. If `is_reconnection`, the process has not
     /// just started, so it inherits nothing.
     pub fn register_process(
         &mut self,
         description: &WorkerDescription,
-        has_search: bool,
+        is_reconnection: bool,
         now: Duration,
     ) -> Option<(WorkerIdentity, Reliability)> {
         let process_id = description.process_id;
@@ -92,7 +92,7 @@ impl FailureRecords {
                 record.failures = record.failures_before_crash.take().unwrap_or(record.failures);
                 record
             }
-            None if has_search => return None,
+            None if is_reconnection => return None,
             None => {
                 let keys = create_key(description, 0)..=create_key(description, u64::MAX);
                 let (.., ended_id) = self.ended_processes.extract_if(keys, |_| true).next()?;

@@ -88,8 +88,10 @@ impl Workers {
         has_search: bool,
         now: Duration,
     ) {
+        let is_reconnection = has_search
+            || self.losses.contains_key(&(description.name.clone(), description.process_id));
         let (identity, reliability) =
-            (self.failures.register_process(&description, has_search, now))
+            (self.failures.register_process(&description, is_reconnection, now))
                 .unwrap_or((WorkerIdentity(connection.0), Reliability::default()));
         self.thread_count += u64::from(description.thread_count);
         self.remove_loss(&description);

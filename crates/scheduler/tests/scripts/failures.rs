@@ -217,6 +217,23 @@ fn restarted_worker_inherits_its_failures_and_its_neighbour_does_not() {
 }
 
 #[test]
+fn reconnecting_worker_does_not_inherit_the_exclusion_of_its_neighbour() {
+    let mut cluster = Cluster::new(Fixture::new());
+    cluster.add_workers(1, "other", Behavior::Healthy);
+    cluster.add_workers(1, "machine", Behavior::Busy);
+    cluster.add_workers(1, "machine", Behavior::FailsAtStart);
+    cluster.run_seconds(300);
+    assert!(cluster.list_failing_workers()[0].retry_seconds > Some(100.0));
+    let connection = cluster.workers.pop().unwrap().connection;
+    cluster.fixture.crash_worker(connection);
+    cluster.connect_worker(1, false);
+    let connections = [0, 1].map(|index| cluster.workers[index].connection);
+    cluster.fixture.advance_time(3, &connections);
+    let inbox = cluster.fixture.inboxes.remove(&connections[1]).unwrap_or_default();
+    assert!(inbox.iter().any(|message| matches!(message, ToWorker::SetJob(Some(_)))));
+}
+
+#[test]
 fn job_fails_once_all_workers_have_failed_repeatedly() {
     for worker_count in [1, 12] {
         for (fixture, behavior, expected_message) in [
