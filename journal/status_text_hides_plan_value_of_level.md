@@ -1,4 +1,4 @@
-# The command line prints "uncovered: 0 (proven)" for a plan that leaves a train uncovered (open)
+# The command line printed "uncovered: 0 (proven)" for a plan that leaves a train uncovered
 
 **Found by** the second history tester.
 
@@ -7,6 +7,10 @@
 
 **Promise.** docs/cli.md, Jobs on a cluster: the printed status is that of the written solution.
 
-**Cause.** `describe_levels` in `crates/cli/src/output.rs` prints only a level's `objective`. The fix of `dashboard_shows_outdated_claims.md` added `plan_objective` to the dashboard and the report, and not to this text.
+**Cause.** `describe_levels` in `crates/cli/src/output.rs` printed only a level's `objective`. The fix of `dashboard_shows_outdated_claims.md` added `plan_objective` to the dashboard and the report, and not to this text.
+
+**Fix.** If the two values differ, the line reads `uncovered: 1 in this plan; best found 0 (proven)`. That also shows the plan's value at a level that has not begun.
+
+**Cost.** None.
 
 **Test.** The test of this name.

@@ -171,7 +171,11 @@ fn describe_levels(job: &JobStatus) -> impl Iterator<Item = (&'static str, Optio
             true => "proven".to_owned(),
             false => format!("not proven, bound {}", format_objective(level.bound)),
         };
-        let text = format!("{}: {} ({state})", level.name, format_objective(level.objective));
+        let [plan, best] = [level.plan_objective, level.objective].map(format_objective);
+        let text = match level.plan_objective.is_some() && plan != best {
+            true => format!("{}: {plan} in this plan; best found {best} ({state})", level.name),
+            false => format!("{}: {best} ({state})", level.name),
+        };
         (if index == 0 { "Levels" } else { "" }, Some(text))
     })
 }

@@ -6,8 +6,6 @@ With --control, the level `uncovered` has no tolerance.
 import re
 import subprocess
 
-import pytest
-
 from support.base import describe_result, get_binary, require
 
 MODEL = """Minimize multi-objectives
@@ -24,7 +22,6 @@ End
 """
 
 
-@pytest.mark.xfail(strict=True, reason="the text has `objective` of a level, not `plan_objective`")
 def test_status_text_hides_plan_value_of_level(directory, is_control):
     model_path, solution_path = directory / "model.lp", directory / "plan.sol"
     model_path.write_text(MODEL.format(0 if is_control else 1))
