@@ -10,7 +10,13 @@
 
 **What failed.** The first change alone left 8 of the 60 models failing.
 
-**What remains.** A solution file omits zeros, so those variables stay free. If the other rows do not show that a row is violated, as with `--relax-rows "*"`, it keeps the allowance: rounded fixings of a feasible model need it, and telling the cases apart takes a search. Free variables can also use the allowances that fixed values give the other rows, as the canonical model specifies.
+**With every row relaxed.** A solution file omits zeros, so those variables stay free, and with `--relax-rows "*"` no hard row shows that a row is violated. 93 of 200 models still gained, some 15,000.
+Rounded fixings of a feasible model need the allowance, and the fixings alone tell the cases apart only by a search. But the file states its objective. If its point with the zeros has that objective,
+violates a relaxed row, and needs the allowance of fixed values in no row, then its relaxed rows keep their sides without `--fix`. None of the 200 models changes its objective now, and the oracle agrees on the 40 that it solved.
 
-**Test.** `round_trip_of_short_transport` in `tests/numerics/cases/round_trips.toml`, which allows no gain again.
-`fixing_lowers_charge_if_all_rows_are_relaxed` is expected to fail: with `*`, 29 of the 60 models still gain up to 15,000.
+**What lost,** by reading. A binary for each violated row makes a linear program a fixed-charge problem. Dropping the allowance whenever the fixed model is infeasible charges the rounding of unrelated rows.
+
+**What remains.** A part of a solution gets the allowance of fixed values, and so do the hard rows, as the canonical model specifies. Free variables can use that.
+
+**Test.** `round_trip_of_short_transport` and `fixing_lowers_charge_if_all_rows_are_relaxed` in `tests/numerics/cases/round_trips.toml`, which allow no gain.
+`rounded_fixings_are_not_charged_without_some_lines` has a file that is no whole solution.

@@ -10,8 +10,23 @@
 
 **What lost.** Multiples of the greatest common divisor miss `0.3333333333333333 light + heavy`, whose divisor is 1e-16, so the sums are enumerated. Counting every row from the side of the file would charge a model that is feasible only through its allowances.
 
-**What remains.** No linear charge is exact for a row that one point meets only through its allowance and another without it, such as `0.333333 light + heavy >= 1`, or for a row with continuous variables. Their discounts still decide a tie once they exceed the optimality tolerance: see [the limit of a level](level-limit.md).
+An activity counts as attainable only within the bounds that the hard rows imply in one pass, so a point that a fleet limit excludes gives no discount.
+
+**What remains.** A row that one feasible point meets only through its allowance and another without it, such as `0.333333 light + heavy >= 2`, keeps its discount, and so does a row with continuous variables.
+The discounts decide a tie once they exceed the optimality tolerance: see [the limit of a level](level-limit.md).
+
+**No charge keeps every tie.** Let `f(light, heavy)` be any charge of that row, linear or not. Add `0.333333 light + heavy + y <= 2` as a hard row, and `y >= 9` as a relaxed one. The plans (3, 1), (0, 2) and (0, 1),
+each with the largest `y`, have the same total violation in the numbers of the file. `f` is 0 for the first two, or `--relax-rows` would change the answer of a feasible model. So their totals differ by 1e-6, which (3, 1) leaves to `y`,
+and (0, 1) ties with at most one of them. With n independent copies the difference is n times 1e-6, at a total of about 9n, which exceeds the optimality tolerance. A limit that admits all these plans therefore exceeds the level's value by more
+than that tolerance. So the allowance table, that bound on a limit, and the ties of the file cannot all hold.
+
+| Other charge, by reading | Ties that it loses |
+|---|---|
+| From the file's side, with a binary for each violated row | Two rows with 2 light units against 3 and 1, which tie now. The proof also has to minimize the number of violated rows. |
+| With the coefficient 1/3 | Those in which light units are exchanged against a row that keeps the file's numbers |
+| From the file's side for all rows, once any is violated | None in the file's numbers, but a shortage elsewhere then excludes every plan that needs an allowance |
 
 **Cost.** The objective of a job with penalties rises by the penalty times the allowance for each violated row of integer variables. The submit enumerates up to 1,000 sums for each distinct coefficient of such a row.
 
-**Test.** The case of this name, and `relaxed_continuous_rows_prefer_more_violations`, in `tests/numerics/cases/levels.toml`. `rounded_classes_prefer_more_violated_rows` is expected to fail.
+**Test.** The case of this name, and `relaxed_continuous_rows_prefer_more_violations`, in `tests/numerics/cases/levels.toml`. `rounded_classes_prefer_more_violated_rows` has the excluded point.
+`attainable_allowance_prefers_more_violated_rows` is expected to fail.

@@ -12,4 +12,14 @@
 
 **What remains.** From a value of 500 on, the relative tolerance of 1e-9 exceeds one allowance. A start can then decide whether a plan between one and two tolerances above the optimum is admitted.
 
+**A tighter proof only moves that threshold.** With a constant of -601 in the level, which leaves only the absolute tolerance, the four crews give 1,100 with and without the start. But no positive tolerance t of the proof removes the dependence:
+
+1. Take plans whose values at the level rise in steps below t, and whose later cost falls with each step. In the model M(j), a hard subproblem excludes the plans before j.
+2. In M(j), a start can end the level at plan j + 1. The proof need not decide whether plan j exists, so the limit is the one that M(j + 1) gets for its optimum.
+3. If the start changes nothing, the limits of M(j) and M(j + 1) therefore admit the same later plans, and so do all, by induction.
+4. But each limit lies between its level's value and that value plus the optimality tolerance.
+
+So a limit is independent of the start only if its level is proven exactly. Certified bounds in binary64 cannot do that for a level with continuous variables.
+Both answers are optimal under their stored limits, which is what [objectives.md](../docs/objectives.md#method) promises.
+
 **Test.** The case of this name, and `start_changes_limit_of_rounded_level`, in `tests/numerics/cases/levels.toml`. `start_changes_limit_of_large_level` is expected to fail.

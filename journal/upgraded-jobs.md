@@ -9,9 +9,9 @@
 | A stopped job that may be wrong? | Retired, like [those of 0.2.0](converted-jobs.md) | A restart: it would lose the audit export, and use workers that nobody has asked for |
 | An active one? | It restarts under its id | A successor: `wait` and `--after` would see a cancelled job |
 | Which jobs with levels? | All. Each limit came from the old rule, and the ledger's state has another meaning | A test of each limit |
-| Its plan? | The incumbent of each level becomes a start | Only the published plan: it has used the earlier levels' tolerances, which would be added again |
+| Its plan? | The incumbent of each level becomes a start, and [the same entry begins those levels](upgrade_replaces_plan_within_tolerance.md) | Only the published plan: it has used the earlier levels' tolerances, which would be added again |
 | A model whose stored penalties are wrong? | Retired, also if it is active, and it needs its files | A restart, which would prove the same wrong optimum |
 
-**Cost.** A restarted job loses its tree and bound. With a stated tolerance, its published plan is that of the first level until the later ones begin again.
+**Cost.** A restarted job loses its tree and bound.
 
 **Test.** `test_upgraded_jobs.py`, on directories that the releases wrote.

@@ -303,6 +303,7 @@ impl Ledger {
             tolerances,
             submission_hash,
             starts,
+            switches,
             replaced_job,
             level_bounds,
             predecessor,
@@ -334,7 +335,7 @@ impl Ledger {
         }
         pool_source.into_iter().for_each(|source_id| self.copy_pool(source_id, &mut job));
         job.record.levels = Levels::new(job.record.spec.model, level_bounds);
-        starts.into_iter().for_each(|start| job.add_checked_start(start, unix_ms));
+        job.restore_plans(starts, switches, unix_ms);
         self.jobs.insert(id, job);
         match replaced_job {
             Some(_) => self.enqueue_replacement(id, replaced_index),

@@ -13,6 +13,7 @@
 mod guide;
 mod outcomes;
 mod plans;
+mod restoring;
 
 use std::mem::{replace, swap};
 

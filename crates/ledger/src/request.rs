@@ -65,6 +65,9 @@ pub struct NewJob {
     /// See [`crate::Job::submission_hash`].
     pub submission_hash: Option<BlobHash>,
     pub starts: Vec<CheckedStart>,
+    /// Begin the later levels of a job that repeats an earlier one. They follow `starts`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub switches: Vec<crate::LevelSwitch>,
     /// Stops that job, and puts this one at the front of the queue.
     pub replaced_job: Option<JobId>,
     /// If `replaced_job` has another objective by now, the reply is [`Reply::Ignored`], which is not
@@ -108,6 +111,7 @@ impl NewJob {
             tolerances: Tolerances::DEFAULT,
             submission_hash: None,
             starts: Vec::new(),
+            switches: Vec::new(),
             replaced_job: None,
             replaced_objective: None,
             replaced_plan_key: None,
@@ -128,8 +132,14 @@ impl Operation {
 
     pub(crate) fn list_blobs(&self) -> Vec<BlobHash> {
         match self {
-            Self::Submit(NewJob { spec, starts, .. }) => {
-                starts.iter().flat_map(CheckedStart::list_blobs).chain([spec.model]).collect()
+            Self::Submit(NewJob { spec, starts, switches, .. }) => {
+                let level_blobs = switches.iter().flat_map(crate::LevelSwitch::list_blobs);
+                starts
+                    .iter()
+                    .flat_map(CheckedStart::list_blobs)
+                    .chain([spec.model])
+                    .chain(level_blobs)
+                    .collect()
             }
             Self::Change { start, .. } => start.iter().flat_map(CheckedStart::list_blobs).collect(),
             Self::Resubmit { start, .. } => start.list_blobs(),

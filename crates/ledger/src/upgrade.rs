@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobHash, CheckedStart, Conversion, Job, JobId, JobRecord, Ledger, LedgerError, Levels, Reply,
-    Retirement, Rules,
+    BlobHash, CheckedStart, Conversion, Job, JobId, JobRecord, Ledger, LedgerError, LevelSwitch,
+    Levels, Reply, Retirement, Rules,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,10 +25,12 @@ pub enum JobUpgrade {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SearchRestart {
-    /// The upgrade is ignored unless this is still [`JobRecord::get_plan_key`].
-    pub plan_key: Option<BlobHash>,
+    /// The upgrade is ignored unless this is still [`JobRecord::get_candidate_key`].
+    pub candidate_key: BlobHash,
     /// The incumbent of each level, checked against the submitted model.
     pub starts: Vec<CheckedStart>,
+    /// Begin the later levels that had an incumbent. They follow `starts`.
+    pub switches: Vec<LevelSwitch>,
     /// Replaces [`crate::JobSpec::metadata`].
     pub metadata: Bytes,
 }
@@ -37,7 +39,13 @@ impl JobUpgrade {
     pub(crate) fn list_blobs(&self) -> Vec<BlobHash> {
         match self {
             Self::Restart(restart) => {
-                restart.starts.iter().flat_map(CheckedStart::list_blobs).collect()
+                let level_blobs = restart.switches.iter().flat_map(LevelSwitch::list_blobs);
+                restart
+                    .starts
+                    .iter()
+                    .flat_map(CheckedStart::list_blobs)
+                    .chain(level_blobs)
+                    .collect()
             }
             _ => Vec::new(),
         }
@@ -45,6 +53,13 @@ impl JobUpgrade {
 }
 
 impl JobRecord {
+    /// Returns the record that `restart` would give this job.
+    pub fn predict_restart(&self, restart: SearchRestart) -> Self {
+        let mut job = Job::new(self.clone());
+        job.restart_search(restart, Rules::LATEST, 0);
+        job.record
+    }
+
     /// Returns whether the job waits for a [`JobUpgrade`] to `rules`. That of a retired job concerns only its model.
     pub fn needs_upgrade(&self, rules: Rules) -> bool {
         let has_unchecked_model =
@@ -78,7 +93,7 @@ impl Ledger {
                 job.record.finished_unix_ms.get_or_insert(unix_ms);
             }
             JobUpgrade::Restart(restart)
-                if is_active && restart.plan_key == job.record.get_plan_key() =>
+                if is_active && restart.candidate_key == job.record.get_candidate_key() =>
             {
                 job.restart_search(*restart, rules, unix_ms);
             }
@@ -109,6 +124,6 @@ impl Job {
         record.levels = Levels::new(record.spec.model, trivial_bounds);
         record.levels.begin_at(record.epoch, record.running_seconds);
         self.level_epoch = record.epoch;
-        restart.starts.into_iter().for_each(|start| self.add_checked_start(start, unix_ms));
+        self.restore_plans(restart.starts, restart.switches, unix_ms);
     }
 }

@@ -11,11 +11,13 @@ use crate::{
 
 /// Replaces `model` and `logic` by their canonical form, and returns the numbers that this changes.
 /// The rows that match `relaxed_rows` get the sides from which they are charged.
+/// `fixed_objective` is the objective that the file of the fixings states, in the user's sense.
 pub fn canonicalize_model(
     model: &mut Model,
     logic: &mut Logic,
     options: &AllowanceOptions,
     relaxed_rows: &[RowPattern],
+    fixed_objective: Option<f64>,
 ) -> LiteralSides {
     let (mut problem, mut canonical_logic) = apply_allowances(&model.problem, logic, options);
     let literal = logic.enforce_indicators(&model.problem, |_| true);
@@ -26,16 +28,24 @@ pub fn canonicalize_model(
         && !literal_sides.rows.is_empty()
         && let Ok(matches) = match_rows(&model.row_names, relaxed_rows)
     {
-        let unfixed = if options.fixings.is_empty() {
-            canonical.clone()
+        let (unfixed, unconditional) = if options.fixings.is_empty() {
+            (canonical.clone(), problem.clone())
         } else {
             let options = AllowanceOptions { fixings: Vec::new(), ..*options };
             let (problem, logic) = apply_allowances(&model.problem, logic, &options);
-            logic.enforce_indicators(&problem, |_| true)
+            (logic.enforce_indicators(&problem, |_| true), problem)
         };
         let rows = Vec::from_iter(matches.into_iter().map(|(row, _)| row));
-        let versions = ModelVersions { literal, unfixed, canonical };
-        set_charged_sides(&mut problem, &mut canonical_logic, &versions, &rows);
+        let versions = ModelVersions { literal, unfixed, unconditional, canonical };
+        let solution =
+            fixed_objective.and_then(|objective| find_fixed_solution(model, options, objective));
+        set_charged_sides(
+            &mut problem,
+            &mut canonical_logic,
+            &versions,
+            &rows,
+            solution.as_deref(),
+        );
     }
     if let Some(values) = find_fixed_point(&problem, options) {
         if check_solution(model, logic, &values, options.feasibility_tolerance)
@@ -78,12 +88,27 @@ fn list_literal_sides(literal: &Problem, canonical: &Problem) -> LiteralSides {
 /// Returns the values of the fixings, if every column has one.
 fn find_fixed_point(problem: &Problem, options: &AllowanceOptions) -> Option<Vec<f64>> {
     let fixed_count = options.fixings.len();
-    let mut values = (fixed_count == problem.column_count() && fixed_count > 0)
-        .then(|| vec![0.0; fixed_count])?;
+    (fixed_count == problem.column_count() && fixed_count > 0)
+        .then(|| list_fixed_values(problem, options))
+}
+
+/// Returns the values of the fixings, with 0 for each other column, if that point has `objective`.
+fn find_fixed_solution(
+    model: &Model,
+    options: &AllowanceOptions,
+    objective: f64,
+) -> Option<Vec<f64>> {
+    let values = list_fixed_values(&model.problem, options);
+    let actual = model.sense.convert_objective(model.problem.compute_objective(&values));
+    ((actual - objective).abs() <= compute_rounding_tolerance(objective.abs())).then_some(values)
+}
+
+fn list_fixed_values(problem: &Problem, options: &AllowanceOptions) -> Vec<f64> {
+    let mut values = vec![0.0; problem.column_count()];
     for &(column, value) in &options.fixings {
         values[column] = value;
     }
-    Some(values)
+    values
 }
 
 /// Keeps each column of `problem` from moving off its element of `values`.

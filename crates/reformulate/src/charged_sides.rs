@@ -3,8 +3,9 @@
 //! A row that is charged from its canonical side gets its allowance as a discount whenever it is violated.
 //! So each side moves back as far as it can without a change to the points that satisfy the row.
 
-use std::cell::LazyCell;
+use std::{cell::LazyCell, collections::HashSet};
 
+use shunter_acceptance::compute_rounding_tolerance;
 use shunter_model::{Logic, Problem};
 use shunter_propagate::{Slack, derive_bound};
 
@@ -15,6 +16,8 @@ pub(crate) struct ModelVersions {
     pub literal: Problem,
     /// The canonical model without `--fix`.
     pub unfixed: Problem,
+    /// As `unfixed`, but the rows of indicators have no sides.
+    pub unconditional: Problem,
     pub canonical: Problem,
 }
 
@@ -23,21 +26,40 @@ fn get_side(problem: &Problem, row: usize, direction: f64) -> f64 {
 }
 
 /// Sets the sides of `relaxed_rows` in the canonical `problem` and `logic`.
+/// `fixed_solution` is the point of `--fix`, if that file is a whole solution.
 pub(crate) fn set_charged_sides(
     problem: &mut Problem,
     logic: &mut Logic,
-    ModelVersions { literal, unfixed, canonical }: &ModelVersions,
+    ModelVersions { literal, unfixed, unconditional, canonical }: &ModelVersions,
     relaxed_rows: &[usize],
+    fixed_solution: Option<&[f64]>,
 ) {
     let bounds = LazyCell::new(|| propagate_hard_rows(problem, relaxed_rows));
+    let tightened = LazyCell::new(|| {
+        let ColumnBounds { lower, upper } = propagate_hard_rows(unconditional, relaxed_rows);
+        Problem { column_lower: lower.into(), column_upper: upper.into(), ..unfixed.clone() }
+    });
+    let exact_solution = fixed_solution.filter(|values| {
+        let rows = list_active_rows(logic, relaxed_rows, values);
+        violates_rows_exactly(unfixed, canonical, &rows, values)
+    });
     let compute_side = |row: usize, direction: f64| {
         let [literal_side, unfixed_side, side] =
             [literal, unfixed, canonical].map(|problem| get_side(problem, row, direction));
         // Rounded fixed values add an allowance, which only a row that may be satisfied needs.
-        if side != unfixed_side && !bounds.is_violated(canonical, row, direction) {
+        let is_widened = side != unfixed_side;
+        if is_widened && exact_solution.is_none() && !bounds.is_violated(canonical, row, direction)
+        {
             side
         } else if unfixed.get_row(row).iter().all(|(column, _)| unfixed.is_integer[column]) {
-            unfixed.find_furthest_activity(row, direction, [literal_side, unfixed_side])
+            tightened.find_furthest_activity(row, direction, [literal_side, unfixed_side])
+        } else if let Some(values) = exact_solution.filter(|_| is_widened)
+            && let excess = compute_excess(unfixed, row, direction, values)
+            && excess > 0.0
+            && excess <= compute_row_error(unfixed, row, values)
+        {
+            // The rounding error of a solution is not charged.
+            direction * (direction * unfixed_side + excess).next_up().next_up()
         } else {
             unfixed_side
         }
@@ -47,6 +69,42 @@ pub(crate) fn set_charged_sides(
         (lower[row], upper[row]) = (compute_side(row, -1.0), compute_side(row, 1.0));
     }
     (problem.row_lower, problem.row_upper) = logic.extract_indicator_sides(problem, lower, upper);
+}
+
+/// Returns `direction * (activity - side)`.
+fn compute_excess(problem: &Problem, row: usize, direction: f64, values: &[f64]) -> f64 {
+    let (lower_distance, upper_distance) = problem.compute_side_distances(row, values);
+    if direction > 0.0 { -upper_distance } else { lower_distance }
+}
+
+fn compute_row_error(problem: &Problem, row: usize, values: &[f64]) -> f64 {
+    compute_rounding_tolerance(problem.compute_activity_and_magnitude(row, values).1)
+}
+
+/// Returns `rows` without those of the indicators whose condition `values` do not meet.
+fn list_active_rows(logic: &Logic, rows: &[usize], values: &[f64]) -> Vec<usize> {
+    let inactive = logic.indicators.iter().filter(|indicator| !indicator.condition.is_met(values));
+    let inactive_rows: HashSet<_> = inactive.map(|indicator| indicator.row).collect();
+    rows.iter().copied().filter(|row| !inactive_rows.contains(row)).collect()
+}
+
+/// Returns whether `values` violate one of `rows` in `canonical`, and meet none only through what that adds to `unfixed`.
+fn violates_rows_exactly(
+    unfixed: &Problem,
+    canonical: &Problem,
+    rows: &[usize],
+    values: &[f64],
+) -> bool {
+    let sides = rows.iter().flat_map(|&row| [(row, -1.0), (row, 1.0)]);
+    let mut missed_sides = sides
+        .filter(|&(row, direction)| {
+            compute_excess(unfixed, row, direction, values)
+                > compute_row_error(unfixed, row, values)
+        })
+        .peekable();
+    missed_sides.peek().is_some()
+        && missed_sides
+            .all(|(row, direction)| compute_excess(canonical, row, direction, values) > 0.0)
 }
 
 /// Returns the column bounds after one pass over the rows of `problem` other than the ascending `relaxed_rows`.

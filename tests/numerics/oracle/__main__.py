@@ -6,6 +6,8 @@ Prints one JSON object. The options are those of `shunter solve`. Convert other 
 
 import argparse
 import json
+import re
+from dataclasses import replace
 from pathlib import Path
 
 from oracle.allowances import build_canonical_model
@@ -30,6 +32,8 @@ def main() -> None:
     fixings = parse_values(arguments.fix.read_text()) if arguments.fix else {}
     tolerance = arguments.feasibility_tolerance
     options = Options(fixings, tolerance, arguments.relax_rows, arguments.cutoff, arguments.count)
+    if arguments.fix and (match := re.match(r"=obj=\s+(\S+)", arguments.fix.read_text())):
+        options = replace(options, fixed_objective=parse_number(match[1]))
     result = solve_model(model, options, arguments.timeout)
     output = vars(result) | {"values": {name: x for name, x in result.values.items() if x}}
     if arguments.check:

@@ -98,17 +98,50 @@ def propagate_hard_rows(model: Model, relaxed_names: Collection[str]) -> Bounds:
     return bounds
 
 
+def compute_excess(row: Row, values: Values) -> tuple[Rational, Rational]:
+    """Returns the activity of `row` minus its upper side, and the rounding error of `values`."""
+    terms = [value * values.get(name, 0) for name, value in row.terms.items()]
+    return sum(terms) - row.upper, mpq("1e-11") + sum(map(abs, terms)) / 10**15
+
+
+def violates_rows_exactly(
+    unfixed: Model, canonical: Model, relaxed_names: Collection[str], values: Values
+) -> bool:
+    """Returns whether `values` violate a relaxed row, and need the fixings' allowance in none."""
+    violations = []
+    for name in relaxed_names:
+        rows = [unfixed.rows[name], canonical.rows[name]]
+        if rows[0].indicator and values.get(rows[0].indicator[0], 0) != rows[0].indicator[1]:
+            continue
+        for unfixed_row, row in (rows, map(negate_row, rows)):
+            excess, error = compute_excess(unfixed_row, values)
+            violations += [compute_excess(row, values)[0]] if excess > error else []
+    return min(violations, default=0) > 0
+
+
 def set_charged_sides(
-    literal: Model, unfixed: Model, canonical: Model, relaxed_names: Collection[str]
+    literal: Model,
+    unfixed: Model,
+    canonical: Model,
+    relaxed_names: Collection[str],
+    fixed_solution: Values | None,
 ) -> Model:
-    """Returns `canonical` with the sides of the charges. `unfixed` is the same without `--fix`."""
-    unfixed_bounds, bounds = list_bounds(unfixed), propagate_hard_rows(canonical, relaxed_names)
+    """Returns `canonical` with the sides of the charges. `unfixed` is the same without `--fix`,
+    and `fixed_solution` is the point of a fix file that is a whole solution."""
+    unfixed_bounds, bounds = (propagate_hard_rows(x, relaxed_names) for x in (unfixed, canonical))
+    is_exact = fixed_solution is not None and violates_rows_exactly(
+        unfixed, canonical, relaxed_names, fixed_solution
+    )
 
     def find_upper_side(literal_row: Row, unfixed_row: Row, row: Row) -> Rational:
-        if row.upper != unfixed_row.upper and compute_slack(row, bounds) >= 0:
+        is_widened = row.upper != unfixed_row.upper
+        if is_widened and not is_exact and compute_slack(row, bounds) >= 0:
             return row.upper
         if all(unfixed.columns[name].is_integer for name in row.terms):
             return find_integer_side(unfixed_row, unfixed_bounds, literal_row.upper)
+        if is_widened and is_exact:
+            excess, error = compute_excess(unfixed_row, fixed_solution)
+            return unfixed_row.upper + (excess if 0 < excess <= error else 0)
         return unfixed_row.upper
 
     rows = dict(canonical.rows)

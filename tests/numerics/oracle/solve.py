@@ -25,6 +25,17 @@ class Options:
     change_penalty: Rational | None = None
     # The start, from which changes are charged.
     reference: Values = field(default_factory=dict)
+    # The objective that the file of `fixings` states.
+    fixed_objective: Rational | None = None
+
+
+def find_fixed_solution(model: Model, options: Options) -> Values | None:
+    """Returns the fixings with 0 for each other column, if that point has the stated objective."""
+    values, stated = dict.fromkeys(model.columns, mpq(0)) | options.fixings, options.fixed_objective
+    if stated is None:
+        return None
+    error = mpq("1e-11") + abs(stated) / 10**15
+    return values if abs(model.compute_objective(values) - stated) <= error else None
 
 
 def build_penalized_model(model: Model, options: Options) -> tuple[Model, list[str]]:
@@ -33,7 +44,8 @@ def build_penalized_model(model: Model, options: Options) -> tuple[Model, list[s
     canonical = build_canonical_model(model, options.fixings, tolerance)
     if patterns:
         unfixed = build_canonical_model(model, {}, tolerance)
-        canonical = set_charged_sides(model, unfixed, canonical, match_penalties(model, patterns))
+        names, solution = match_penalties(model, patterns), find_fixed_solution(model, options)
+        canonical = set_charged_sides(model, unfixed, canonical, names, solution)
     if options.change_penalty is not None:
         canonical = charge_changes(canonical, options.change_penalty, options.reference)
     return relax_rows(canonical, patterns)

@@ -38,15 +38,20 @@ pub fn build_job(
 ) -> Result<BuiltJob, ApiError> {
     let ParsedModel { mut model, mut logic, levels, mut warnings } = submission.model;
     let fixings = submission.fix.as_ref().map(|fix| parse_fixings(&model, fix, &mut warnings));
-    let fixings = fixings.transpose()?.unwrap_or_default();
+    let (fixings, fixed_objective) = fixings.transpose()?.unwrap_or_default();
     let (fixed_count, feasibility_tolerance) =
         (fixings.len(), submission.options.feasibility_tolerance);
     let allowance_options = AllowanceOptions { feasibility_tolerance, fixings };
     let literal = model.problem.clone();
     let patterns = submission.options.relax_rows.iter().map(|text| text.parse());
     let relaxed_rows: Vec<_> = patterns.collect::<Result<_, _>>().map_err(ApiError::bad_input)?;
-    let literal_sides =
-        canonicalize_model(&mut model, &mut logic, &allowance_options, &relaxed_rows);
+    let literal_sides = canonicalize_model(
+        &mut model,
+        &mut logic,
+        &allowance_options,
+        &relaxed_rows,
+        fixed_objective,
+    );
     let stated = restore_fractional_bounds(&model.problem, &literal, &allowance_options.fixings);
     drop(literal);
     if submission.options.count {

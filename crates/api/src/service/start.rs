@@ -21,6 +21,8 @@ pub const POSITIONAL_NAMES_WARNING: &str = "the names look positional (x1, x2, .
 /// Bounds the memory that decompressed start and fix files occupy. Further requests wait.
 static PREPARATION_PERMITS: Semaphore = Semaphore::const_new(4);
 
+type Fixings = Vec<(usize, f64)>;
+
 /// A starting solution in the column order of a job's model.
 pub struct PreparedStart {
     /// The encoded values, with NaN for an undecided column.
@@ -119,13 +121,15 @@ fn is_constant(job: &JobModel, column: usize) -> bool {
         && problem.get_column(column).iter().all(|(row, _)| problem.get_row(row).len() == 1)
 }
 
-/// Returns `(column, value)` for each variable that `fix` lists, and appends to `warnings`.
+/// Returns `(column, value)` for each variable that `fix` lists, and the objective that it states.
+/// Appends to `warnings`.
 pub fn parse_fixings(
     model: &Model,
     fix: &Upload,
     warnings: &mut Vec<String>,
-) -> Result<Vec<(usize, f64)>, ApiError> {
-    let matched = model.match_solution(&parse_upload(fix, model)?);
+) -> Result<(Fixings, Option<f64>), ApiError> {
+    let solution = parse_upload(fix, model)?;
+    let matched = model.match_solution(&solution);
     let (file_name, problem) = (&fix.file_name, &model.problem);
     if let ([], [name, ..]) = (&matched.listed_values[..], &matched.unknown_names[..]) {
         let message =
@@ -145,7 +149,10 @@ pub fn parse_fixings(
         })?;
         Ok((column, fixed_value))
     };
-    matched.listed_values.iter().map(fit_fixing).collect()
+    Ok((
+        matched.listed_values.iter().map(fit_fixing).collect::<Result<_, ApiError>>()?,
+        solution.objective,
+    ))
 }
 
 /// Returns the value that `value` in a file denotes, if `shunter check` finds it in the domain of `column`.

@@ -237,6 +237,9 @@ impl Service {
             let checked = self.check_start(&spec, start).await?;
             job.starts.push(checked);
         }
+        if let Some(record) = start_record.as_ref().filter(|_| kept_job.is_some()) {
+            self.restore_levels(record, &mut job).await?;
+        }
         // The solution lock covers neither the commits of another leader nor those of abandoned requests.
         let replaced_record =
             start_record.filter(|record| options.replace && record.has_plan_order());

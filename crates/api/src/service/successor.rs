@@ -67,7 +67,8 @@ fn canonicalize_blob(blob: Array<u8>) -> Result<Vec<u8>, DecodeError> {
     let mut model = JobModel::decode_blob(blob.clone())?;
     let (row_blocks, keys) = (decode_row_blocks(blob.clone())?, decode_variable_keys(blob)?);
     let (literal, mut logic) = (model.linear.problem.clone(), Default::default());
-    let literal_sides = canonicalize_model(&mut model.linear, &mut logic, &Default::default(), &[]);
+    let literal_sides =
+        canonicalize_model(&mut model.linear, &mut logic, &Default::default(), &[], None);
     let stated = restore_fractional_bounds(&model.linear.problem, &literal, &[]);
     model.linear.problem = model.linear.problem.round_integer_rows();
     // The rows and columns of a reformulated model are not the user's.
@@ -191,7 +192,7 @@ impl Service {
             .push(format!("{}, whose bound may be wrong", format_successor_note(retired.id)));
         job.pool_source = self.can_copy_pool(retired.id).then_some(retired.id);
         job.spec = build_spec(job.spec.model, metadata)?;
-        Ok(())
+        self.restore_levels(retired, job).await
     }
 
     pub(super) async fn follow_successors(&self, record: JobRecord) -> Result<JobRecord, ApiError> {

@@ -185,7 +185,12 @@ impl Service {
         metadata.start_blob = metadata.get_start_blob(record);
         metadata.warnings.push(RESTART_WARNING.to_owned());
         let metadata = serde_json::to_vec(&metadata).map_err(ApiError::failed)?.into();
-        Ok(SearchRestart { plan_key: record.get_plan_key(), starts, metadata })
+        let candidate_key = record.get_candidate_key();
+        let restart = SearchRestart { candidate_key, starts, switches: Vec::new(), metadata };
+        let predict_record =
+            |switches| record.predict_restart(SearchRestart { switches, ..restart.clone() });
+        let switches = self.prepare_level_switches(record, &restart.starts, predict_record).await?;
+        Ok(SearchRestart { switches, ..restart })
     }
 }
 

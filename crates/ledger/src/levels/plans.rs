@@ -78,7 +78,9 @@ impl Action {
             Self::ReleaseJob(_, Some(start)) => has_start_levels(start),
             Self::Request(request) => match &request.operation {
                 Operation::Submit(job) => {
-                    job.replaced_plan_key.is_some() || job.starts.iter().any(has_start_levels)
+                    job.replaced_plan_key.is_some()
+                        || !job.switches.is_empty()
+                        || job.starts.iter().any(has_start_levels)
                 }
                 Operation::Change { start: Some(start), .. }
                 | Operation::Resubmit { start, .. } => has_start_levels(start),

@@ -6,15 +6,12 @@ The archive has a local solve of 0.3.0 that was killed in its second level. Neve
 import tarfile
 from pathlib import Path
 
-import pytest
-
 from support.commands import require_success, run_shunter
 
 ARCHIVE_PATH = Path(__file__).with_name("data") / "upgrade_replaces_plan_within_tolerance.tar.xz"
 ACKNOWLEDGED_COST = -983
 
 
-@pytest.mark.xfail(strict=False, reason="the restart publishes the plan of the first level")
 def test_upgrade_replaces_plan_within_tolerance(directory, is_control):
     with tarfile.open(ARCHIVE_PATH) as archive:
         archive.extractall(directory)

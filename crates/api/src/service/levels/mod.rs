@@ -1,6 +1,7 @@
 //! The objective levels of a job: their status in the user's names and units, and the level of a new start.
 
 mod policy;
+mod restoring;
 mod setup;
 mod switching;
 
