@@ -1,4 +1,4 @@
-# The pool of a successor keeps the wrong solutions of its retired job (open)
+# The pool of a successor kept the wrong solutions of its retired job
 
 **Found by** the second operator tester.
 
@@ -9,4 +9,9 @@
 
 **Cause.** `complete_successor` sets `pool_source` also if `is_exact` is false, and `copy_pool` takes each solution with its stored objective. By the code, `restart_search` keeps the pool in the same way.
 
-**Test.** `test_successor_pool_keeps_wrong_solutions`, which is expected to fail.
+**Fix.** For a successor of a job of an earlier version, and for a restart, the leader checks each pooled solution like a start, and the new pool has the completions.
+One that now beats the incumbent becomes a start.
+
+**Cost.** Up to 100 completions, for at most 60 s in all. A solution without a completion by then leaves the pool. `NewJob` has a field of cluster version 5.
+
+**Test.** `test_successor_pool_keeps_wrong_solutions`.

@@ -1,4 +1,4 @@
-# `wait --solution` takes the upgrade of its job for a restore (open)
+# `wait --solution` took the upgrade of its job for a restore
 
 **Found by** the second operator tester.
 
@@ -8,7 +8,12 @@ It went on to 154,233, which never reached the file. Clients of both versions di
 
 **Promise.** O27 and R23. [upgraded-jobs.md](upgraded-jobs.md) restarts a job under its id so that `wait` continues. Version 0.3.0 has no such restart.
 
-**Cause.** `restart_search` returns to the first level, so the later levels have no `objective` until they begin again. `has_worse_solution` ranks that as worse before it looks at `plan_objective`,
+**Cause.** `restart_search` returned to the first level, so the later levels had no `objective` until they began again. `has_worse_solution` ranks that as worse before it looks at `plan_objective`,
 and `check_solution_kept` knows no cause but a restore.
 
-**Test.** `test_wait_takes_upgrade_for_restore`, which is expected to fail.
+**Fix.** The restart [keeps the later levels](upgrade_replaces_plan_within_tolerance.md), which also helps a client of 0.3.0. The completion of a plan can still raise its objective, by a rounding error or by what made it wrong.
+So a client takes no status for a restore in which the restart's warning is new, and writes the completed plan.
+
+**Cost.** None of its own.
+
+**Test.** `test_wait_takes_upgrade_for_restore`, and `completion_at_a_restart_is_no_restore` in `crates/api`.

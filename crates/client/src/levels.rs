@@ -8,6 +8,10 @@ use crate::JobStatus;
 /// Exceeds the difference up to which a job takes two values of a level for a tie.
 const TIE_TOLERANCE: f64 = 1e-6;
 
+/// A job gets this warning when an upgrade completes its solution again, which can make that worse.
+pub const RESTART_WARNING: &str = "the search has restarted from its solution after an upgrade, because \
+    the earlier version's bound, count or level limits for this model may be wrong";
+
 /// One level of a prioritized objective. Its values hold under the limits that the earlier levels set.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct LevelStatus {
@@ -42,6 +46,11 @@ impl JobStatus {
 
     /// Returns whether the solution is worse than that of the `earlier` status, which takes a restore.
     pub fn has_worse_solution(&self, earlier: &Self) -> bool {
+        let is_restarted =
+            |job: &Self| job.warnings.iter().any(|warning| warning == RESTART_WARNING);
+        if is_restarted(self) && !is_restarted(earlier) {
+            return false;
+        }
         let (rank, earlier_rank) = (self.compute_solution_rank(), earlier.compute_solution_rank());
         if rank != earlier_rank {
             return rank > earlier_rank;

@@ -38,7 +38,7 @@ pub use job::{
     ModelSummary, Outage, PagePosition, ProgressPoint, StartMatch, StartOutcome, StartReport,
     UtilizationPoint,
 };
-pub use levels::LevelStatus;
+pub use levels::{LevelStatus, RESTART_WARNING};
 pub use plan::{
     JobConflict, JobPool, JobViolations, PlanSummary, PooledSolution, RowGroup, VariableBounds,
     ViolatedRow,

@@ -309,6 +309,7 @@ impl Ledger {
             predecessor,
             start_source,
             pool_source,
+            pool,
             ..
         } = job;
         let replaced_index = replaced_job.and_then(|id| self.find_queue_index(id));
@@ -334,6 +335,7 @@ impl Ledger {
             retired.record.relations.successor = Some(id);
         }
         pool_source.into_iter().for_each(|source_id| self.copy_pool(source_id, &mut job));
+        pool.into_iter().for_each(|solution| job.add_pooled_solution(solution));
         job.record.levels = Levels::new(job.record.spec.model, level_bounds);
         job.restore_plans(starts, switches, unix_ms);
         self.jobs.insert(id, job);

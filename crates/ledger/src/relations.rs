@@ -29,7 +29,9 @@ impl Action {
         match self {
             Self::ReleaseJobWithMetadata(..) => true,
             Self::Request(request) => match &request.operation {
-                Operation::Submit(job) => job.resumed_job.or(job.pool_source).is_some(),
+                Operation::Submit(job) => {
+                    job.resumed_job.or(job.pool_source).is_some() || !job.pool.is_empty()
+                }
                 Operation::Change { change, .. } => change.pool.is_some(),
                 _ => false,
             },

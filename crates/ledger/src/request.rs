@@ -91,6 +91,9 @@ pub struct NewJob {
     /// The job whose pool this one continues.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pool_source: Option<JobId>,
+    /// Replaces `pool_source` for a pool whose solutions needed a completion.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pool: Vec<crate::Incumbent>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +123,7 @@ impl NewJob {
             start_source: None,
             resumed_job: None,
             pool_source: None,
+            pool: Vec::new(),
         }
     }
 }
@@ -132,13 +136,14 @@ impl Operation {
 
     pub(crate) fn list_blobs(&self) -> Vec<BlobHash> {
         match self {
-            Self::Submit(NewJob { spec, starts, switches, .. }) => {
+            Self::Submit(NewJob { spec, starts, switches, pool, .. }) => {
                 let level_blobs = switches.iter().flat_map(crate::LevelSwitch::list_blobs);
                 starts
                     .iter()
                     .flat_map(CheckedStart::list_blobs)
                     .chain([spec.model])
                     .chain(level_blobs)
+                    .chain(pool.iter().flat_map(crate::Incumbent::list_blobs))
                     .collect()
             }
             Self::Change { start, .. } => start.iter().flat_map(CheckedStart::list_blobs).collect(),

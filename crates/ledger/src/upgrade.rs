@@ -1,14 +1,14 @@
 //! Takes a job from earlier [`Rules`] to those of the ledger. The leader decides whether a wrong answer
 //! of the earlier version can have touched it.
 
-use std::mem::{replace, take};
+use std::mem::replace;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobHash, CheckedStart, Conversion, Job, JobId, JobRecord, Ledger, LedgerError, LevelSwitch,
-    Levels, Reply, Retirement, Rules,
+    BlobHash, CheckedStart, Conversion, Incumbent, Job, JobId, JobRecord, Ledger, LedgerError,
+    LevelSwitch, Levels, Reply, Retirement, Rules,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,6 +31,8 @@ pub struct SearchRestart {
     pub starts: Vec<CheckedStart>,
     /// Begin the later levels that had an incumbent. They follow `starts`.
     pub switches: Vec<LevelSwitch>,
+    /// Replaces the pool, whose objectives may be wrong.
+    pub pool: Vec<Incumbent>,
     /// Replaces [`crate::JobSpec::metadata`].
     pub metadata: Bytes,
 }
@@ -45,6 +47,7 @@ impl JobUpgrade {
                     .iter()
                     .flat_map(CheckedStart::list_blobs)
                     .chain(level_blobs)
+                    .chain(restart.pool.iter().flat_map(Incumbent::list_blobs))
                     .collect()
             }
             _ => Vec::new(),
@@ -116,7 +119,7 @@ impl Job {
         let levels = discarded.record.list_levels();
         self.take_shared_state(&mut discarded);
         self.suspended_levels.clear();
-        self.pool = take(&mut discarded.pool);
+        restart.pool.into_iter().for_each(|solution| self.add_pooled_solution(solution));
         let record = &mut self.record;
         (record.rules, record.last_gain, record.spec.metadata) = (rules, None, restart.metadata);
         record.epoch += 1;

@@ -186,11 +186,15 @@ impl Service {
                 job.starts.insert(0, self.check_start(&spec, start).await?);
             }
         }
+        if retired.get_rules() >= Rules::Version5 {
+            job.pool_source = self.can_copy_pool(retired.id).then_some(retired.id);
+        } else if job.spec.model == retired.spec.model && self.get_rules() >= Rules::Version5 {
+            job.pool = self.complete_pool(retired, &job.spec, &mut job.starts).await?;
+        }
         metadata.start_index = job.starts.len().saturating_sub(1);
         metadata
             .warnings
             .push(format!("{}, whose bound may be wrong", format_successor_note(retired.id)));
-        job.pool_source = self.can_copy_pool(retired.id).then_some(retired.id);
         job.spec = build_spec(job.spec.model, metadata)?;
         self.restore_levels(retired, job).await
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shunter_client::ApiError;
+use shunter_client::{ApiError, RESTART_WARNING};
 use shunter_ledger::{Action, JobId, JobRecord, JobUpgrade, Rules, SearchRestart};
 use shunter_model::{Array, Problem};
 use shunter_reformulate::JobModel;
@@ -21,8 +21,6 @@ use super::{
 };
 
 const SOLUTION_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
-const RESTART_WARNING: &str = "the search has restarted from its solution after an upgrade, because \
-    the earlier version's bound, count or level limits for this model may be wrong";
 
 /// The end of the warning that 0.3.0 gave each successor.
 const EARLIER_SUCCESSOR_WARNING: &str = "whose results of an earlier version may be wrong";
@@ -181,12 +179,13 @@ impl Service {
             let prepare = move |_: &_| prepare_start(&model, &model.name_solution(&values));
             starts.push(self.check_start(&spec, run_preparation(prepare).await).await?);
         }
+        let pool = self.complete_pool(record, &spec, &mut starts).await?;
         let mut metadata = JobMetadata::decode(record)?;
         metadata.start_blob = metadata.get_start_blob(record);
         metadata.warnings.push(RESTART_WARNING.to_owned());
         let metadata = serde_json::to_vec(&metadata).map_err(ApiError::failed)?.into();
         let candidate_key = record.get_candidate_key();
-        let restart = SearchRestart { candidate_key, starts, switches: Vec::new(), metadata };
+        let restart = SearchRestart { candidate_key, starts, switches: Vec::new(), pool, metadata };
         let predict_record =
             |switches| record.predict_restart(SearchRestart { switches, ..restart.clone() });
         let switches = self.prepare_level_switches(record, &restart.starts, predict_record).await?;
@@ -196,6 +195,7 @@ impl Service {
 
 #[cfg(test)]
 mod tests {
+    use crate::service::{Submission, tests::start_service};
     use shunter_model::ProblemBuilder;
 
     use super::*;
@@ -210,5 +210,22 @@ mod tests {
             builder.add_row(1.0, 5.0, [(column, coefficient)]);
             assert_eq!(may_be_normalized(&builder.build()), expected, "{coefficient}");
         }
+    }
+
+    #[tokio::test]
+    async fn completion_at_a_restart_is_no_restore() {
+        let (service, _directory) = start_service().await;
+        let text = "Minimize\n cost: x\nSubject To\n need: x >= 1\nEnd\n";
+        let model = shunter_model::parse_model(text.as_bytes(), "model.lp", None).unwrap();
+        let (options, start, fix, decomposition, variable_keys) = Default::default();
+        let submission = Submission { model, options, start, fix, decomposition, variable_keys };
+        let mut earlier = service.submit_job(submission, None).await.unwrap();
+        let mut job = earlier.clone();
+        (earlier.objective, job.objective) = (Some(1.0), Some(1.1));
+        assert!(job.has_worse_solution(&earlier));
+        job.warnings.push(RESTART_WARNING.to_owned());
+        assert!(!job.has_worse_solution(&earlier));
+        earlier.warnings.clone_from(&job.warnings);
+        assert!(job.has_worse_solution(&earlier));
     }
 }

@@ -7,14 +7,11 @@ epoch milliseconds. Never regenerate it. With --control, the solve has a new dir
 import tarfile
 from pathlib import Path
 
-import pytest
-
 from support.commands import require_success, run_shunter
 
 ARCHIVE_PATH = Path(__file__).with_name("data") / "successor_pool_keeps_wrong_solutions.tar.xz"
 
 
-@pytest.mark.xfail(strict=True, reason="the pool is copied without a completion")
 def test_successor_pool_keeps_wrong_solutions(directory, is_control):
     with tarfile.open(ARCHIVE_PATH) as archive:
         archive.extractall(directory)
@@ -23,4 +20,5 @@ def test_successor_pool_keeps_wrong_solutions(directory, is_control):
     result = run_shunter("solve", directory / "tour.lp", *options, *state, "--threads", 1)
     job = require_success(result)
     pool = require_success(run_shunter("pool", job["job_id"], *state))["solutions"]
+    assert len(pool) > 1 or is_control
     assert min(solution["objective"] for solution in pool) >= job["bound"]

@@ -10,8 +10,6 @@ import tarfile
 import tomllib
 from pathlib import Path
 
-import pytest
-
 from support.base import rerun_in_network_namespace, wait_until
 from support.cluster import Cluster
 from support.commands import require_success
@@ -19,7 +17,6 @@ from support.commands import require_success
 ARCHIVE_PATH = Path(__file__).with_name("data") / "wait_takes_upgrade_for_restore.tar.xz"
 
 
-@pytest.mark.xfail(strict=True, reason="the restart withdraws the objective of the last level")
 def test_wait_takes_upgrade_for_restore(request, directory, is_control):
     # The stored membership fixes the ports.
     if rerun_in_network_namespace(request):
