@@ -9,6 +9,7 @@ The tree grows thousands of levels deep, and 43% of the time went into loading i
 
 **Fix.** Up to 16 wide columns in equations with a shortfall and an excess column get the coordinates of a reduced lattice basis (LLL) as integer columns.
 The columns themselves become implied integers, so that the search branches only on the coordinates.
+That stalled other models, so this search now [takes turns with the tree](reduced_basis_stalls_goal_program.md).
 
 | Attempt | Without a proof after 3 s, of 100 models with 3 to 6 columns |
 |---|---|
@@ -20,8 +21,6 @@ Integer slacks in units of 0.1 took the test's model to 1 s, but only 20 stalls 
 
 **What remains.** All 12 prove the least violation, and are slow in the cost. In 11 of them the violation is 0, which leaves plain integer equations.
 Five of those were tried without `--relax-rows`, and 0.3.0 solves none of them in 3 s. Larger systems get no reduced basis.
-
-**Cost.** None measured: other models are unchanged.
 
 **Test.** `test_default_penalty_stalls_wide_integers`, and the case `wide_integers_stall_least_violation` in `tests/numerics/cases/levels.toml`.
 

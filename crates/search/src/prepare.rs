@@ -46,7 +46,6 @@ pub fn prepare_with_blocks(
         Ok(mut presolved) => {
             if mode != Mode::CountPreserving {
                 crate::sum_columns::append_common_sums(&mut presolved);
-                crate::sum_columns::append_reduced_sums(&mut presolved);
                 crate::sum_columns::append_unbounded_sums(&mut presolved);
             }
             Outcome::Reduced(Arc::new(declare_slacks_integer(presolved)))

@@ -25,7 +25,7 @@ use crate::{
     restriction::Restriction,
     root::process_root,
     solve::add_root_leaf,
-    sum_columns::append_sum_columns,
+    sum_columns::{append_reduced_sums, append_sum_columns},
 };
 
 /// The search of a [`SubMip`], with the options that only this crate can set.
@@ -37,6 +37,8 @@ pub(crate) struct SubMipSearch<'a> {
     pub is_exact: bool,
     /// Whether it searches without presolve.
     pub keeps_every_point: bool,
+    /// Whether it branches on the coordinates of a reduced lattice basis.
+    pub uses_reduced_basis: bool,
     /// Maps the columns of `sub_mip` to those of the pool, whose pseudocosts the search then inherits.
     pub pool_columns: Option<&'a Restriction>,
 }
@@ -68,6 +70,7 @@ impl<'a> From<SubMip<'a>> for SubMipSearch<'a> {
             is_general_proof: false,
             is_exact: false,
             keeps_every_point: false,
+            uses_reduced_basis: false,
             pool_columns: None,
         }
     }
@@ -219,8 +222,18 @@ impl<'a> SubMipSearch<'a> {
         let options =
             Options::new(if is_proof || self.is_general_proof { Mode::Full } else { Mode::Fast });
         let mut presolved = presolve_with_bounds(problem, lower, upper, &options, stop).ok()?;
+        if self.uses_reduced_basis {
+            append_reduced_sums(&mut presolved);
+        }
         append_sum_columns(&mut presolved, sums);
-        Some(if is_proof { declare_slacks_integer(presolved) } else { presolved }.into())
+        Some(
+            if is_proof || self.uses_reduced_basis {
+                declare_slacks_integer(presolved)
+            } else {
+                presolved
+            }
+            .into(),
+        )
     }
 
     fn derive_settings(&self, parent_settings: &Settings) -> Settings {

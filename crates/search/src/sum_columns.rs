@@ -12,7 +12,7 @@ use shunter_presolve::{CliqueTable, Presolved, find_integral_scale, is_integer};
 pub use self::catalog::append_named_sums;
 pub(crate) use self::catalog::{Attribute, SumCatalog, insert_sum_columns};
 pub(crate) use self::common::append_common_sums;
-pub(crate) use self::reduced_basis::append_reduced_sums;
+pub(crate) use self::reduced_basis::{append_reduced_sums, has_reduced_sums};
 use crate::sources::relax_cost_totals;
 
 /// A branch on a shorter sum is hardly stronger than one on its columns.

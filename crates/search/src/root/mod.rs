@@ -25,6 +25,7 @@ mod memory;
 mod model;
 mod portable;
 mod race;
+mod reduced_basis_search;
 mod restart;
 mod restart_policy;
 mod schedule;
@@ -107,6 +108,7 @@ pub(crate) fn process_root(context: &mut ThreadContext) {
         })
     } else {
         unbounded::report_early_ray(context, problem);
+        reduced_basis_search::register_attempts(shared, problem);
         let is_proof_first = integer_rays::precedes_root(problem);
         if is_proof_first && integer_rays::prove_infeasibility(context, problem) {
             return publish_result(shared, Err(RootEnd::Closed));

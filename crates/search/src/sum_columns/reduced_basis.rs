@@ -48,6 +48,10 @@ fn find_wide_terms(problem: &Problem, row: usize) -> Option<Terms> {
     (is_relaxed && terms.len() > 1).then_some(terms)
 }
 
+pub(crate) fn has_reduced_sums(problem: &Problem) -> bool {
+    find_reduced_sums(problem).is_some_and(|sums| sums.iter().any(|terms| terms.len() > 1))
+}
+
 /// Appends a column for each coordinate, and leaves the integrality of the other columns to them.
 pub(crate) fn append_reduced_sums(presolved: &mut Presolved) {
     let Some(sums) = find_reduced_sums(&presolved.problem) else { return };
