@@ -6,15 +6,22 @@
 
 **Cause.** The search without the objective, and the sums to branch on, apply only to connected systems of up to 5,000 nonzeros.
 
-**Fix.** Partial. Any subset of rows is a relaxation, so the root searches 8 windows of 200 nonzeros in the larger systems. That proves the known case
-in 0.2 s.
+**Fix.** Any subset of rows is a relaxation, so the root searches 8 windows of 200 nonzeros in the larger systems. That missed a contradiction in one of 300 copies.
+Now sweeps of overlapping windows cover all rows while the job has no solution, and each sweep doubles their size and limits. The root of a small problem runs the first sweep, and a heuristic the rest.
 
-**Still open.** A contradiction outside those windows, or wider than one, is not found. More windows would delay the root of every large model with
-unbounded stocks, most of which are feasible. A full fix needs a bound on the size of a solution, or branching on a reduced lattice basis of the whole
-system; neither was tried.
+| Copies, of which one is infeasible; one thread | Proof after |
+|---|---|
+| 300, at four positions | 0.6 to 1.2 s |
+| 500, at two | 1.0 and 5.8 s |
+| 1,500, at two | 1.6 and 9.7 s |
+| 5,000 | None in 60 s |
 
-**Cost.** Up to 8 small searches before the root of a large model with unbounded integers and no start, within the existing limit of 0.3 s of counted
-work.
+**Wrong guess.** The test's model has under 5,000 nonzeros after presolve, so it had no windows at all: the one search of the whole system reached its limit.
 
-**Tests.** `test_contradictions_throughout_large_system_never_end` passes. `test_large_connected_system_of_unbounded_integers_never_ends` is expected to
-fail.
+**What failed.** One window for each attempt of the heuristic needed 7 to over 30 s for 300 copies. The tree of such a model counts little of its work, so it earns few attempts.
+
+**Still open.** For that reason a sweep over 100,000 nonzeros can take minutes. Branching on a reduced lattice basis of the whole system was not tried.
+
+**Cost.** Without a solution, a model with unbounded integers has one more heuristic, whose attempts take up to 0.3 s of counted work in the first sweep.
+
+**Tests.** `test_large_connected_system_of_unbounded_integers_never_ends` and `test_contradiction_is_found_anywhere_in_large_system`. `test_windows_of_very_large_system_take_minutes` is expected to fail.

@@ -9,13 +9,15 @@ use std::sync::{
 };
 use std::{cell::Cell, collections::VecDeque};
 
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use shunter_model::Problem;
 use shunter_presolve::{Mode, Options, presolve};
-use shunter_relax::{ImpliedBounds, RayColumns};
+use shunter_relax::{CertifiedBound, ImpliedBounds, RayColumns};
 use shunter_task::{SubMip, TaskContext};
 
 use crate::{
-    pool::ThreadContext,
+    pool::{Heuristic, ThreadContext},
     sub_mip::{SubMipEnd, SubMipSearch},
 };
 
@@ -23,12 +25,16 @@ use crate::{
 const MAX_NONZERO_COUNT: usize = 5_000;
 /// A larger system is searched in windows of this size. Any subset of its rows is a relaxation.
 const WINDOW_NONZERO_COUNT: usize = 200;
-/// Most large systems are feasible, so they get few windows.
+/// Most large systems are feasible, so only a few windows precede the root. [`WindowSearch`] has the others.
 const MAX_WINDOW_COUNT: usize = 8;
+/// Such a window holds 200 million nonzeros.
+const MAX_SIZE_FACTOR: usize = 1 << 20;
 /// In estimated microseconds: for one system, for all, and what the setup of one costs.
 const WORK_LIMIT: f64 = 1e5;
 const TOTAL_WORK_LIMIT: f64 = 3e5;
 const SYSTEM_WORK: f64 = 500.0;
+/// For the rows of a window, even if it gets none.
+const SEED_WORK: f64 = 10.0;
 /// The search polls at least once in each node. Its work omits most of the propagation on unbounded columns.
 const MAX_POLL_COUNT: usize = 2_000;
 
@@ -49,23 +55,39 @@ pub(super) fn prove_infeasibility(context: &mut ThreadContext, problem: &Problem
         return false;
     }
     let end_work = context.get_work() + TOTAL_WORK_LIMIT;
-    for rows in list_unbounded_systems(problem) {
-        if context.get_work() > end_work || has_incumbent() || context.should_stop() {
+    let (systems, windows) = list_unbounded_systems(problem);
+    let windows = windows.map(Arc::new);
+    if let Some(windows) = windows.clone() {
+        shared.update_state(|state| state.heuristics.register_heuristic(windows));
+    }
+    for rows in systems {
+        if is_search_over(context, end_work) {
             return false;
         }
-        context.add_work(SYSTEM_WORK + 0.01 * problem.column_count() as f64);
-        if is_system_infeasible(
-            context,
-            &problem.extract_subsystem(&rows, &problem.column_lower, &problem.column_upper),
-        ) {
+        if is_system_infeasible(context, problem, &rows, 1) {
             return true;
         }
     }
-    false
+    // This root has found no solution, so its first sweep delays little.
+    windows
+        .is_some_and(|windows| !precedes_root(problem) && windows.continue_sweep(context, end_work))
 }
 
-fn is_system_infeasible(context: &mut ThreadContext, system: &Problem) -> bool {
+fn is_search_over(context: &ThreadContext, end_work: f64) -> bool {
+    let has_incumbent = context.shared.lock_state().incumbent_objective.is_some();
+    has_incumbent || context.get_work() > end_work || context.should_stop()
+}
+
+/// `effort` multiplies the limits of the search.
+fn is_system_infeasible(
+    context: &mut ThreadContext,
+    problem: &Problem,
+    rows: &[usize],
+    effort: usize,
+) -> bool {
+    context.add_work(effort as f64 * SYSTEM_WORK + 0.01 * problem.column_count() as f64);
     let shared = context.shared;
+    let system = &problem.extract_subsystem(rows, &problem.column_lower, &problem.column_upper);
     let has_incumbent = || shared.lock_state().incumbent_objective.is_some();
     let reduced = presolve(system, &Options::new(Mode::Full), &shared.signals.is_finished);
     if reduced.is_ok_and(|presolved| has_integer_ray(&presolved.problem)) {
@@ -76,9 +98,12 @@ fn is_system_infeasible(context: &mut ThreadContext, system: &Problem) -> bool {
     let (poll_count, has_solution) =
         (Cell::new(0), || is_feasible.load(Relaxed) || has_incumbent());
     let should_cancel = |_: &dyn TaskContext| {
-        poll_count.replace(poll_count.get() + 1) > MAX_POLL_COUNT || has_solution()
+        poll_count.replace(poll_count.get() + 1) > effort * MAX_POLL_COUNT || has_solution()
     };
-    let sub_mip = SubMip { should_cancel: Some(&should_cancel), ..SubMip::new(system, WORK_LIMIT) };
+    let sub_mip = SubMip {
+        should_cancel: Some(&should_cancel),
+        ..SubMip::new(system, effort as f64 * WORK_LIMIT)
+    };
     let search = SubMipSearch { is_general_proof: true, ..sub_mip.into() };
     // The tree keeps the random numbers that it would have without this search.
     let random = context.random.clone();
@@ -93,26 +118,24 @@ fn has_integer_ray(problem: &Problem) -> bool {
 }
 
 /// Returns the rows of a small problem, or each small group of rows that unbounded columns connect, and some
-/// windows of the larger groups. A system has at least two unbounded integer columns.
-fn list_unbounded_systems(problem: &Problem) -> Vec<Vec<usize>> {
+/// windows of the larger groups. A system has at least two unbounded integer columns. Also returns the search of
+/// all windows, if a system exceeds one.
+fn list_unbounded_systems(problem: &Problem) -> (Vec<Vec<usize>>, Option<WindowSearch>) {
     let has_infinite_range =
         |column: usize| (problem.column_upper[column] - problem.column_lower[column]).is_infinite();
     if !(0..problem.column_count())
         .any(|column| problem.is_integer[column] && has_infinite_range(column))
     {
-        return Vec::new();
+        return Default::default();
     }
     let implied = ImpliedBounds::compute(problem, f64::INFINITY);
     let is_unbounded =
         |column: usize| implied.lower[column].is_infinite() || implied.upper[column].is_infinite();
     let seeds = (0..problem.column_count())
         .filter(|&column| problem.is_integer[column] && is_unbounded(column));
-    if problem.nonzero_count() <= MAX_NONZERO_COUNT {
-        return Vec::from_iter(seeds.clone().nth(1).map(|_| (0..problem.row_count()).collect()));
-    }
     let (mut has_column, mut has_row) =
         (vec![false; problem.column_count()], vec![false; problem.row_count()]);
-    let mut large_rows = Vec::new();
+    let (mut large_rows, mut window_rows) = (Vec::new(), Vec::new());
     let collect_rows = |seed: usize| {
         let (mut pending, mut rows, mut integer_count) = (vec![seed], Vec::new(), 0);
         while let Some(column) = pending.pop() {
@@ -138,32 +161,132 @@ fn list_unbounded_systems(problem: &Problem) -> Vec<Vec<usize>> {
         if integer_count >= 2 && nonzero_count > MAX_NONZERO_COUNT {
             large_rows.extend_from_slice(&rows);
         }
+        if integer_count >= 2 && nonzero_count > WINDOW_NONZERO_COUNT {
+            window_rows.extend_from_slice(&rows);
+        }
         (integer_count >= 2 && nonzero_count <= MAX_NONZERO_COUNT).then_some(rows)
     };
-    let mut systems = Vec::from_iter(seeds.filter_map(collect_rows));
+    let mut systems = Vec::from_iter(seeds.clone().filter_map(collect_rows));
+    if problem.nonzero_count() <= MAX_NONZERO_COUNT {
+        systems = Vec::from_iter(seeds.clone().nth(1).map(|_| (0..problem.row_count()).collect()));
+    }
     let seed_rows = large_rows.iter().step_by(large_rows.len().div_ceil(MAX_WINDOW_COUNT).max(1));
-    systems.extend(seed_rows.filter_map(|&row| grow_window(problem, row, is_unbounded)));
-    systems
+    systems.extend(
+        seed_rows.filter_map(|&row| grow_window(problem, row, WINDOW_NONZERO_COUNT, is_unbounded)),
+    );
+    let windows = (!window_rows.is_empty()).then(|| WindowSearch {
+        problem: problem.clone(),
+        is_unbounded: (0..problem.column_count()).map(is_unbounded).collect(),
+        sweep: Mutex::new(Sweep {
+            size_factor: 1,
+            seed_rows: window_rows.clone(),
+            is_covered: vec![false; problem.row_count()],
+        }),
+        rows: window_rows,
+    });
+    (systems, windows)
+}
+
+/// Searches windows around all rows of the systems, while the job has no solution. Each sweep doubles their
+/// size and their limits, so a contradiction of any position and width gets a window.
+struct WindowSearch {
+    problem: Problem,
+    is_unbounded: Vec<bool>,
+    rows: Vec<usize>,
+    sweep: Mutex<Sweep>,
+}
+
+struct Sweep {
+    size_factor: usize,
+    /// The rows that the sweep has not visited.
+    seed_rows: Vec<usize>,
+    /// By row: whether it was near the seed of a window, so that it needs none of its own.
+    is_covered: Vec<bool>,
+}
+
+impl WindowSearch {
+    /// Returns whether a window is infeasible. Stops at `end_work`, or after the first window of the next sweep.
+    fn continue_sweep(&self, context: &mut ThreadContext, end_work: f64) -> bool {
+        let first_size_factor = self.sweep.lock().size_factor;
+        while !is_search_over(context, end_work) {
+            let (seed_row, size_factor) = self.take_seed();
+            let nonzero_limit = size_factor * WINDOW_NONZERO_COUNT;
+            let rows = grow_window(&self.problem, seed_row, nonzero_limit, |column| {
+                self.is_unbounded[column]
+            });
+            context.add_work(SEED_WORK);
+            if rows.is_some_and(|rows| {
+                is_system_infeasible(context, &self.problem, &rows, size_factor)
+            }) {
+                return true;
+            } else if size_factor > first_size_factor {
+                break;
+            }
+        }
+        false
+    }
+
+    /// Returns the seed and the size factor of the next window.
+    fn take_seed(&self) -> (usize, usize) {
+        let sweep = &mut *self.sweep.lock();
+        loop {
+            match sweep.seed_rows.pop() {
+                Some(row) if sweep.is_covered[row] => {}
+                Some(row) => {
+                    let nonzero_limit = sweep.size_factor * WINDOW_NONZERO_COUNT / 2;
+                    let near_rows = grow_window(&self.problem, row, nonzero_limit, |column| {
+                        self.is_unbounded[column]
+                    });
+                    near_rows.into_iter().flatten().for_each(|row| sweep.is_covered[row] = true);
+                    return (row, sweep.size_factor);
+                }
+                None => {
+                    sweep.size_factor = MAX_SIZE_FACTOR.min(2 * sweep.size_factor);
+                    sweep.seed_rows.clone_from(&self.rows);
+                    sweep.is_covered.fill(false);
+                }
+            }
+        }
+    }
+}
+
+impl Heuristic for WindowSearch {
+    fn get_name(&self) -> &'static str {
+        "unbounded integer windows"
+    }
+
+    fn is_applicable(&self, has_solution: bool) -> bool {
+        !has_solution
+    }
+
+    fn run_attempt(&self, context: &mut ThreadContext, _call_index: u64) {
+        if self.continue_sweep(context, context.get_work() + TOTAL_WORK_LIMIT) {
+            context.shared.raise_root_bound(CertifiedBound::INFEASIBLE);
+        }
+    }
 }
 
 /// Returns the rows that are nearest to `seed_row` through unbounded columns, in ascending order.
 fn grow_window(
     problem: &Problem,
     seed_row: usize,
+    nonzero_limit: usize,
     is_unbounded: impl Fn(usize) -> bool,
 ) -> Option<Vec<usize>> {
     let (mut queue, mut rows, mut nonzero_count) = (VecDeque::from([seed_row]), Vec::new(), 0);
+    let (mut seen_rows, mut seen_columns) = (FxHashSet::default(), FxHashSet::default());
     while let Some(row) = queue.pop_front() {
         let entries = problem.get_row(row);
-        if nonzero_count + entries.len() > WINDOW_NONZERO_COUNT || rows.contains(&row) {
+        if nonzero_count + entries.len() > nonzero_limit || !seen_rows.insert(row) {
             continue;
         }
         nonzero_count += entries.len();
         rows.push(row);
-        for (column, _) in entries.iter().filter(|entry| is_unbounded(entry.0)) {
-            queue.extend(
-                problem.get_column(column).iter().map(|entry| entry.0).take(WINDOW_NONZERO_COUNT),
-            );
+        for (column, _) in
+            entries.iter().filter(|entry| is_unbounded(entry.0) && seen_columns.insert(entry.0))
+        {
+            queue
+                .extend(problem.get_column(column).iter().map(|entry| entry.0).take(nonzero_limit));
         }
     }
     rows.sort_unstable();

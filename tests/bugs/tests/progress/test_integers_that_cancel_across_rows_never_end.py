@@ -96,9 +96,29 @@ def test_contradictions_throughout_large_system_never_end(directory, is_control)
     assert status == "infeasible"
 
 
-@pytest.mark.xfail(reason="A system of over 5,000 nonzeros is searched only in 8 windows")
 def test_large_connected_system_of_unbounded_integers_never_ends(directory, is_control):
     status = solve_chains(
         directory, is_control, 300, cpu_seconds=8, is_connected=True, infeasible_copy=20
+    )
+    assert status == "infeasible"
+
+
+@pytest.mark.parametrize("infeasible_copy", [0, 131, 299])
+def test_contradiction_is_found_anywhere_in_large_system(directory, is_control, infeasible_copy):
+    status = solve_chains(
+        directory,
+        is_control,
+        300,
+        cpu_seconds=30,
+        is_connected=True,
+        infeasible_copy=infeasible_copy,
+    )
+    assert status == "infeasible"
+
+
+@pytest.mark.xfail(reason="The windows get only a heuristic's share", raises=AssertionError)
+def test_windows_of_very_large_system_take_minutes(directory, is_control):
+    status = solve_chains(
+        directory, is_control, 5000, cpu_seconds=8, is_connected=True, infeasible_copy=20
     )
     assert status == "infeasible"
