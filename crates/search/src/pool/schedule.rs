@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use shunter_tree::Frontier;
 
-use super::ThreadContext;
+use super::{ThreadContext, shared::Job};
 
 /// Smaller pools ignore [`Heuristic::needs_thread`].
 const MIN_DEDICATING_THREAD_COUNT: usize = 4;
@@ -120,6 +120,8 @@ pub(crate) struct Attempt {
 pub(crate) struct HeuristicSchedule {
     /// A record outlives the replacement of its heuristic by one of the same name.
     entries: Vec<(Arc<dyn Heuristic>, Record)>,
+    /// The runs that precede the tree if the first leaf of this pool is the root.
+    pub root_leaf_jobs: Vec<Job>,
     /// The heuristic work per unit of search work, before successes raise it.
     pub base_share: f64,
     /// The work that heuristics may still spend.
@@ -140,6 +142,14 @@ impl HeuristicSchedule {
             Some(entry) => entry.0 = heuristic,
             None => self.entries.push((heuristic, Record { name, ..Record::default() })),
         }
+    }
+
+    /// Returns nothing until `frontier` has a leaf, and drops the jobs if that is not the root.
+    pub fn take_root_leaf_jobs(&mut self, frontier: &Frontier) -> Vec<Job> {
+        if self.root_leaf_jobs.is_empty() || frontier.iter_held_leaves().len() == 0 {
+            return Vec::new();
+        }
+        self.root_leaf_jobs.drain(..).filter(|_| frontier.get_transfer_count() == 0).collect()
     }
 
     /// Lasts until a new root registers the heuristic `name` again.

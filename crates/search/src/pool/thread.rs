@@ -223,6 +223,7 @@ impl<'a> PoolThread<'a> {
         if state.is_suspended {
             return None;
         }
+        state.jobs.extend(state.heuristics.take_root_leaf_jobs(&state.frontier));
         if let Some(job) = state.jobs.pop_front() {
             state.start_tree_work(index, Activity::Search);
             return Some(Work::Job(job));

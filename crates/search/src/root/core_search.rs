@@ -6,7 +6,7 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 use parking_lot::Mutex;
@@ -51,13 +51,20 @@ pub(super) fn register_core_search(shared: &Shared, problem: &Problem, input: &R
         work: 0.into(),
         improvement_work: 0.into(),
         progress: Mutex::default(),
+        is_enabled: false.into(),
     });
     // Jobs precede tasks, so the tree starts with a good incumbent.
     shared.update_state(|state| {
         state.heuristics.register_heuristic(heuristic.clone());
-        for _ in 0..shared.thread_count {
+        let jobs = (0..shared.thread_count).map(|_| {
             let heuristic = heuristic.clone();
-            state.jobs.push_back(Box::new(move |context| heuristic.run_until_stalled(context)));
+            Box::new(move |context: &mut ThreadContext| heuristic.run_until_stalled(context)) as _
+        });
+        // The first passes are the same in all processes, and thousands of them may share a machine.
+        if shared.job.is_some() && state.frontier.iter_held_leaves().len() == 0 {
+            state.heuristics.root_leaf_jobs = jobs.collect();
+        } else {
+            state.jobs.extend(jobs);
         }
     });
 }
@@ -80,6 +87,9 @@ struct CoreHeuristic {
     node_work: f64,
     is_knapsack: bool,
     progress: Mutex<Progress>,
+    /// Whether this process holds the root, or has searched for [`LONG_SEARCH_WORK`]. Its first passes would
+    /// only repeat those of the root's holder.
+    is_enabled: AtomicBool,
     work: AtomicU64,
     /// The value of `work` after the last step that lowered the threshold.
     improvement_work: AtomicU64,
@@ -102,6 +112,7 @@ impl CoreHeuristic {
     }
 
     fn run_until_stalled(&self, context: &mut ThreadContext) {
+        self.is_enabled.store(true, Relaxed);
         let is_stalled = || {
             let limit = CORE_STALL_WORK + CORE_STALL_FACTOR * self.improvement_work.load(Relaxed);
             self.work.load(Relaxed) > limit.min(CORE_WORK_LIMIT)
@@ -123,7 +134,7 @@ impl Heuristic for CoreHeuristic {
     }
 
     fn is_applicable(&self, has_solution: bool) -> bool {
-        !self.search.is_finished(has_solution)
+        self.is_enabled.load(Relaxed) && !self.search.is_finished(has_solution)
     }
 
     fn get_share_factor(&self) -> f64 {
@@ -133,6 +144,7 @@ impl Heuristic for CoreHeuristic {
     fn observe_frontier(&self, frontier: &Frontier, search_work: f64) {
         let mut progress = self.progress.lock();
         progress.search_work += search_work;
+        self.is_enabled.fetch_or(progress.search_work >= LONG_SEARCH_WORK, Relaxed);
         if !self.is_knapsack
             || progress.search_work < LONG_SEARCH_WORK
             || !self.search.is_fixing_effective()
@@ -165,5 +177,45 @@ impl Heuristic for CoreHeuristic {
 
     fn run_attempt(&self, context: &mut ThreadContext, _call_index: u64) {
         self.run_step(context);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shunter_generate::Generator;
+    use shunter_task::Job;
+    use shunter_tree::{Branch, Decision, Leaf, LeafId, Side};
+
+    use super::*;
+    use crate::{
+        root::{
+            process_root,
+            testing::{create_pool, run_job},
+        },
+        solve::add_root_leaf,
+    };
+
+    #[test]
+    fn only_the_process_with_the_root_leaf_runs_the_first_passes() {
+        let generator = Generator::parse_arguments("knapsack --items 100 --rows 5 --seed 1");
+        let problem = generator.unwrap().generate_model().unwrap().problem;
+        for is_root in [false, true] {
+            let job = Arc::new(Job::new(1, true, |_| {}));
+            let shared = create_pool(&problem, 0, |_| Default::default(), Some(job));
+            run_job(&shared, process_root);
+            shared.update_state(|state| {
+                assert_eq!(state.incumbent_objective, None);
+                assert!(!state.heuristics.has_applicable_heuristic(true));
+                let path =
+                    vec![Decision { branch: Branch { column: 0, value: 0 }, side: Side::Down }];
+                let leaf = Leaf { id: LeafId::derive_root(&[]), path, bound: f64::NEG_INFINITY };
+                match is_root {
+                    true => add_root_leaf(&mut state.frontier),
+                    false => state.frontier.add_leaf(leaf, None),
+                }
+                let jobs = state.heuristics.take_root_leaf_jobs(&state.frontier);
+                assert_eq!(jobs.len(), usize::from(is_root));
+            });
+        }
     }
 }
