@@ -13,3 +13,6 @@ or proposes anything, and the repeater sends it on each later connection. Its co
 
 **Test.** The test of this name, `author_is_released_only_after_the_ledger_has_applied_its_bound` and `refutation_whose_proposal_is_lost_commits_under_the_next_leader`.
 **Cost.** A submission lasts one commit longer, and the pause after it ten commits, still at most 2 s. Two messages of protocol version 5.
+
+**A lead that is no bug.** The author of a `RaiseBound` that the ledger refuses is never released. But the ledger refuses it only if the job does not run or has switched its level, and the job then
+continues only in a new run, with which the author drops its submission. `author_of_a_refused_bound_gets_a_new_run` shows that for a cancel and a resume between two steps of the scheduler.

@@ -1,6 +1,6 @@
 //! Bounds on the whole problem, with confirmers that are lost, slow or wrong. Worker 0 is the author.
 
-use shunter_ledger::{Action, BlobHash, JobOptions};
+use shunter_ledger::{Action, BlobHash, ChangeKind, JobOptions, Operation};
 use shunter_policy::Report;
 use shunter_protocol::{
     CertificateBound, MemberStatus, SharingReport, SharingUpdate, ToCoordinator, ToWorker,
@@ -227,4 +227,29 @@ fn author_is_released_only_after_the_ledger_has_applied_its_bound() {
     apply_action(&mut fixture.ledger, Action::RaiseBound(RUN.job_id, 5.0.into()));
     fixture.run_scheduler();
     assert_eq!(fixture.take_recipients(SharingUpdate::ReleaseCertificate), [0]);
+}
+
+/// A worker drops its submission with its run. The ledger refuses a bound only for a job that does not run.
+#[test]
+fn author_of_a_refused_bound_gets_a_new_run() {
+    let mut fixture = Fixture::create_team(2);
+    fixture.claim_bound(5.0);
+    fixture.is_disk_stalled = true;
+    fixture.send_evaluation(1, 5.0);
+    fixture.inboxes.clear();
+    // The scheduler sees no state between these three.
+    let resume = Operation::create_change(RUN.job_id, ChangeKind::Resume, Default::default());
+    let actions = [
+        Operation::Cancel(RUN.job_id).into(),
+        Action::RaiseBound(RUN.job_id, 5.0.into()),
+        resume.into(),
+    ];
+    assert_eq!(
+        actions.map(|action| apply_action(&mut fixture.ledger, action).is_some()),
+        [true, false, true]
+    );
+    fixture.run_scheduler();
+    let is_new_run =
+        |message: &ToWorker| matches!(message, ToWorker::SetJob(Some(job)) if job.run_id != RUN);
+    assert!(fixture.inboxes[&0].iter().any(is_new_run));
 }
