@@ -1,4 +1,4 @@
-# Lent threads exceed the address limit of the borrower (open)
+# Lent threads exceeded the address limit of the borrower
 
 **Found by** the cluster tester.
 
@@ -9,4 +9,10 @@ started the threads of all, and aborted in an allocation or failed to start a th
 
 **Cause.** `limit_thread_count` applies only to the worker's own threads. `Lending::grant_resources` caps the sum of the memory limits, but not that of the threads, each of which has a stack of 16 MiB.
 
-**Test.** The test of this name.
+**Fix.** A borrower accepts only the offers whose threads fit into its address space. The other workers search alone, and count toward a restart only as far as they would fit.
+
+**Rejected.** A cap on the sum alone would leave the threads beyond it idle.
+
+**Cost.** None without such a limit.
+
+**Tests.** The test of this name, and `process_beyond_the_thread_limit_searches_alone`.

@@ -18,6 +18,6 @@ Short peaks end nothing: `rail` with 100,000 variables kept running under 200 Mi
 of 150 to 750 MiB then stayed within them for 60 s. But the test still peaked at 61 of 60 MiB, and a worker left `rail` with 5,000 variables under 150 MiB at a peak
 of 131 MiB. So it was undone. A thread can allocate about 1 MB in a millisecond, so a margin that holds also refuses jobs that fit.
 
-**Tests.** The test of this name. `test_one_search_thread_exceeds_memory_limit` shows the rest, and is expected to fail.
+**Tests.** The test of this name. The rest has [its own fix](one_search_thread_exceeds_memory_limit.md).
 
 **Cost.** A job whose presolve would just fit into a stated limit is refused.

@@ -10,6 +10,6 @@ of 450 MB, and aborted in an allocation under 400 MB of data.
 **Tried.** The smaller reservations alone: the same solve then had a peak of 725 MB of address space and passed under 1.2 GB, but still aborted under 600 MB.
 Setting those options in `main`: the first arena is reserved before it, so 600 MB passed, where 1 GiB does not fit, and 1.2 GB failed.
 
-**Not covered.** As under a cgroup, the default limit never refuses presolve or one thread, so a model that needs more than the whole limit still ends its worker. A stated `--memory-limit` refuses it.
+A model that needs more than the whole limit has [its own fix](large_model_aborts_under_address_limit.md).
 
 **Test.** The test of this name. **Cost.** Under such a limit, fewer threads and half of it as memory.

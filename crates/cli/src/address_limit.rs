@@ -1,5 +1,5 @@
 //! Fits a process to `ulimit -v` and `ulimit -d`. They also count memory that is only reserved, and an
-//! allocation beyond them aborts the process.
+//! allocation beyond them fails.
 
 use std::{env, os::unix::process::CommandExt, process::Command};
 
@@ -35,11 +35,14 @@ pub fn find_resident_limit() -> Option<u64> {
     find_address_limit().map(|limit| limit / 2)
 }
 
+pub fn find_max_thread_count() -> usize {
+    find_address_limit().map_or(usize::MAX, |limit| (limit / BYTES_PER_THREAD).max(1) as usize)
+}
+
 pub fn limit_thread_count(thread_count: usize) -> usize {
-    let max_count =
-        find_address_limit().map_or(u64::MAX, |limit| (limit / BYTES_PER_THREAD).max(1));
-    if max_count < thread_count as u64 {
+    let max_count = find_max_thread_count();
+    if max_count < thread_count {
         tracing::warn!(max_count, "`ulimit -v` or `ulimit -d` allows fewer threads");
     }
-    max_count.min(thread_count as u64) as usize
+    max_count.min(thread_count)
 }

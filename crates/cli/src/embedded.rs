@@ -95,6 +95,7 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
     directory.is_removable = false;
     let resume_hint =
         format!("To resume, repeat the command with --data-dir {}", quote_path(&directory.path));
+    crate::out_of_memory::prepare_error(output, Some(&resume_hint));
     // The hint claims that the job is saved, so it waits for the first sync.
     let announce_directory = async {
         tokio::time::sleep(SYNC_DELAY).await;

@@ -6,6 +6,7 @@
 //! - A file that a command writes is replaced atomically.
 
 mod address_limit;
+mod allocator;
 mod arguments;
 mod check;
 mod client_commands;
@@ -16,9 +17,11 @@ mod file_commands;
 mod logging;
 mod membership;
 mod node;
+mod out_of_memory;
 mod output;
 mod progress;
 mod recover;
+mod restart;
 mod row_files;
 mod tables;
 mod tokens;
@@ -45,7 +48,7 @@ const COORDINATOR_IO_THREAD_LIMIT: usize = 8;
 
 /// The system allocator took 13% of a leader, and 20% of the time in frontiers.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::LimitedAllocator = allocator::LimitedAllocator;
 
 /// With the allocator's default of 1,000, freed blocks are a fifth of a worker's resident memory.
 const PURGE_DELAY_MS: std::ffi::c_long = 100;
@@ -62,6 +65,7 @@ fn main() -> ExitCode {
         Err(error) => error.exit(),
     };
     let output = Output { is_json: cli.json, is_quiet: cli.quiet };
+    out_of_memory::install_handler(output);
     let is_node = matches!(cli.command, Command::Coordinator(_) | Command::Worker(_));
     let error_format = if is_node { cli.log_format } else { LogFormat::Text };
     run_process(cli, is_node, output)

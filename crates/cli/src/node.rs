@@ -1,12 +1,9 @@
 //! `shunter coordinator` and `shunter worker`: one node of a cluster.
 
 use std::{
-    convert::Infallible,
-    ffi::CString,
     io,
     net::IpAddr,
     num::NonZeroUsize,
-    os::unix::ffi::OsStringExt,
     path::{Path, PathBuf},
     process::ExitCode,
     sync::Arc,
@@ -25,9 +22,12 @@ use shunter_worker::{SolverBackend, WorkerConfig, WorkerError};
 
 use crate::{
     CommandResult,
-    address_limit::{find_resident_limit, limit_thread_count},
+    address_limit::{find_max_thread_count, find_resident_limit, limit_thread_count},
+    allocator,
     arguments::{CoordinatorArguments, WorkerArguments},
+    out_of_memory,
     output::Output,
+    restart::restart_process,
 };
 
 /// Lets workers that got the same signal, as from Ctrl-C on `shunter up`, commit their open nodes.
@@ -95,7 +95,7 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
         if coordinator.get_replica().is_restart_required() {
             tracing::warn!("{error}; restarting to pass the recovery barrier");
             crate::logging::close_logger();
-            let Err(cause) = restart_process(program);
+            let cause = restart_process(program);
             return Err(ApiError::failed(format!(
                 "{error}, and cannot restart: {cause}; start the replica again"
             )));
@@ -121,17 +121,6 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
     report_stop("coordinator", output)
 }
 
-/// Replaces this process with `program` and the same arguments, which discards every cache and
-/// connection and keeps the process id. Returns only an error.
-///
-/// `Command::exec` would first reset SIGPIPE, which then kills the process if another thread writes
-/// to a closed connection.
-fn restart_process(program: io::Result<PathBuf>) -> io::Result<Infallible> {
-    let program = CString::new(program?.into_os_string().into_vec())?;
-    let arguments = std::env::args_os().map(|argument| CString::new(argument.into_vec()));
-    Ok(nix::unistd::execv(&program, &arguments.collect::<Result<Vec<_>, _>>()?)?)
-}
-
 pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandResult {
     let stop = crate::watch_stop_signals()?;
     let program = std::env::current_exe();
@@ -143,7 +132,7 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
     let listen_host = arguments.listen.as_deref().map(parse_address).transpose()?;
     let peer_advertise = choose_peer_address(listen_host, arguments.advertise, &host_name)?;
     let cache_directory = arguments.cache_dir.map_or_else(find_default_cache_directory, Ok)?;
-    let config = WorkerConfig {
+    let mut config = WorkerConfig {
         name: arguments.name.unwrap_or(host_name),
         cluster_file: Some(arguments.cluster.path),
         cache_directory: Some(cache_directory),
@@ -160,14 +149,21 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
         machine_memory_bytes: defaults.memory_limit_bytes,
         waits_for_leader: arguments.wait_for_leader,
         exit_when_idle: arguments.exit_when_idle.map(|seconds| Duration::from_secs(seconds.into())),
+        max_thread_count: find_max_thread_count(),
+        record_attempt: out_of_memory::record_attempt,
         ..defaults
     };
+    let stated_limit_bytes = config.memory_limit_bytes.filter(|_| config.is_memory_limit_enforced);
+    config.failed_attempt = out_of_memory::prepare_worker(stated_limit_bytes);
     raise_open_file_limit();
     let shutdown = stop.child_token();
     let restart = shutdown.clone();
     tokio::spawn(async move {
-        shunter_worker::wait_for_unstoppable_thread().await;
-        tracing::error!("a thread of an earlier search does not stop; restarting the process");
+        let reason = tokio::select! {
+            () = shunter_worker::wait_for_unstoppable_thread() => "a thread of an earlier search does not stop",
+            () = allocator::wait_for_exhaustion() => "an allocation exceeds the memory limit",
+        };
+        tracing::error!("{reason}; restarting the process");
         restart.cancel();
     });
     let worker =
@@ -186,9 +182,12 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
     })?;
     if shutdown.is_cancelled() && !stop.is_cancelled() {
         crate::logging::close_logger();
-        let Err(cause) = restart_process(program);
+        let (reason, cause) = match allocator::is_exhausted() {
+            true => ("the memory is exhausted", out_of_memory::restart_worker()),
+            false => ("a thread does not stop", restart_process(program)),
+        };
         return Err(ApiError::failed(format!(
-            "a thread does not stop, and the worker cannot restart: {cause}; start it again"
+            "{reason}, and the worker cannot restart: {cause}; start it again"
         )));
     }
     report_stop("worker", output)

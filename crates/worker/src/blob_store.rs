@@ -33,6 +33,8 @@ struct Entry {
     blob: Arc<SetOnce<Bytes>>,
     /// What peers receive.
     packed: Arc<OnceCell<PackedBlob>>,
+    /// A second mapping of it would count twice as resident memory.
+    expanded: Arc<OnceCell<Bytes>>,
     /// Open while the fetch waits for the leader to name a source.
     source_sender: Option<oneshot::Sender<BlobSource>>,
     _fetch_task: Option<AbortOnDropHandle<()>>,
@@ -88,7 +90,13 @@ impl BlobStore {
                 store.send_message(ToCoordinator::BlobStored(hash));
             });
             let _fetch_task = Some(AbortOnDropHandle::new(task));
-            Entry { blob, packed: Arc::default(), source_sender: None, _fetch_task }
+            Entry {
+                blob,
+                packed: Arc::default(),
+                expanded: Arc::default(),
+                source_sender: None,
+                _fetch_task,
+            }
         };
         let blob = self.state.lock().entries.entry(hash).or_insert_with(create_entry).blob.clone();
         async move { blob.wait().await.clone() }
@@ -97,6 +105,15 @@ impl BlobStore {
     /// As [`Self::get_blob`], for a model that may be compressed. The length limit applies to its expansion.
     pub async fn get_expanded_blob(&self, hash: BlobHash) -> Result<Bytes, String> {
         let blob = self.get_blob(hash).await;
+        let expanded = self.state.lock().entries.get(&hash).map(|entry| entry.expanded.clone());
+        expanded
+            .unwrap_or_default()
+            .get_or_try_init(|| self.expand_model(hash, blob))
+            .await
+            .cloned()
+    }
+
+    async fn expand_model(&self, hash: BlobHash, blob: Bytes) -> Result<Bytes, String> {
         let Some(header) = read_compression_header(Array::from_owner(blob.clone())) else {
             return Ok(blob);
         };
@@ -140,7 +157,13 @@ impl BlobStore {
     pub async fn insert_blob(&self, hash: BlobHash, blob: Bytes) {
         let blob =
             Arc::new(SetOnce::new_with(Some(self.cache_blob(hash, blob, Retention::Normal).await)));
-        let entry = Entry { blob, packed: Arc::default(), source_sender: None, _fetch_task: None };
+        let entry = Entry {
+            blob,
+            packed: Arc::default(),
+            expanded: Arc::default(),
+            source_sender: None,
+            _fetch_task: None,
+        };
         self.state.lock().entries.entry(hash).or_insert(entry);
     }
 

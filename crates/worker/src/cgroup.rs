@@ -5,6 +5,9 @@
 use std::fs::read_to_string;
 use std::path::Path;
 
+/// Version 1 states the absence of a limit as a larger number.
+const MAX_LIMIT_BYTES: u64 = 1 << 62;
+
 struct Hierarchy {
     /// The name in `/proc/PID/cgroup`, which is also the directory below the mount point.
     controller: &'static str,
@@ -47,8 +50,10 @@ fn find_least_free_bytes(memberships: &str, mount_point: &Path) -> Option<u64> {
 fn read_free_bytes(hierarchy: &Hierarchy, directory: &Path) -> Option<u64> {
     let read_file = |name: &str| read_to_string(directory.join(name)).ok();
     let limits = hierarchy.limit_files.iter();
-    let limit_bytes =
-        limits.filter_map(|name| read_file(name)?.trim().parse::<u64>().ok()).min()?;
+    let limit_bytes = limits
+        .filter_map(|name| read_file(name)?.trim().parse::<u64>().ok())
+        .filter(|&bytes| bytes < MAX_LIMIT_BYTES)
+        .min()?;
     let used_bytes = (read_file("memory.stat")?.lines())
         .filter_map(|line| line.split_once(' '))
         .filter(|(field, _)| hierarchy.usage_fields.contains(field))

@@ -2,6 +2,8 @@
 
 use std::{io, path::PathBuf, time::Duration};
 
+use crate::RunAttempt;
+
 #[derive(Clone, Debug)]
 pub struct WorkerConfig {
     /// The node addresses of the replicas. The worker learns later members by itself.
@@ -24,6 +26,12 @@ pub struct WorkerConfig {
     pub lends_threads: bool,
     /// Caps the sum of their memory limits.
     pub machine_memory_bytes: Option<u64>,
+    /// Caps the sum of their threads.
+    pub max_thread_count: usize,
+    /// Is told what the worker's memory is used for from now on.
+    pub record_attempt: fn(Option<RunAttempt>),
+    /// The attempt in which the previous process of this worker ran out of memory.
+    pub failed_attempt: Option<RunAttempt>,
     /// Is told periodically whether memory is low. The allocator then has to keep no free pages.
     pub release_free_memory: fn(bool),
     /// The worker exits after this long without a running job, or with its search suspended.
@@ -50,6 +58,9 @@ impl WorkerConfig {
             is_memory_limit_enforced: false,
             lends_threads: false,
             machine_memory_bytes: None,
+            max_thread_count: usize::MAX,
+            record_attempt: |_| {},
+            failed_attempt: None,
             release_free_memory: |_| {},
             exit_when_idle: None,
             waits_for_leader: false,

@@ -20,6 +20,7 @@ mod link;
 mod members;
 mod memory;
 mod peers;
+mod resident_memory;
 mod root_states;
 mod session;
 mod shared_blobs;
@@ -33,6 +34,8 @@ pub use backend::{
     SearchBackend, SearchEvent, SearchSetup,
 };
 pub use config::{WorkerConfig, WorkerError};
+pub use memory::RunAttempt;
+pub use resident_memory::ResidentMemory;
 pub use shell::run_worker;
 pub use solver::SolverBackend;
 pub use stopping::wait_for_unstoppable_thread;

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use shunter_ledger::{BlobHash, JobId};
 use shunter_policy::MemoryUsage;
-use shunter_protocol::{MemoryShortage, RunId};
-use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
+use shunter_protocol::{JobDescription, MemoryShortage, RunId};
 use tokio::time::Instant;
+
+use crate::ResidentMemory;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A job may stay above these multiples of the limit for these times. Parked threads and the threads
@@ -41,16 +43,33 @@ pub(crate) struct MemoryGuard {
     /// With the time of the retry.
     shortage: Option<(MemoryShortage, Instant)>,
     restriction: Option<JobRestriction>,
+    has_attempt: bool,
+    /// The job of the previous process, if its failure was not conclusive.
+    suspected_job_id: Option<JobId>,
     /// The `job_hash` of the job with the latest excess.
     pub restricted_job_hash: Option<BlobHash>,
 }
 
 /// What the worker has learned from the excesses of one job.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct JobRestriction {
     job_id: JobId,
     thread_count: usize,
     retry_delay: Duration,
+}
+
+/// What the next process of a worker has to know if this one runs out of memory.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RunAttempt {
+    pub(crate) history_id: u64,
+    pub(crate) run_id: RunId,
+    job_hash: BlobHash,
+    is_presolved: bool,
+    thread_count: usize,
+    /// Whether a failure counts against the job. An earlier attempt may hold the memory, since its threads cannot
+    /// end without an allocation. So a job gets one more attempt in a new process.
+    is_conclusive: bool,
+    restriction: JobRestriction,
 }
 
 impl MemoryGuard {
@@ -65,6 +84,8 @@ impl MemoryGuard {
             searching_since: None,
             shortage,
             restriction,
+            has_attempt: false,
+            suspected_job_id: None,
             restricted_job_hash: None,
         }
     }
@@ -75,6 +96,32 @@ impl MemoryGuard {
         self.restricted_job_hash != Some(job_hash)
             && self.restriction.take_if(|restriction| restriction.job_id == job_id).is_some()
             && self.shortage.take().is_some()
+    }
+
+    pub fn begin_attempt(&mut self, history_id: u64, job: &JobDescription) -> RunAttempt {
+        let restriction = self.get_restriction(job.run_id.job_id);
+        let is_first = !std::mem::replace(&mut self.has_attempt, true);
+        RunAttempt {
+            history_id,
+            run_id: job.run_id,
+            job_hash: job.job_hash,
+            is_presolved: job.presolved_blob.is_some(),
+            thread_count: job.limit_thread_count(restriction.thread_count),
+            is_conclusive: is_first || self.suspected_job_id == Some(job.run_id.job_id),
+            restriction,
+        }
+    }
+
+    pub fn handle_failed_attempt(&mut self, attempt: RunAttempt, now: Instant) {
+        self.restricted_job_hash = Some(attempt.job_hash);
+        let restriction = self.restriction.insert(attempt.restriction);
+        if attempt.is_conclusive {
+            restriction.thread_count = attempt.thread_count;
+            let run = (attempt.run_id, attempt.is_presolved);
+            self.handle_excess(self.limit_bytes.saturating_add(1), run, now);
+        } else {
+            self.suspected_job_id = Some(attempt.run_id.job_id);
+        }
     }
 
     pub fn clear_shortage(&mut self) {
@@ -163,27 +210,41 @@ impl MemoryGuard {
             self.excess_since = excess_since;
             return false;
         }
+        self.handle_excess(resident_bytes, (run_id, is_searching), now);
+        true
+    }
+
+    fn handle_excess(
+        &mut self,
+        resident_bytes: u64,
+        (run_id, is_searching): (RunId, bool),
+        now: Instant,
+    ) {
         let restriction = self.restriction.insert(self.get_restriction(run_id.job_id));
         if is_searching && restriction.thread_count > 1 {
             restriction.thread_count /= 2;
         } else {
             self.record_shortage(run_id, resident_bytes, now);
         }
-        true
     }
 }
 
+pub(crate) fn measure_resident_bytes() -> Option<u64> {
+    ResidentMemory::open().ok()?.measure_bytes()
+}
+
 /// Lowers `limit_bytes` to what the machine and the cgroup have left, which it may share with other workers.
+///
+/// Thousands of workers on one machine call this several times a second, for which `sysinfo` reads too many files.
 pub(crate) fn measure_memory(limit_bytes: Option<u64>) -> Option<MemoryUsage> {
-    let (mut system, pid) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
-    system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
-    let details = ProcessRefreshKind::nothing().without_tasks().with_memory();
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, details);
-    let process = system.process(pid)?;
+    let (resident_bytes, text) =
+        (measure_resident_bytes()?, std::fs::read_to_string("/proc/meminfo").ok()?);
+    let available_kib: u64 =
+        text.split_once("MemAvailable:")?.1.split_whitespace().next()?.parse().ok()?;
     let free_bytes =
-        system.available_memory().min(crate::cgroup::measure_free_bytes().unwrap_or(u64::MAX));
-    let limit_bytes = limit_bytes.unwrap_or(u64::MAX).min(process.memory() + free_bytes);
-    Some(MemoryUsage { resident_bytes: process.memory(), limit_bytes })
+        (available_kib << 10).min(crate::cgroup::measure_free_bytes().unwrap_or(u64::MAX));
+    let limit_bytes = limit_bytes.unwrap_or(u64::MAX).min(resident_bytes + free_bytes);
+    Some(MemoryUsage { resident_bytes, limit_bytes })
 }
 
 #[cfg(test)]

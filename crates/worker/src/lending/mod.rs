@@ -89,7 +89,7 @@ impl Readiness {
 enum Verdict {
     Pending,
     Borrowed,
-    /// The search of the borrower has started, and cannot grow.
+    /// The search of the borrower has started or has its most threads, and cannot grow.
     Declined,
 }
 
@@ -97,8 +97,9 @@ enum Verdict {
 pub(crate) struct Lending {
     socket_prefix: String,
     offer: Offer,
-    /// The limit of the cgroup, which is also the default limit of each of its processes.
-    machine_memory_bytes: u64,
+    /// The threads that fit into one address space, and the limit of the cgroup, which is also the default limit
+    /// of each of its processes.
+    max_resources: Resources,
     readiness: Readiness,
     /// Its owner restores the mask before the next run reads it, which an aborted task would do too late.
     borrowed_cores: Weak<Mutex<BorrowedCores>>,
@@ -110,7 +111,7 @@ impl Lending {
     pub fn new(
         job: &JobDescription,
         resources: Resources,
-        machine_memory_bytes: u64,
+        max_resources: Resources,
         restart_count: u32,
         readiness: Readiness,
         borrowed_cores: Weak<Mutex<BorrowedCores>>,
@@ -118,7 +119,7 @@ impl Lending {
     ) -> Self {
         Self {
             socket_prefix: identity::derive_socket_prefix(job),
-            machine_memory_bytes,
+            max_resources,
             offer: Offer { resources, cores: affinity::list_allowed_cores() },
             readiness,
             borrowed_cores,
@@ -226,7 +227,12 @@ impl Lending {
                 }
                 Some(()) = wait_for_start => {
                     start_at = None;
-                    processes.iter().for_each(|(_, verdict)| _ = verdict.send(Verdict::Borrowed));
+                    let mut thread_count = self.offer.resources.thread_count;
+                    for (offer, verdict) in &processes {
+                        let sum = self.add_fitting_threads(thread_count, offer);
+                        thread_count = sum.unwrap_or(thread_count);
+                        _ = verdict.send(sum.map_or(Verdict::Declined, |_| Verdict::Borrowed));
+                    }
                 }
             }
             let iter_offers = |verdict| {
@@ -235,17 +241,27 @@ impl Lending {
                     .filter(move |process| *process.1.borrow() == verdict)
                     .map(|process| &process.0)
             };
-            let count_threads = |verdict| {
-                iter_offers(verdict).map(|offer| offer.resources.thread_count).sum::<usize>()
-            };
-            let would_double = count_threads(Verdict::Declined)
-                >= self.offer.resources.thread_count + count_threads(Verdict::Borrowed);
+            let thread_count = iter_offers(Verdict::Borrowed)
+                .chain([&self.offer])
+                .map(|offer| offer.resources.thread_count)
+                .sum();
+            let fitting_count = iter_offers(Verdict::Declined)
+                .fold(thread_count, |count, offer| {
+                    self.add_fitting_threads(count, offer).unwrap_or(count)
+                });
+            let would_double = fitting_count >= 2 * thread_count;
             restart_at =
                 would_double.then(|| restart_at.unwrap_or(Instant::now() + self.restart_delay));
             if start_at.is_none() {
                 self.grant_resources(iter_offers(Verdict::Borrowed));
             }
         }
+    }
+
+    /// Returns `thread_count` with the threads of `offer`, if those fit into this process.
+    fn add_fitting_threads(&self, thread_count: usize, offer: &Offer) -> Option<usize> {
+        Some(thread_count + offer.resources.thread_count)
+            .filter(|&sum| sum <= self.max_resources.thread_count)
     }
 
     fn grant_resources<'a>(&self, borrowed: impl IntoIterator<Item = &'a Offer>) {
@@ -256,8 +272,9 @@ impl Lending {
             total.memory_limit_bytes = limits.map(|(first, second)| first.saturating_add(second));
             cores.extend(&offer.cores);
         }
-        total.memory_limit_bytes =
-            total.memory_limit_bytes.map(|sum| sum.min(self.machine_memory_bytes));
+        total.memory_limit_bytes = total
+            .memory_limit_bytes
+            .map(|sum| sum.min(self.max_resources.memory_limit_bytes.unwrap_or(u64::MAX)));
         self.borrowed_cores.upgrade().inspect(|borrowed| borrowed.lock().set_cores(cores));
         self.granted.send_if_modified(|granted| {
             std::mem::replace(granted, Grant::Search(total)) != *granted
@@ -333,7 +350,7 @@ mod tests {
                     resources: Resources { thread_count: 1, memory_limit_bytes: Some(100) },
                     cores: affinity::list_allowed_cores(),
                 },
-                machine_memory_bytes: 250,
+                max_resources: Resources { thread_count: 4, memory_limit_bytes: Some(250) },
                 readiness: Readiness {
                     has_model: watch::channel(has_model).1,
                     has_leader: watch::channel(true).1,
@@ -382,6 +399,14 @@ mod tests {
         assert!(!first.task.is_finished());
         let _fourth = Process::start("arrivals");
         tokio::try_join!(first.task, third.task).unwrap();
+    }
+
+    #[tokio::test]
+    async fn process_beyond_the_thread_limit_searches_alone() {
+        let [mut first, _second, _third, _fourth, mut fifth] = ["limit"; 5].map(Process::start);
+        first.wait_for_grant(create_grant(4, 250)).await;
+        fifth.wait_for_grant(create_grant(1, 100)).await;
+        assert!(!first.task.is_finished());
     }
 
     #[tokio::test]

@@ -1,5 +1,7 @@
 //! How the event loop follows the running job: presolve, loading, and the session.
 
+use std::time::Duration;
+
 use futures::future::OptionFuture;
 use rand::Rng;
 use shunter_protocol::{
@@ -16,11 +18,14 @@ use crate::{
     certificates::Certificates,
     job_tasks::{self, TaskResult},
     lending::Grant,
-    memory::measure_memory,
+    memory::{measure_memory, measure_resident_bytes},
     peers::{LinkEvent, PeerLinks},
     root_states::RootStates,
     session::Session,
 };
+
+/// An idle worker has released the memory of its last job within this time, and stops measuring.
+const IDLE_MEASUREMENT_DURATION: Duration = Duration::from_secs(5);
 
 /// Everything that ends when the leader announces another run.
 pub(super) struct JobState<S> {
@@ -161,6 +166,7 @@ impl<B: SearchBackend> Shell<B> {
         let refused_run = self.get_memory_shortage().map(|shortage| shortage.run_id);
         let Some(description) = description.filter(|job| Some(job.run_id) != refused_run) else {
             self.job = None;
+            (self.config.record_attempt)(None);
             self.blobs.retain_blobs(|_| false);
             self.idle_since.get_or_insert(now);
             return;
@@ -177,6 +183,11 @@ impl<B: SearchBackend> Shell<B> {
             self.job = Some(JobState { description, ..job });
             return;
         }
+        let attempt = self
+            .memory_guard
+            .as_mut()
+            .map(|guard| guard.begin_attempt(self.history_id, &description));
+        (self.config.record_attempt)(attempt);
         let JobDescription { model_blob, presolved_blob, .. } = description;
         self.blobs.retain_blobs(|hash| hash == model_blob || Some(hash) == presolved_blob);
         if let Some(guard) =
@@ -280,11 +291,13 @@ impl<B: SearchBackend> Shell<B> {
         guard.schedule_check(now);
         let borrowed_limit = self.job.as_ref().and_then(|job| job.memory_limit_bytes);
         guard.limit_bytes = borrowed_limit.or(self.config.memory_limit_bytes).unwrap_or(u64::MAX);
-        let usage = measure_memory(Some(guard.limit_bytes));
+        let is_released = self.job.is_none()
+            && self.idle_since.is_some_and(|since| now >= since + IDLE_MEASUREMENT_DURATION);
+        let usage = (!is_released).then(|| measure_memory(Some(guard.limit_bytes))).flatten();
         (self.config.release_free_memory)(
             usage.is_some_and(|x| x.resident_bytes > x.limit_bytes / 2),
         );
-        let resident_bytes = measure_memory(None).map_or(0, |usage| usage.resident_bytes);
+        let resident_bytes = usage.and_then(|_| measure_resident_bytes()).unwrap_or(0);
         let run = self.job.as_ref().map(|job| (job.description.run_id, job.session.is_some()));
         let refusal = run.zip(self.blobs.take_refused_length());
         refusal.inspect(|&((run_id, _), length)| guard.refuse_model(run_id, length, now));

@@ -116,9 +116,22 @@ pub async fn run_worker(
     let _peer_server = acceptor.map(|acceptor| {
         AbortOnDropHandle::new(tokio::spawn(serve_peers(acceptor, blobs.clone(), link_sender)))
     });
-    let memory_guard = config
+    let mut memory_guard = config
         .memory_limit_bytes
         .map(|limit| MemoryGuard::new(limit, config.thread_count, Instant::now()));
+    if let Some((guard, attempt)) = memory_guard.as_mut().zip(config.failed_attempt) {
+        guard.handle_failed_attempt(attempt, Instant::now());
+        match guard.get_shortage() {
+            Some(shortage) => {
+                tracing::error!(job = shortage.run_id.job_id.0, "{shortage}; leaving the job")
+            }
+            None => tracing::warn!(
+                thread_count = guard.get_thread_count(attempt.run_id.job_id),
+                "continuing the job after a restart at the memory limit"
+            ),
+        }
+    }
+    let history_id = config.failed_attempt.map_or(0, |attempt| attempt.history_id);
     let shell = Shell {
         members: Members::new(config.coordinators.clone(), config.cluster_file.clone()),
         config,
@@ -132,7 +145,7 @@ pub async fn run_worker(
         leader_search: None,
         refusals: Refusals::default(),
         last_leader: None,
-        history_id: 0,
+        history_id,
         commit_mark: None,
         pacing: Pacing::default(),
         job: None,

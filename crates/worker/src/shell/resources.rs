@@ -81,7 +81,10 @@ impl<B: SearchBackend> Shell<B> {
         let lending = Lending::new(
             job,
             own,
-            config.machine_memory_bytes.unwrap_or(u64::MAX),
+            Resources {
+                thread_count: config.max_thread_count,
+                memory_limit_bytes: config.machine_memory_bytes,
+            },
             restart_count,
             Readiness { has_model, has_leader: self.has_leader.subscribe() },
             Arc::downgrade(&_borrowed_cores),

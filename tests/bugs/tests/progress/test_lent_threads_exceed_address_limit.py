@@ -3,8 +3,6 @@
 With --control, the workers are isolated.
 """
 
-import pytest
-
 from support.base import require_programs, wait_until
 from support.cluster import Cluster
 from support.progress import count_search_threads
@@ -15,7 +13,6 @@ MAX_THREAD_COUNT = 6
 ADDRESS_LIMIT_BYTES = MAX_THREAD_COUNT * (128 << 20)
 
 
-@pytest.mark.xfail(reason="a borrower starts the threads of all lenders within its own limit")
 def test_lent_threads_exceed_address_limit(directory, is_control):
     require_programs("prlimit")
     prefix = ["prlimit", "--core=0", f"--as={ADDRESS_LIMIT_BYTES}"]

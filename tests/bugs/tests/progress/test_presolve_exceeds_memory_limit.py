@@ -8,7 +8,9 @@ import pytest
 from support.base import wait_until
 from support.cluster import Cluster
 from support.commands import run_shunter
+from support.cpu_time import wait_within_cpu_limit
 from support.memory import read_peak_memory_mib
+from support.progress import start_job
 
 
 def test_presolve_exceeds_memory_limit(directory, is_control):
@@ -28,15 +30,22 @@ def test_presolve_exceeds_memory_limit(directory, is_control):
     assert peak_mib <= limit_mib, f"peak of {peak_mib} MiB with --memory-limit {limit_mib}MiB"
 
 
-@pytest.mark.xfail(reason="A search is stopped only after an excess", raises=AssertionError)
-def test_one_search_thread_exceeds_memory_limit(directory, is_control):
-    limit_mib = 2000 if is_control else 60
+@pytest.mark.parametrize("thread_count, limit_mib", [(1, 60), (4, 100)])
+def test_one_search_thread_exceeds_memory_limit(directory, is_control, thread_count, limit_mib):
+    limit_mib = 2000 if is_control else limit_mib
     path = directory / "model.mps"
     run_shunter("generate", "rail", "--variables", 20_000, "--output", path, timeout_seconds=120)
-    with Cluster(directory, 1, command_timeout_seconds=120) as cluster:
-        cluster.bootstrap_cluster()
-        worker = cluster.start_new_worker("--memory-limit", f"{limit_mib}MiB", thread_count=1)
-        cluster.run_command("submit", path)
-        wait_until(lambda: read_peak_memory_mib(worker) > limit_mib, 120, None, 0.5)
-        peak_mib = read_peak_memory_mib(worker)
-    assert peak_mib <= limit_mib, f"peak of {peak_mib} MiB with --memory-limit {limit_mib}MiB"
+    with start_job(
+        directory, path, thread_count=thread_count, memory_limit=f"{limit_mib}MiB"
+    ) as job:
+
+        def has_left_job():
+            # A restart resets the peak, but follows it by seconds.
+            peak_mib = read_peak_memory_mib(job.worker)
+            assert peak_mib <= limit_mib, (
+                f"peak of {peak_mib} MiB with --memory-limit {limit_mib}MiB"
+            )
+            return "leaving the job" in job.cluster.get_log_path("worker").read_text()
+
+        wait_within_cpu_limit(has_left_job, [job.worker], 30)
+        assert job.worker.poll() is None

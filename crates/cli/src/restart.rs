@@ -1,0 +1,74 @@
+//! Replaces this process with the same program and arguments, which discards every cache and connection and
+//! keeps the process id.
+#![allow(unsafe_code)]
+
+use std::{
+    env,
+    ffi::{CString, OsString, c_char},
+    io,
+    os::unix::ffi::OsStringExt,
+    path::PathBuf,
+};
+
+/// Passes a note to the next process only.
+const NOTE_VARIABLE: &str = "SHUNTER_RESTART_NOTE";
+
+/// A null-terminated array of C strings.
+struct StringArray {
+    _strings: Vec<CString>,
+    pointers: Vec<*const c_char>,
+}
+
+// SAFETY: The pointers refer to the strings that the array owns, and nothing changes either.
+unsafe impl Send for StringArray {}
+
+impl StringArray {
+    fn new(strings: impl Iterator<Item = OsString>) -> io::Result<Self> {
+        let strings: Vec<_> =
+            strings.map(|text| CString::new(text.into_vec())).collect::<Result<_, _>>()?;
+        let pointers = strings.iter().map(|text| text.as_ptr()).chain([std::ptr::null()]).collect();
+        Ok(Self { _strings: strings, pointers })
+    }
+}
+
+pub struct Restart {
+    program: CString,
+    arguments: StringArray,
+    variables: StringArray,
+}
+
+impl Restart {
+    /// The next process gets `note` from [`read_restart_note`].
+    pub fn new(program: PathBuf, note: Option<String>) -> io::Result<Self> {
+        let variables = (env::vars_os().filter(|(name, _)| name != NOTE_VARIABLE))
+            .chain(note.map(|note| (NOTE_VARIABLE.into(), note.into())))
+            .map(|(name, value)| OsString::from_iter([name, "=".into(), value]));
+        Ok(Self {
+            program: CString::new(program.into_os_string().into_vec())?,
+            arguments: StringArray::new(env::args_os())?,
+            variables: StringArray::new(variables)?,
+        })
+    }
+
+    /// Does not allocate, and returns only an error.
+    ///
+    /// `Command::exec` would first reset SIGPIPE, which then kills the process if another thread writes
+    /// to a closed connection.
+    pub fn execute_program(&self) -> io::Error {
+        let [arguments, variables] =
+            [&self.arguments, &self.variables].map(|array| array.pointers.as_ptr());
+        // SAFETY: All strings and both arrays are null-terminated, and outlive the call.
+        unsafe { nix::libc::execve(self.program.as_ptr(), arguments, variables) };
+        io::Error::last_os_error()
+    }
+}
+
+/// Returns only an error.
+pub fn restart_process(program: io::Result<PathBuf>) -> io::Error {
+    let restart = program.and_then(|program| Restart::new(program, None));
+    restart.map_or_else(|error| error, |restart| restart.execute_program())
+}
+
+pub fn read_restart_note() -> Option<String> {
+    env::var(NOTE_VARIABLE).ok()
+}
