@@ -1,4 +1,4 @@
-# A full disk of `log_file` ends a Python solve with a plain `OSError` (open)
+# A full disk of `log_file` ends a Python solve with a plain `OSError`
 
 **Found by** the second history tester.
 
@@ -9,4 +9,7 @@ The command line ignores such an error on stderr. The client of 0.3.0 has the sa
 
 **Cause.** `SolverLog.write_line` does not handle an error of `print`, and `open_log` none of `close`. The PuLP plugin converts only a `ShunterError`.
 
-**Test.** The test of this name.
+**Fix.** A failed write ends the log on that stream with one warning, and the solve continues, as on the command line. `convert_os_errors` turns the other errors of system calls into `ShunterError`s:
+the temporary directory, the model files of `milp` and the plugins, a start that is a mapping, and the start of the binary.
+
+**Test.** The tests of this name.

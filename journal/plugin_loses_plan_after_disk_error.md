@@ -1,4 +1,4 @@
-# PuLP and Pyomo lose a finished plan if the disk of `violations` is full (open)
+# PuLP and Pyomo lose a finished plan if the disk of `violations` is full
 
 **Found by** the second history tester.
 
@@ -9,5 +9,8 @@ the solution and the search state was gone. `shunter.solve` keeps that directory
 
 **Cause.** `solve_with_row_names` writes the user's files after `solve` has returned and removed its directory, and before the plugin assigns the values or its `result`.
 By its code, `solve` has the same order for the last line of `log_file`, whose error is a plain `OSError`.
+
+**Fix.** `open_solve` yields the result while the directory still exists, and the plugins write their files inside it. An error there keeps the directory and names it, or on a cluster names the job.
+An outer directory of the plugins was rejected: the inner solve would then remove its solution file after its own errors.
 
 **Test.** The test of this name.

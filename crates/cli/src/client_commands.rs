@@ -30,7 +30,7 @@ pub async fn run_command(command: ClusterCommand, output: Output) -> CommandResu
     match command {
         ClusterCommand::Submit { job, cluster } => {
             let (job, _) = submit_job(&create_client(&cluster.path)?, &job).await?;
-            output.print_result(&job, &job.job_id)
+            output.print_result(&job, &job.job_id).map_err(|error| name_new_job(error, &job))
         }
         ClusterCommand::Status { job: Some(job_id), cluster } => {
             output.print_job(&create_client(&cluster.path)?.get_job(&job_id).await?)
@@ -87,7 +87,11 @@ pub async fn run_command(command: ClusterCommand, output: Output) -> CommandResu
             let write = async |id: &str| client.resume_job(&target.job, &update, Some(id)).await;
             let (job, _) = send_write(&target.request_id, write).await?;
             print_warnings(&job.warnings);
-            output.print_job(&job)
+            // The successor of a retired job has another id.
+            output.print_job(&job).map_err(|error| match job.job_id == target.job {
+                true => error,
+                false => name_new_job(error, &job),
+            })
         }
         ClusterCommand::Delete(target) => {
             let client = create_client(&target.cluster.path)?;
@@ -109,6 +113,13 @@ pub async fn solve_on_cluster(
     output.print_progress(&format!("Submitted job {} to {}", job.job_id, cluster_file.display()));
     wait_for_job(&client, cluster_file, (&job.job_id, Some(&job)), &solve.result, stop, output)
         .await
+        .map_err(|error| name_new_job(error, &job))
+}
+
+/// For an error that follows the creation of `job`, whose id the user would otherwise not get.
+fn name_new_job(mut error: ApiError, job: &JobStatus) -> ApiError {
+    error.message += &format!("; the model was submitted as job {}", job.job_id);
+    error
 }
 
 /// Calls `write` with `request_id`, or with a random one. A stop signal makes its outcome unknown, unless the

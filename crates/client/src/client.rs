@@ -48,8 +48,8 @@ impl Upload {
 /// A client of one cluster. Every call follows failovers, and fails with `no_quorum` or
 /// `outcome_unknown` after less than 10 s without a leader.
 ///
-/// A job id denotes the job that the client last submitted or first saw with it. Once a restore has
-/// given that id to another job, calls with it fail with `unknown_job`.
+/// A job id denotes the job that the client last submitted with it, or whose status it first got.
+/// Once a restore has given that id to another job, calls with it fail with `unknown_job`.
 #[derive(Clone)]
 pub struct Client {
     router: Arc<LeaderRouter>,
@@ -129,7 +129,9 @@ impl Client {
     }
 
     pub async fn list_jobs(&self) -> Result<JobList, ApiError> {
-        self.get_json("/v1/jobs").await
+        let list: JobList = self.get_json("/v1/jobs").await?;
+        self.known_jobs.record_new_jobs(&list.jobs);
+        Ok(list)
     }
 
     /// Returns a page of the active jobs in their order, followed by the finished ones, latest first.
@@ -141,10 +143,10 @@ impl Client {
         let attach_query = |request: RequestBuilder| {
             request.query(&[("page", number.or(Some(1))), ("page_size", size)])
         };
-        decode_reply(
-            &self.router.deliver_request(Method::GET, "/v1/jobs", attach_query).await?,
-            "/v1/jobs",
-        )
+        let body = self.router.deliver_request(Method::GET, "/v1/jobs", attach_query).await?;
+        let list: JobList = decode_reply(&body, "/v1/jobs")?;
+        self.known_jobs.record_new_jobs(&list.jobs);
+        Ok(list)
     }
 
     pub async fn get_events(&self, job_id: &str) -> Result<JobEvents, ApiError> {
@@ -168,7 +170,11 @@ impl Client {
             attach_other_identities(request, &identities)
                 .query(&[("jobs", job_ids.join(",")), ("limit", limit.to_string())])
         };
-        decode_reply(&self.read_job(base_id, "/comparison", attach_query).await?, "/comparison")
+        let body = self.read_job(base_id, "/comparison", attach_query).await?;
+        let comparison: JobComparison = decode_reply(&body, "/comparison")?;
+        let jobs = comparison.jobs.iter().map(|entry| &entry.job);
+        self.known_jobs.record_new_jobs(jobs.chain([&comparison.base]));
+        Ok(comparison)
     }
 
     pub async fn create_token(&self, user: String, role: Role) -> Result<TokenStatus, ApiError> {
@@ -195,7 +201,9 @@ impl Client {
     }
 
     pub async fn get_solution(&self, job_id: &str) -> Result<JobSolution, ApiError> {
-        self.read_job_json(job_id, "/solution").await
+        let solution: JobSolution = self.read_job_json(job_id, "/solution").await?;
+        self.known_jobs.record_new_jobs([&solution.job]);
+        Ok(solution)
     }
 
     pub async fn get_conflict(&self, job_id: &str) -> Result<JobConflict, ApiError> {

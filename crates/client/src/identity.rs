@@ -21,6 +21,14 @@ impl KnownJobs {
         self.0.lock().insert(job_id.to_owned(), format_job_identity(job));
     }
 
+    /// Keeps the identity of an id that the client has already used.
+    pub fn record_new_jobs<'a>(&self, jobs: impl IntoIterator<Item = &'a JobStatus>) {
+        let mut identities = self.0.lock();
+        for job in jobs {
+            identities.entry(job.job_id.clone()).or_insert_with(|| format_job_identity(job));
+        }
+    }
+
     pub fn get_identity(&self, job_id: &str) -> Option<String> {
         self.0.lock().get(job_id).cloned()
     }

@@ -10,7 +10,7 @@ from .model import Model, Tolerance
 from .replay import Claim, create_box
 
 #: Bounds refer to exactly feasible points. This covers the error of HiGHS's continuous values.
-COUNTEREXAMPLE_TOLERANCE = Tolerance(1e-9)
+COUNTEREXAMPLE_TOLERANCE = Tolerance(1e-9, is_scaled=True)
 #: Converts the time limit into a deterministic limit for the counter.
 COUNTING_STEPS_PER_SECOND = 1_000_000
 

@@ -7,7 +7,7 @@ from fractions import Fraction
 from itertools import pairwise
 
 from .export import AuditError, Export, JsonObject, get_optimality_tolerance, require
-from .model import SOLUTION_TOLERANCE, Model, Row, read_model
+from .model import MIN_INFINITE_SIDE, SOLUTION_TOLERANCE, Model, Row, read_model
 
 #: These statuses need a search of the last level.
 PROVEN_STATUSES = ("optimal", "gap_limit")
@@ -107,12 +107,16 @@ def check_successor(earlier: Export, first: Model, second: Model) -> None:
     require(earlier.header["solution"] is not None, "a level follows one without a solution")
     objective = earlier.header["objective"] / scale
     values = first.parse_solution(earlier.header["solution"])
-    excess = limit_row.upper + first.offset / scale - objective
+    # A limit that reads as infinite is right only if the tolerance reaches that far.
+    upper = min(limit_row.upper, MIN_INFINITE_SIDE)
+    excess = upper + first.offset / scale - objective
     tolerance = compute_tolerance(earlier.header["level"], objective, values)
-    is_within = excess <= tolerance + get_optimality_tolerance(limit_row.upper)
+    is_within = excess <= tolerance + get_optimality_tolerance(upper)
     require(is_within, f"a level may worsen by {excess}, which is beyond its tolerance")
     violation = second.find_violation(values, SOLUTION_TOLERANCE)
     require(violation is None, f"a level excludes the solution of the previous one: {violation}")
+    if limit_row.upper == math.inf:
+        return
     minimum = compute_lowest_limit(limit_row, second, values, tolerance)
     message = f"a level may worsen by only {excess}, but its tolerance is {tolerance}"
     require(limit_row.upper >= minimum, message)

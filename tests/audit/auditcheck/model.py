@@ -22,6 +22,10 @@ MAX_SUBSTITUTED_TERM = 1e12
 #: HiGHS drops the coefficients up to this magnitude, under any option.
 MAX_DROPPED_COEFFICIENT = 1e-12
 HIGHS_TOLERANCE = 1e-8
+#: Up to this coefficient, HiGHS's tolerance for a row hides a change of the column by 0.01.
+MAX_TINY_COEFFICIENT = 1e-6
+#: An MPS file denotes infinity by this magnitude, or a larger one.
+MIN_INFINITE_SIDE = 1e20
 
 #: A column, a row and their coefficient.
 Entry = tuple[int, int, float]
@@ -61,6 +65,15 @@ class Tolerance:
     relative: float = 0.0
     #: Whether terms of integer columns are exact, and a row of only such terms has no tolerance.
     are_integer_terms_exact: bool = True
+    #: Whether `absolute` shrinks for a row with a coefficient up to `MAX_TINY_COEFFICIENT`.
+    #: It would otherwise admit a large change of that column.
+    is_scaled: bool = False
+
+    def compute_row_limit(self, inexact_magnitude: float, min_coefficient: float) -> float:
+        if self.is_scaled and min_coefficient <= MAX_TINY_COEFFICIENT:
+            rounding_error = SOLUTION_TOLERANCE.relative * inexact_magnitude
+            return min(self.absolute, self.absolute * min_coefficient + rounding_error)
+        return self.absolute + self.relative * inexact_magnitude
 
 
 #: Only rounding error. The epsilon covers the difference between a value and its shortest decimal.
@@ -254,6 +267,7 @@ class Model:
         """Describes a violated bound, integrality or row, if any. Rows are summed in decimal."""
         activities = [Fraction(0)] * len(self.row_names)
         inexact_magnitudes: dict[int, float] = {}
+        min_coefficients = [math.inf] * len(self.row_names)
         for index, value in enumerate(values):
             is_integer = self.is_integer[index]
             is_exact = is_integer and tolerance.are_integer_terms_exact
@@ -262,6 +276,7 @@ class Model:
             if (is_integer and value != round(value)) or not lower <= value <= upper:
                 return f"{self.names[index]} = {value} is outside its domain"
             for row, coefficient in self.columns[index]:
+                min_coefficients[row] = min(min_coefficients[row], abs(coefficient))
                 if value:
                     activities[row] += Fraction(str(coefficient)) * Fraction(str(value))
                 if not is_exact:
@@ -270,7 +285,9 @@ class Model:
         for row, (name, activity) in enumerate(zip(self.row_names, activities, strict=True)):
             lower, upper, limit = self.row_box.lower[row], self.row_box.upper[row], 0.0
             if row in inexact_magnitudes or not tolerance.are_integer_terms_exact:
-                limit = tolerance.absolute + tolerance.relative * inexact_magnitudes.get(row, 0.0)
+                limit = tolerance.compute_row_limit(
+                    inexact_magnitudes.get(row, 0.0), min_coefficients[row]
+                )
             for side, sign in (lower, -1), (upper, 1):
                 if math.isfinite(side) and float(sign * (activity - Fraction(str(side)))) > limit:
                     return f"row {name} has activity {float(activity)}, outside [{lower}, {upper}]"

@@ -73,6 +73,24 @@ def test_each_level_is_confirmed(tmp_path, objective, demand, options, section_c
     assert f"exports: {section_count}" in result.stdout
 
 
+@pytest.mark.parametrize("tolerance", ["AbsTol=1e30", "RelTol=1e30"])
+def test_infinite_limit_needs_its_tolerance(tmp_path, tolerance):
+    records = export_job(tmp_path, PRIORITIES.replace("AbsTol=1", tolerance), 4)
+    result = run_checker(tmp_path, records)
+    assert result.returncode == 0, result.stderr
+    list_headers(records)[1]["level"]["tolerances"] = [1e19, 0]
+    assert "beyond its tolerance" in run_checker(tmp_path, records).stderr
+
+
+def test_tiny_violation_is_no_counterexample(tmp_path):
+    text = (
+        "Minimize multi-objectives\n a: Priority=1\n 3e-13 x\n b:\n - 3 x + 5 y\n"
+        "Subject To\n 7e-14 x + 5 y <= 3\nBounds\n x <= 10\nGenerals\n y\nEnd\n"
+    )
+    result = run_checker(tmp_path, export_model(tmp_path, text))
+    assert result.returncode in (0, 3), result.stderr
+
+
 def test_tampered_levels_are_refuted(tmp_path):
     def assert_refuted(records, expected):
         result = run_checker(tmp_path, records)

@@ -119,37 +119,40 @@ class Client:
 
     def get_events(self, job_id: str) -> list[JobEvent]:
         """Return who submitted, changed, cancelled, replaced or deleted the job, oldest first."""
-        return list(self._read_job(job_id, "/events")["events"])
+        return list(self._read_resource(job_id, "/events")["events"])
 
     def get_log(self, job_id: str) -> list[LogLine]:
-        return list(self._read_job(job_id, "/log")["lines"])
+        return list(self._read_resource(job_id, "/log")["lines"])
 
     def compare_jobs(self, base_id: str, *job_ids: str, limit: int = 100) -> dict[str, Any]:
         """Return the object of `shunter compare --json`, with `limit` variables for each job."""
         query = urlencode({"jobs": ",".join(job_ids), "limit": limit})
-        return self._read_job(base_id, f"/comparison?{query}", job_ids)
+        body = self._read_job(base_id, f"/comparison?{query}", job_ids)
+        for job in [body["base"], *(entry["job"] for entry in body["jobs"])]:
+            self._record_job(job["job_id"], job)
+        return body
 
     def get_conflict(self, job_id: str) -> list[str]:
         """Return the names of rows of an infeasible job that have no common solution."""
-        return list(self._read_job(job_id, "/conflict")["rows"])
+        return list(self._read_resource(job_id, "/conflict")["rows"])
 
     def explain_conflict(self, job_id: str) -> dict[str, Any]:
         """Return those `rows`, their `groups` by prefix, and the `bounds` of their variables."""
-        return self._read_job(job_id, "/conflict")
+        return self._read_resource(job_id, "/conflict")
 
     def get_duals(self, job_id: str, *, relaxation: bool = False, time_limit: float = 20) -> Duals:
         """Solve the model with the integers of the best solution, or else its relaxation."""
         query = urlencode({"relaxation": json.dumps(bool(relaxation)), "time_limit": time_limit})
-        return Duals.parse_json(self._read_job(job_id, f"/duals?{query}"))
+        return Duals.parse_json(self._read_resource(job_id, f"/duals?{query}"))
 
     def get_pool(self, job_id: str) -> list[tuple[float, dict[str, float]]]:
         """Return the objective and the values of each solution of `pool_size`, the best first."""
-        solutions = self._read_job(job_id, "/pool")["solutions"]
+        solutions = self._read_resource(job_id, "/pool")["solutions"]
         return [(solution["objective"], parse_solution(solution["text"])) for solution in solutions]
 
     def get_violations(self, job_id: str) -> list[ViolatedRow]:
         """Return all relaxed rows that the best solution violates, or raise `NoSolutionError`."""
-        return list(self._read_job(job_id, "/violations")["rows"])
+        return list(self._read_resource(job_id, "/violations")["rows"])
 
     def write_row_files(
         self, job: JobStatus, conflict: StrPath | None, violations: StrPath | None
@@ -297,6 +300,11 @@ class Client:
             other_job_identities=list(filter(None, map(self._job_identities.get, other_ids))),
         )
         return self._request_json(request)
+
+    def _read_resource(self, job_id: str, suffix: str) -> dict[str, Any]:
+        """Read a resource whose reply has no status, from which to record the job's identity."""
+        self._fetch_identity(job_id)
+        return self._read_job(job_id, suffix)
 
     def _read_status(self, job_id: str, query: str) -> JobStatus:
         return self._record_job(job_id, self._read_job(job_id, query))

@@ -1,6 +1,7 @@
 """Exceptions, one per kind of error that callers handle differently."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from typing import Any
 
 
@@ -31,6 +32,26 @@ class OutcomeUnknownError(ShunterError):
 
 class NoSolutionError(ShunterError):
     """The job has no solution."""
+
+
+def add_error_note(error: BaseException, note: str) -> None:
+    """The note of a `ShunterError` is part of its message, which the PuLP plugin passes on."""
+    if isinstance(error, ShunterError):
+        error.message += f"; {note}"
+    else:
+        error.add_note(note)
+
+
+@contextmanager
+def convert_os_errors() -> Iterator[None]:
+    """Raise the error of a system call, such as a write to a full disk, as a `ShunterError`."""
+    try:
+        yield
+    except OSError as error:
+        # The `TimeoutError` of a caller's signal handler has no `errno`.
+        if error.errno is None:
+            raise
+        raise ShunterError("failed", f"local system error: {error}") from error
 
 
 def create_error(body: Mapping[str, Any]) -> ShunterError:

@@ -1,6 +1,5 @@
 """`milp`, which has the signature of `scipy.optimize.milp`."""
 
-import tempfile
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
@@ -10,6 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 from scipy import sparse
 from scipy.optimize import Bounds, LinearConstraint, OptimizeResult
 
+from .output_files import create_scratch_directory
 from .solver import get_stop_reason, solve
 
 Vector = NDArray[np.float64]
@@ -57,7 +57,7 @@ def milp(
         del options["time_limit"]
     if options.get("gap") == np.inf:
         options["gap"] = MAX_GAP
-    with tempfile.TemporaryDirectory(prefix="shunter-") as directory:
+    with create_scratch_directory() as directory:
         path = Path(directory, "milp.mps")
         path.write_text("\n".join(format_mps(costs, types.astype(int).tolist(), bounds, rows)))
         result = solve(path, **options)

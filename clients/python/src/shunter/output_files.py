@@ -3,12 +3,13 @@
 import gzip
 import os
 import shutil
+import tempfile
 import uuid
-from collections.abc import Mapping
-from contextlib import suppress
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from .errors import ShunterError
+from .errors import ShunterError, convert_os_errors
 from .types import StrPath
 
 # These name a stream of this process even if it is redirected to a file, which has to stay.
@@ -37,6 +38,13 @@ def check_output_paths(outputs: Mapping[str, StrPath | None], inputs: Mapping[st
         else:
             continue
         raise ShunterError("bad_input", f"cannot write {option} {path}: {cause}")
+
+
+@contextmanager
+def create_scratch_directory() -> Iterator[str]:
+    """Yield a temporary directory. The errors of its files become `ShunterError`s."""
+    with convert_os_errors(), tempfile.TemporaryDirectory(prefix="shunter-") as directory:
+        yield directory
 
 
 def copy_permissions(source: Path, target: Path) -> None:

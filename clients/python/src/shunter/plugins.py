@@ -1,13 +1,12 @@
 """The logic that the PuLP and Pyomo plugins share."""
 
 import re
-import tempfile
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-from .output_files import write_file
-from .solver import check_solve_paths, solve
+from .output_files import create_scratch_directory, write_file
+from .solver import check_solve_paths, open_solve
 from .types import Duals, Result
 
 # A character class. Model files refuse these characters in names, and UTF-8 has no surrogates.
@@ -43,23 +42,26 @@ def get_exact_duals(result: Result) -> Duals | None:
     return result.duals if result.duals and result.duals.is_optimal else None
 
 
+def rename_rows(text: str, row_names: Mapping[str, str]) -> str:
+    """Replace the label at the start of each line of `text`."""
+    return re.sub(r"(?m)^[^ \n]+", lambda label: row_names.get(label[0], label[0]), text)
+
+
 def solve_with_row_names(
     model_file: Path, options: Mapping[str, Any], row_names: Mapping[str, str]
 ) -> Result:
     """Solve `model_file`, and replace the row labels in all results with their `row_names`."""
     check_solve_paths(model_file, options)
     # The user's path may be a pipe or compressed, so the labels go to files that can be read back.
-    with tempfile.TemporaryDirectory(prefix="shunter-") as directory:
+    with create_scratch_directory() as directory:
         label_files = {
             option: Path(directory, option)
             for option in ("conflict", "violations")
             if options.get(option)
         }
-        result = solve(model_file, **{**options, **label_files})
-        for option, path in label_files.items():
-            text = path.read_text(encoding="utf-8")
-            text = re.sub(r"(?m)^[^ \n]+", lambda label: row_names.get(label[0], label[0]), text)
-            write_file(options[option], text)
+        with open_solve(model_file, {**options, **label_files}) as result:
+            for option, path in label_files.items():
+                write_file(options[option], rename_rows(path.read_text("utf-8"), row_names))
     for row in result.job.plan["violated_rows"] if result.job.plan else []:
         row["name"] = row_names.get(row["name"], row["name"])
     return result

@@ -1,10 +1,13 @@
 """The solver log of `solve`."""
 
 import sys
+import warnings
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
 from typing import TextIO
 
+from .errors import ShunterError, convert_os_errors
 from .types import JobStatus, StrPath
 
 ROW_FORMAT = "{:>9} {:>14} {:>9} {:>14} {:>14} {:>8} {:>7}  {}"
@@ -12,17 +15,32 @@ COLUMN_TITLES = ("Time", "Nodes", "Open", "Objective", "Bound", "Gap", "Threads"
 
 
 class SolverLog:
-    """Writes lines to `streams`. Statuses get the columns of the command line's log."""
+    """Writes lines to `streams`. Statuses get the columns of the command line's log.
+
+    A write error ends the log on that stream with a warning, and the solve continues.
+    """
 
     def __init__(self, streams: list[TextIO]) -> None:
         self.streams = streams
         self._has_header = False
         self._start_outcome = "pending"
         self._printed_warnings: set[str] = set()
+        self._failed_streams: list[TextIO] = []
 
     def write_line(self, line: str) -> None:
         for stream in self.streams:
-            print(line, file=stream, flush=True)
+            self._print_line(line, stream)
+
+    def _print_line(self, line: str, stream: TextIO) -> None:
+        if stream in self._failed_streams:
+            return
+        try:
+            with convert_os_errors():
+                print(line, file=stream, flush=True)
+        except ShunterError as error:
+            self._failed_streams.append(stream)
+            name = getattr(stream, "name", "stderr")
+            warnings.warn(f"the log in {name} is incomplete: {error}", stacklevel=2)
 
     def record_warnings(self, job: JobStatus) -> None:
         """Print each warning once. As with `--quiet`, a solve without a log still prints them."""
@@ -30,7 +48,7 @@ class SolverLog:
             if warning not in self._printed_warnings:
                 self._printed_warnings.add(warning)
                 for stream in self.streams or [sys.stderr]:
-                    print(f"warning: {warning}", file=stream, flush=True)
+                    self._print_line(f"warning: {warning}", stream)
 
     def record_status(self, job: JobStatus) -> None:
         self.record_warnings(job)
@@ -68,8 +86,15 @@ def format_optional(value: float | None, format_spec: str) -> str:
 
 @contextmanager
 def open_log(verbose: bool, log_file: StrPath | None) -> Iterator[SolverLog]:
-    with ExitStack() as stack:
-        streams = [sys.stderr] if verbose else []
-        if log_file is not None:
-            streams.append(stack.enter_context(open(log_file, "w", encoding="utf-8")))
+    streams = [sys.stderr] if verbose else []
+    if log_file is None:
         yield SolverLog(streams)
+        return
+    with convert_os_errors():
+        file = Path(log_file).open("w", encoding="utf-8")  # noqa: SIM115
+    try:
+        yield SolverLog([*streams, file])
+    finally:
+        # Each line is flushed, so this can only repeat the error of a write.
+        with suppress(OSError):
+            file.close()

@@ -2,14 +2,14 @@
 
 import copy
 import dataclasses
-import tempfile
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
 
 import pulp
 
-from .errors import ShunterError
+from .errors import ShunterError, convert_os_errors
+from .output_files import create_scratch_directory
 from .plugins import (
     get_exact_duals,
     has_explicit_start,
@@ -107,7 +107,10 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
     def actualSolve(self, lp: pulp.LpProblem) -> Any:
         """Return the status code in PuLP 3, and an `LpSolveStats` in PuLP 4."""
         start_clocks = pulp.apis.core.clocks() if IS_PULP_4 else None
-        result = self._solve_problem(lp)
+        try:
+            result = self._solve_problem(lp)
+        except ShunterError as error:
+            raise pulp.PulpSolverError(error.message) from error
         has_solution = result.values is not None
         reason = get_stop_reason(result.job, self.solve_options)
         if IS_PULP_4:
@@ -126,26 +129,19 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
     def _solve_problem(self, problem: pulp.LpProblem) -> Result:
         """Solve `problem`, and set its values and slacks."""
         options = {"time_limit": self.timeLimit, "verbose": self.msg, **self.solve_options}
-        with tempfile.TemporaryDirectory(prefix="shunter-") as directory:
+        with create_scratch_directory() as directory:
             model_file = Path(directory, "model.mps")
             if self.keepFiles:
                 model_file = Path(f"{problem.name}-pulp.mps")
-            try:
-                variables = write_model(problem, model_file, self.mip, bool(options.get("count")))
-                # A relaxed row without a penalty gives objective levels, which have no duals.
-                has_levels = any(
-                    not split_relaxation(item)[1] for item in list_relaxations(options)
-                )
-                if not (self.mip and problem.isMIP()) and not has_levels:
-                    options.setdefault("duals", "fixed")
-                start = {
-                    item.name: item.varValue for item in variables if item.varValue is not None
-                }
-                if self.optionsDict.get("warmStart") and start and not has_explicit_start(options):
-                    options["start"] = start
-                result = solve_file(problem, variables, model_file, options)
-            except ShunterError as error:
-                raise pulp.PulpSolverError(error.message) from error
+            variables = write_model(problem, model_file, self.mip, bool(options.get("count")))
+            # A relaxed row without a penalty gives objective levels, which have no duals.
+            has_levels = any(not split_relaxation(item)[1] for item in list_relaxations(options))
+            if not (self.mip and problem.isMIP()) and not has_levels:
+                options.setdefault("duals", "fixed")
+            start = {item.name: item.varValue for item in variables if item.varValue is not None}
+            if self.optionsDict.get("warmStart") and start and not has_explicit_start(options):
+                options["start"] = start
+            result = solve_file(problem, variables, model_file, options)
         # Threads may share this solver, so a solve never reads `self.result`.
         self.result = result
         job, values = result.job, result.values
@@ -160,7 +156,8 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
         assign_duals(problem, variables, get_exact_duals(result))
         if self.keepFiles and values is not None:
             assignment = {encode_name(item.name): item.varValue for item in variables}
-            model_file.with_suffix(".sol").write_bytes(encode_assignment(assignment))
+            with convert_os_errors():
+                model_file.with_suffix(".sol").write_bytes(encode_assignment(assignment))
         return result
 
 

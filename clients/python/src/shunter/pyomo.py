@@ -27,6 +27,7 @@ from pyomo.opt import (
     TerminationCondition,
 )
 
+from .errors import convert_os_errors
 from .plugins import get_exact_duals, has_explicit_start, solve_with_row_names
 from .pyomo_labels import LabelledValues, attach_names, translate_labels, withhold_start_labels
 from .pyomo_model import ModelFile
@@ -132,7 +133,7 @@ class Shunter:
         suffix_names = select_suffixes(model, suffixes)
         if suffix_names:
             solve_options.setdefault("duals", "fixed")
-        with create_model_directory(keepfiles) as directory:
+        with convert_os_errors(), create_model_directory(keepfiles) as directory:
             with time_step("to write file", report_timing):
                 path = Path(directory, "model.lp")
                 model_file = ModelFile(model, path, symbolic_solver_labels, solve_options)

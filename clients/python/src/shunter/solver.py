@@ -11,14 +11,21 @@ import tempfile
 import uuid
 import warnings
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from datetime import datetime
 from importlib.metadata import distributions
 from pathlib import Path
 from typing import Any, Literal, Unpack
 
 from .client import Client
-from .errors import NoQuorumError, OutcomeUnknownError, ShunterError, create_error
+from .errors import (
+    NoQuorumError,
+    OutcomeUnknownError,
+    ShunterError,
+    add_error_note,
+    convert_os_errors,
+    create_error,
+)
 from .failover import run_in_background
 from .output_files import check_output_paths
 from .progress import SolverLog, open_log
@@ -65,32 +72,70 @@ def solve(
     progress to stderr, and `log_file` saves it. `absolute_gap` and the output files `conflict` and
     `violations` are as on the command line. `duals` selects the model of `Result.duals`.
     """
+    arguments = {
+        "cluster": cluster,
+        "threads": threads,
+        "data_dir": data_dir,
+        "verbose": verbose,
+        "log_file": log_file,
+        "executable": executable,
+        "absolute_gap": absolute_gap,
+        "conflict": conflict,
+        "violations": violations,
+        "duals": duals,
+    }
+    with open_solve(model, {**options, **arguments}) as result:
+        return result
+
+
+@contextmanager
+def open_solve(model: StrPath, arguments: Mapping[str, Any]) -> Iterator[Result]:
+    """Yield the result of `solve` with these keyword `arguments`.
+
+    An exception of the body names the job or the directory that still has the result.
+    """
+    options: Any = dict(arguments)
+    cluster, verbose, log_file, executable, duals = (
+        options.pop(key, None) for key in ("cluster", "verbose", "log_file", "executable", "duals")
+    )
+    local_keys = ("data_dir", "conflict", "violations", "threads", "absolute_gap")
+    flags = {key: options.pop(key, None) for key in local_keys}
     validate_option_names(options, JobOptions)
-    if absolute_gap is not None and not absolute_gap >= 0:
+    if (absolute_gap := flags["absolute_gap"]) is not None and not absolute_gap >= 0:
         raise ShunterError("bad_input", f"absolute_gap is {absolute_gap}; expected at least 0")
     if duals not in (None, "fixed", "relaxation"):
         raise ShunterError("bad_input", f"duals is {duals!r}; expected 'fixed' or 'relaxation'")
-    if cluster is not None and (threads is not None or data_dir is not None):
+    if cluster is not None and (flags["threads"] is not None or flags["data_dir"] is not None):
         raise ShunterError("bad_input", "threads and data_dir cannot be combined with cluster")
-    outputs = {"conflict": conflict, "violations": violations, "log_file": log_file}
-    check_solve_paths(model, {**options, **outputs, "cluster": cluster})
-    with open_log(verbose, log_file) as log:
+    check_solve_paths(model, arguments)
+    with open_log(verbose, log_file) as log, ExitStack() as stack:
         if cluster is None:
-            paths = {"data_dir": data_dir, "conflict": conflict, "violations": violations}
-            local_options = {**options, **paths, "threads": threads, "absolute_gap": absolute_gap}
-            result = solve_locally(model, executable, log, local_options, duals)
+            binary = require_binary(executable)
+            directory = stack.enter_context(create_solve_directory(bool(flags["data_dir"])))
+            result = solve_locally(model, binary, directory, log, {**options, **flags}, duals)
         else:
             client = Client(cluster)
             submitted_job = client.submit_job(model, **options)
             job_id = submitted_job.job_id
+            stack.enter_context(name_submitted_job(job_id, cluster))
             log.record_warnings(submitted_job)
             result = add_warnings(follow_job(client, job_id, absolute_gap, log), submitted_job)
-            client.write_row_files(result.job, conflict, violations)
+            client.write_row_files(result.job, flags["conflict"], flags["violations"])
             result = add_duals(
                 result, duals, lambda relaxation: client.get_duals(job_id, relaxation=relaxation)
             )
         log.record_outcome(result.job)
-    return result
+        yield result
+
+
+@contextmanager
+def name_submitted_job(job_id: str, cluster: StrPath) -> Iterator[None]:
+    try:
+        with convert_os_errors():
+            yield
+    except BaseException as error:
+        add_error_note(error, f"the model was submitted as job {job_id} to {cluster}")
+        raise
 
 
 def add_warnings(result: Result, submitted_job: JobStatus) -> Result:
@@ -107,7 +152,8 @@ def add_duals(
     if model is None or result.values is None:
         return result
     try:
-        duals = get_duals(model == "relaxation")
+        with convert_os_errors():
+            duals = get_duals(model == "relaxation")
     except ShunterError as error:
         warnings.warn(f"no duals: {error}", stacklevel=3)
         return result
@@ -164,6 +210,13 @@ def find_binary(executable: StrPath | None = None) -> str | None:
     return shutil.which(os.fspath(configured_path or find_wheel_binary() or "shunter"))
 
 
+def require_binary(executable: StrPath | None) -> str:
+    if (binary := find_binary(executable)) is not None:
+        return binary
+    hint = f"executable is {executable}" if executable else "add it to PATH, or set SHUNTER_BINARY"
+    raise ShunterError("bad_input", f"cannot find the shunter binary; {hint}")
+
+
 def find_wheel_binary() -> str | None:
     """Find the installed script, which is not in `PATH` unless its environment is activated."""
     for package in distributions(name="shunter"):
@@ -176,20 +229,19 @@ def find_wheel_binary() -> str | None:
 
 
 @contextmanager
-def create_solve_directory(has_data_dir: bool) -> Iterator[str]:
+def create_solve_directory(has_data_dir: bool) -> Iterator[Path]:
     """Yield a temporary directory, which an exception keeps if it has the only solution."""
-    directory = tempfile.mkdtemp(prefix="shunter-")
-    solution_file, is_kept = Path(directory, SOLUTION_FILE_NAME), False
+    with convert_os_errors():
+        directory = Path(tempfile.mkdtemp(prefix="shunter-"))
+    solution_file, is_kept = directory / SOLUTION_FILE_NAME, False
     try:
-        yield directory
+        with convert_os_errors():
+            yield directory
     except BaseException as error:
         if is_kept := not has_data_dir and solution_file.exists():
-            data_dir = Path(directory, "data")
+            data_dir = directory / "data"
             note = f"{solution_file} keeps the best solution, and data_dir={data_dir} resumes"
-            if isinstance(error, ShunterError):
-                error.message += f"; {note}"
-            else:
-                error.add_note(note)
+            add_error_note(error, note)
         raise
     finally:
         if not is_kept:
@@ -198,37 +250,29 @@ def create_solve_directory(has_data_dir: bool) -> Iterator[str]:
 
 def solve_locally(
     model: StrPath,
-    executable: StrPath | None,
+    binary: str,
+    directory: Path,
     log: SolverLog,
     options: dict[str, Any],
     duals: DualModel | None,
 ) -> Result:
-    binary = find_binary(executable)
-    if binary is None:
-        hint = (
-            f"executable is {executable}" if executable else "add it to PATH, or set SHUNTER_BINARY"
+    solution_file = directory / SOLUTION_FILE_NAME
+    options["data_dir"] = options["data_dir"] or directory / "data"
+    arguments = [binary, "solve", "--json", f"--solution={solution_file}"]
+    arguments += [] if log.streams else ["--quiet"]
+    arguments += format_options(options, directory)
+    job = JobStatus.parse_json(run_command([*arguments, "--", os.fspath(model)], log))
+    if not job.has_solution:
+        return Result(job, None)
+
+    def get_duals(is_relaxation: bool) -> Duals:
+        flags = format_options(
+            {"data_dir": options["data_dir"], "relaxation": is_relaxation}, directory
         )
-        raise ShunterError("bad_input", f"cannot find the shunter binary; {hint}")
-    with create_solve_directory(has_data_dir=bool(options["data_dir"])) as directory:
-        solution_file = Path(directory, SOLUTION_FILE_NAME)
-        options["data_dir"] = options["data_dir"] or Path(directory, "data")
-        arguments = [binary, "solve", "--json", f"--solution={solution_file}"]
-        arguments += [] if log.streams else ["--quiet"]
-        arguments += format_options(options, Path(directory))
-        job = JobStatus.parse_json(run_command([*arguments, "--", os.fspath(model)], log))
-        if not job.has_solution:
-            return Result(job, None)
+        return Duals.parse_json(run_command([binary, "duals", "--json", *flags, job.job_id], log))
 
-        def get_duals(is_relaxation: bool) -> Duals:
-            flags = format_options(
-                {"data_dir": options["data_dir"], "relaxation": is_relaxation}, Path(directory)
-            )
-            return Duals.parse_json(
-                run_command([binary, "duals", "--json", *flags, job.job_id], log)
-            )
-
-        values = parse_solution(solution_file.read_text(encoding="utf-8"))
-        return add_duals(Result(job, values), duals, get_duals)
+    values = parse_solution(solution_file.read_text(encoding="utf-8"))
+    return add_duals(Result(job, values), duals, get_duals)
 
 
 def format_options(options: Mapping[str, Any], scratch_directory: Path) -> list[str]:

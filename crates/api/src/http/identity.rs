@@ -9,6 +9,7 @@ use axum::{
     middleware::Next,
     response::Response,
 };
+use jiff::Timestamp;
 use shunter_client::{
     ApiError, COMMIT_MARK_HEADER, ErrorCode, JOB_IDENTITY_HEADER, MEMBERS_HEADER,
     OTHER_JOB_IDENTITIES_HEADER, format_job_identity,
@@ -41,6 +42,9 @@ pub async fn check_job_identity(
     let response = next.run(request).await;
     if is_read {
         check_identities(&service, &text).await?;
+        if response.status().is_success() {
+            check_submit_times(&service, &text).await?;
+        }
     }
     Ok(response)
 }
@@ -55,13 +59,7 @@ async fn check_identities<'a>(
         let Some(job_id) = expected.split_whitespace().next() else { continue };
         match service.describe_committed_job(job_id).await {
             Ok(job) if format_job_identity(&job) != expected => {
-                let message = format!(
-                    "job {job_id} is not the job that this client knows by that id, but one that \
-                     was submitted at {}; a restore loses the jobs after its backup, and issues \
-                     their ids again",
-                    job.submitted_at
-                );
-                return Err(ApiError::new(ErrorCode::UnknownJob, message));
+                return Err(create_reissued_id_error(job_id, job.submitted_at));
             }
             Ok(_) => {}
             Err(error) if error.code == ErrorCode::UnknownJob => unknown_ids.push(job_id),
@@ -69,6 +67,28 @@ async fn check_identities<'a>(
         }
     }
     Ok(unknown_ids)
+}
+
+/// A deleted job still has events, and only the time of its submit identifies it.
+async fn check_submit_times(service: &Service, identities: &str) -> Result<(), ApiError> {
+    for identity in BTreeSet::from_iter(identities.split(',').map(str::trim)) {
+        let mut fields = identity.split_whitespace();
+        if let (Some(job_id), Some(expected)) = (fields.next(), fields.next())
+            && let Some(submitted_at) = service.find_submit_time(job_id).await?
+            && submitted_at.to_string() != expected
+        {
+            return Err(create_reissued_id_error(job_id, submitted_at));
+        }
+    }
+    Ok(())
+}
+
+fn create_reissued_id_error(job_id: &str, submitted_at: Timestamp) -> ApiError {
+    let message = format!(
+        "job {job_id} is not the job that this client knows by that id, but one that was submitted \
+         at {submitted_at}; a restore loses the jobs after its backup, and issues their ids again"
+    );
+    ApiError::new(ErrorCode::UnknownJob, message)
 }
 
 pub fn list_commit_marks(headers: &HeaderMap) -> impl Iterator<Item = &str> {

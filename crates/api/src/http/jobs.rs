@@ -98,7 +98,12 @@ pub async fn submit_job(
     if let Err(refusal) = memory.check_room_for_job().and_then(|()| memory.check_limit()) {
         service.refuse_unread_request(request_id.as_deref(), refusal).await?;
     }
-    Ok(Json(service.submit_job(submission?, request_id.as_deref()).await?))
+    let result = service.submit_job(submission?, request_id.as_deref()).await;
+    // The service names the option `request_id`, which it generates if the request has none.
+    Ok(Json(result.map_err(|error| match &request_id {
+        Some(request_id) => error.with_request_id(request_id),
+        None => error,
+    })?))
 }
 
 /// List all jobs, oldest first. Pages have the active jobs in their order, then the others, latest first.

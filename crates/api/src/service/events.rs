@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 
+use jiff::Timestamp;
 use shunter_client::{ApiError, EventAction, JobEvent, JobEvents};
 use shunter_ledger::{self as ledger, EventKind, JobChange, Ledger, LimitChange};
 
@@ -56,5 +57,18 @@ impl Service {
             |ledger: &Ledger| Some(ledger.find_events(id)?.iter().map(describe_event).collect());
         let events = self.coordinator.read(list_events).await.map_err(convert_error)?;
         Ok(JobEvents { events: events.ok_or_else(|| ApiError::unknown_job(job_id))? })
+    }
+
+    /// Returns the time of the event `submitted`, which outlasts a deleted job.
+    pub(crate) async fn find_submit_time(
+        &self,
+        job_id: &str,
+    ) -> Result<Option<Timestamp>, ApiError> {
+        let Ok(id) = parse_job_id(job_id) else { return Ok(None) };
+        let find_time = |ledger: &Ledger| {
+            let event = ledger.find_events(id)?.first()?;
+            (event.kind == EventKind::Submitted).then(|| convert_time(event.unix_ms))
+        };
+        self.coordinator.read(find_time).await.map_err(convert_error)
     }
 }

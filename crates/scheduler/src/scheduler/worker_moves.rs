@@ -65,8 +65,10 @@ impl Scheduler {
                     worker.state = WorkerState::Leaving;
                     self.outbox.send_message(connection, ToWorker::LeaveJob);
                 }
+                // The workers that have yet to register may already fill the job's thread limit.
                 (WorkerState::Released | WorkerState::Idle, Some((record, thread_count)))
-                    if record.is_running() =>
+                    if record.is_running()
+                        && (can_preempt || record.spec.options.max_thread_count.is_none()) =>
                 {
                     self.assign_worker(connection, record.id, thread_count, ledger);
                 }

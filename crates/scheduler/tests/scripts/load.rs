@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shunter_ledger::JobOptions;
 use shunter_protocol::{Load, Pacing, Resumption, ToCoordinator, ToWorker};
 use shunter_scheduler::{Scheduler, SchedulerConfig, Time};
 
@@ -51,6 +52,26 @@ fn new_leader_keeps_the_pacing_of_a_large_cluster_while_workers_return() {
     assert!(!is_slow_pacing_revoked(&fixture));
     fixture.advance_time(10, &[1]);
     assert!(is_slow_pacing_revoked(&fixture));
+}
+
+#[test]
+fn new_leader_keeps_the_thread_limit_while_workers_return() {
+    for does_holder_return in [true, false] {
+        let options = JobOptions { max_thread_count: Some(1), ..JobOptions::default() };
+        let mut fixture = Fixture::create_presolved(options);
+        fixture.scheduler =
+            Scheduler::new(SchedulerConfig::default(), &fixture.ledger, Time::default());
+        fixture.register_worker(1, 1, None);
+        if does_holder_return {
+            let held_leaves = vec![fixture.root];
+            let resumption =
+                Resumption { run_id: RUN, checkpoints: Vec::new(), held_leaves, conflict: None };
+            fixture.register_worker(2, 2, Some(resumption));
+        }
+        fixture.advance_time(2, if does_holder_return { &[1, 2] } else { &[1] });
+        let has_job = |message: &ToWorker| matches!(message, ToWorker::SetJob(Some(_)));
+        assert_eq!(fixture.inboxes[&1].iter().any(has_job), !does_holder_return);
+    }
 }
 
 #[test]

@@ -15,8 +15,8 @@ from support.rollbacks import restore_copy
 MODEL = "Minimize\n cost: x\nSubject To\n limit: x <= 500\nGenerals\n x\nEnd\n"
 
 
-@pytest.mark.xfail(strict=True, reason="`compare_jobs` does not record the identities of its jobs")
-def test_client_forgets_compared_job(directory, is_control):
+@pytest.mark.parametrize("method", ["compare_jobs", "get_log"])
+def test_client_forgets_compared_job(directory, is_control, method):
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()
         model_path = cluster.write_file("model.lp", MODEL)
@@ -32,8 +32,11 @@ def test_client_forgets_compared_job(directory, is_control):
         cluster.start_coordinator(1)
         scenario_id = submit_stopped_job("scenario")
         client = shunter.Client(cluster.config_path)
-        compared_job = client.compare_jobs(base_id, scenario_id)["jobs"][0]["job"]
-        require(compared_job["name"] == "scenario", f"the comparison has {compared_job}")
+        if method == "compare_jobs":
+            compared_job = client.compare_jobs(base_id, scenario_id)["jobs"][0]["job"]
+            require(compared_job["name"] == "scenario", f"the comparison has {compared_job}")
+        else:
+            client.get_log(scenario_id)
         if is_control:
             client.get_status(scenario_id)
 
@@ -49,3 +52,10 @@ def test_client_forgets_compared_job(directory, is_control):
         actual = outcome, [name for _, name, _ in cluster.list_jobs()]
         expected = "unknown_job", ["base", "week"]
         assert actual == expected, describe_result(expected, actual)
+
+        # The events of a deleted job remain, and belong only to the client that knew that job.
+        other_client = shunter.Client(cluster.config_path)
+        other_client.delete_job(scenario_id)
+        assert other_client.get_events(scenario_id)[-1]["action"] == "deleted"
+        with pytest.raises(shunter.ShunterError, match="not the job that this client knows"):
+            client.get_events(scenario_id)

@@ -13,9 +13,8 @@ from support.cluster import Cluster
 from support.models import SMALL_MODEL
 
 
-@pytest.mark.xfail(strict=True, reason="`SolverLog.write_line` passes on the `OSError`")
 @pytest.mark.parametrize("is_local", [True, False])
-def test_full_log_disk_ends_python_solve(directory, is_control, monkeypatch, is_local):
+def test_full_log_disk_ends_python_solve(directory, is_control, monkeypatch, recwarn, is_local):
     monkeypatch.setattr(tempfile, "tempdir", str(directory))
     with Cluster(directory, replica_count=1) as cluster:
         options = {"threads": 1} if is_local else {"cluster": cluster.config_path}
@@ -28,6 +27,15 @@ def test_full_log_disk_ends_python_solve(directory, is_control, monkeypatch, is_
             outcome = shunter.solve(model_path, log_file=log_path, **options)
         except (OSError, shunter.ShunterError) as error:
             outcome = error
-    assert not isinstance(outcome, OSError), describe_result(
-        "a result or a ShunterError", repr(outcome)
-    )
+    assert not isinstance(outcome, Exception), describe_result("a result", repr(outcome))
+    assert outcome.job.status == "optimal"
+    assert is_control or sum("/dev/full" in str(item.message) for item in recwarn) == 1
+
+
+def test_missing_temporary_directory_is_a_shunter_error(directory, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", str(directory / "missing"))
+    (directory / "model.lp").write_text(SMALL_MODEL)
+    with pytest.raises(shunter.ShunterError, match="missing"):
+        shunter.solve(directory / "model.lp")
+    with pytest.raises(shunter.ShunterError, match="missing"):
+        shunter.milp([1])

@@ -48,7 +48,6 @@ def solve_without_plugin(directory):
     return None, failure.value
 
 
-@pytest.mark.xfail(strict=True, reason="the plugins write the file after the directory is removed")
 @pytest.mark.parametrize("solve_model", [solve_with_pulp, solve_with_pyomo])
 def test_plugin_loses_plan_after_disk_error(directory, is_control, monkeypatch, solve_model):
     monkeypatch.setattr(tempfile, "tempdir", str(directory))
