@@ -102,7 +102,7 @@ pub struct SubmitForm {
     /// Before `model`, this field lets the model be parsed during its transfer.
     #[schema(required = false)]
     options: JobOptions,
-    /// A model file in any supported format, plain or gzip.
+    /// A model file in any supported format, plain or compressed.
     #[schema(format = Binary)]
     model: String,
     /// A starting solution, which may be partial, stale or infeasible.
