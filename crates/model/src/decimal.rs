@@ -4,7 +4,7 @@
 
 use std::io::Write;
 
-use bigdecimal::{BigDecimal, ToPrimitive};
+use bigdecimal::{BigDecimal, Signed, ToPrimitive};
 
 /// Every integer of smaller magnitude is an `f64`.
 pub const EXACT_INTEGER_LIMIT: f64 = (1u64 << 53) as f64;
@@ -108,6 +108,27 @@ pub fn multiply_decimals_exactly(first: f64, second: f64) -> Option<f64> {
     convert_exactly(&(convert_to_big_decimal(first) * convert_to_big_decimal(second)))
 }
 
+/// Returns the largest integer `k` with `step * k` plus the products `terms` at most `side`, rounded to the nearest
+/// `f64`. `step` is positive, and only `side` may be infinite.
+pub fn compute_largest_multiple(
+    side: f64,
+    terms: impl Iterator<Item = (f64, f64)>,
+    step: f64,
+) -> f64 {
+    if side.is_infinite() {
+        return side;
+    }
+    let slack = terms.fold(convert_to_big_decimal(side), |slack, (first, second)| {
+        slack - convert_to_big_decimal(first) * convert_to_big_decimal(second)
+    });
+    let step = convert_to_big_decimal(step);
+    let scale = slack.fractional_digit_count().max(step.fractional_digit_count());
+    let [slack, step] =
+        [slack, step].map(|number| number.with_scale(scale).into_bigint_and_scale().0);
+    let (quotient, remainder) = (&slack / &step, slack % step);
+    round_to_f64(&(quotient - u8::from(remainder.is_negative())).into())
+}
+
 fn convert_exactly(value: &BigDecimal) -> Option<f64> {
     Some(round_to_f64(value))
         .filter(|&rounded| rounded.is_finite() && convert_to_big_decimal(rounded) == *value)
@@ -176,6 +197,18 @@ mod tests {
             let difference = convert_to_big_decimal(value) - BigDecimal::try_from(value).unwrap();
             let error = compute_shortest_residual(value) - round_to_f64(&difference);
             assert!(error.abs() <= 1e-30 * value.abs(), "value={value}, error={error}");
+        }
+    }
+
+    #[test]
+    fn largest_multiple_is_exact() {
+        let (third, terms) = (1.0 / 3.0, [(1.0 / 3.0, 1_700_000_000_036.0)].into_iter());
+        assert_eq!(
+            compute_largest_multiple(1_133_333_333_550.999_8, terms, third),
+            1_700_000_000_616.0
+        );
+        for (side, expected) in [(0.4, 3.0), (0.39, 2.0), (-0.2, -3.0), (-0.21, -4.0)] {
+            assert_eq!(compute_largest_multiple(side, [(0.1, 1.0)].into_iter(), 0.1), expected);
         }
     }
 

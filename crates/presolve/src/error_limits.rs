@@ -10,7 +10,7 @@ use crate::{
     Mode,
     activity::ERROR_LIMIT,
     number::Number,
-    working::{Kind, WorkingProblem},
+    working::{ColumnClass, Kind, WorkingProblem},
 };
 
 /// A tenth of the absolute optimality tolerance.
@@ -46,15 +46,19 @@ impl Mode {
 impl WorkingProblem<'_> {
     /// Returns the rounding error that one reduction may add to `row`.
     pub fn get_error_limit(&self, row: usize) -> f64 {
-        match self.rows[row].has_continuous_column {
-            true => self.continuous_error_limit,
-            false => self.mode.get_integer_error_limit(),
+        match self.rows[row].column_class {
+            ColumnClass::Continuous => self.continuous_error_limit,
+            _ => self.mode.get_integer_error_limit(),
         }
     }
 
     /// Returns whether a side of `row` may move outward by `widening`. A heuristic needs no tight bound.
     pub fn allows_widening(&self, row: usize, widening: f64) -> bool {
-        self.mode == Mode::Fast || widening <= self.get_error_limit(row)
+        // The error of a row of binaries is tiny beside its coefficients, and special engines need its form.
+        let is_binary = self.rows[row].column_class == ColumnClass::Binary;
+        self.mode == Mode::Fast
+            || is_binary && self.mode != Mode::CountPreserving
+            || widening <= self.get_error_limit(row)
     }
 
     /// Returns whether the fixed columns of the input have left the problem within the limits.

@@ -11,7 +11,7 @@ use crate::{
     activity::is_integer,
     number::{Number, SplitSum},
     pair_cover::PairCover,
-    working::{Column, Conflict, Kind, Outcome, Row, WorkingProblem},
+    working::{Column, Conflict, Outcome, Row, WorkingProblem},
 };
 
 /// A smaller problem fits into the cache in any order (`journal/presolve.md`).
@@ -137,6 +137,7 @@ impl<'a> WorkingProblem<'a> {
             objective_offset,
             offset_representation_error,
             has_rounded_fixing: false,
+            has_retained_column: false,
             has_removed_inexact_row,
             original_columns,
             original_rows,
@@ -177,13 +178,13 @@ fn fill_rows(mut rows: &mut [Row], columns: &[Column]) {
     });
     map_items(parts, |(first_row, rows)| {
         rows.iter_mut().for_each(|row| row.entries.reserve_exact(row.length as usize));
-        for (column, Column { entries, kind, .. }) in columns.iter().enumerate() {
+        for (column, state @ Column { entries, .. }) in columns.iter().enumerate() {
             for &(row, value) in
                 &entries[entries.partition_point(|entry| (entry.0 as usize) < first_row)..]
             {
                 let Some(row) = rows.get_mut(row as usize - first_row) else { break };
                 row.entries.push((column as u32, value));
-                row.has_continuous_column |= *kind == Kind::Continuous;
+                row.column_class = row.column_class.max(state.get_class());
             }
         }
     });

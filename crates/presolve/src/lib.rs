@@ -28,6 +28,7 @@ mod dominated_columns;
 mod dominated_rows;
 mod dual_substitution;
 mod error_limits;
+mod exact_rows;
 mod exclusive_rows;
 mod explanation;
 mod identical_parts;

@@ -11,6 +11,14 @@ use crate::{
 const MIN_FAR_SIDE_ERROR: f64 = 1e-9;
 const MIN_FAR_SIDE_RATIO: f64 = 16.0;
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ColumnClass {
+    #[default]
+    Binary,
+    Integer,
+    Continuous,
+}
+
 #[derive(Clone, Debug)]
 pub struct Row {
     pub lower: f64,
@@ -19,8 +27,8 @@ pub struct Row {
     pub error: f64,
     /// Whether a side has moved outward by a rounding error that `error` does not include.
     pub is_widened: bool,
-    /// Whether the row had a continuous column at the start.
-    pub has_continuous_column: bool,
+    /// The widest class among the columns that the row had at the start.
+    pub column_class: ColumnClass,
     /// The number of entries in active columns.
     pub length: u32,
     /// Ascending. Entries of removed columns remain until `compact_entries`.
@@ -78,18 +86,8 @@ fn subtract_from_side(side: f64, shift: Number) -> Number {
 
 impl Row {
     pub fn new(lower: f64, upper: f64) -> Self {
-        let (error, is_widened, has_continuous_column, length, entries, inexact_shift) =
-            Default::default();
-        Self {
-            lower,
-            upper,
-            error,
-            is_widened,
-            has_continuous_column,
-            length,
-            entries,
-            inexact_shift,
-        }
+        let (error, is_widened, column_class, length, entries, inexact_shift) = Default::default();
+        Self { lower, upper, error, is_widened, column_class, length, entries, inexact_shift }
     }
 
     fn get_sides(&self) -> Sides {

@@ -107,6 +107,10 @@ impl WorkingProblem<'_> {
                         && !self.list_reducible_entries(row, &activity, sign).is_empty())
         };
         state.length <= 1
+            || self.has_retained_column
+                && self
+                    .iterate_row(row)
+                    .any(|(column, _)| self.columns[column].lower == self.columns[column].upper)
             || state.error != 0.0
             || state.lower.is_infinite() && state.upper.is_infinite()
             || slack < 0.0
@@ -125,6 +129,9 @@ impl WorkingProblem<'_> {
 
     /// Applies the first reduction that succeeds. Each one marks the row dirty again.
     fn reduce_row(&mut self, row: usize) -> Outcome {
+        if self.absorb_row_exactly(row) {
+            return Ok(());
+        }
         self.normalize_integer_row(row)?;
         let activity = self.compute_activity(row);
         let (mut lower, mut upper) = (self.rows[row].lower, self.rows[row].upper);

@@ -6,7 +6,7 @@ use shunter_model::Problem;
 use shunter_parallel::update_elements;
 use shunter_propagate::get_representation_error;
 
-pub use crate::row_state::Row;
+pub use crate::row_state::{ColumnClass, Row};
 use crate::{
     Mode,
     number::{Decimal, Number, SplitSum},
@@ -71,6 +71,14 @@ impl Column {
         self.kind == Kind::Integer && self.lower == 0.0 && self.upper == 1.0
     }
 
+    pub fn get_class(&self) -> ColumnClass {
+        match self.kind {
+            Kind::Integer if self.lower >= 0.0 && self.upper <= 1.0 => ColumnClass::Binary,
+            Kind::Integer => ColumnClass::Integer,
+            _ => ColumnClass::Continuous,
+        }
+    }
+
     /// Returns the bound at which `coefficient * x` is minimal.
     #[inline]
     pub fn get_minimizer(&self, coefficient: f64) -> f64 {
@@ -112,6 +120,8 @@ pub struct WorkingProblem<'a> {
     pub has_rounded_fixing: bool,
     /// Whether a removed row may have admitted an infeasible point.
     pub has_removed_inexact_row: bool,
+    /// Whether a fixed column has stayed active, because its removal would add too much rounding error.
+    pub has_retained_column: bool,
     pub original_columns: Vec<u32>,
     pub original_rows: Vec<u32>,
     /// The postsolve stack, in the order of the reductions.
@@ -197,8 +207,8 @@ impl WorkingProblem<'_> {
         entries: impl Iterator<Item = (usize, f64)>,
         source: usize,
     ) {
-        let has_continuous_column = self.rows[source].has_continuous_column;
-        self.rows.push(Row { has_continuous_column, ..Row::new(lower, upper) });
+        let column_class = self.rows[source].column_class;
+        self.rows.push(Row { column_class, ..Row::new(lower, upper) });
         self.is_row_active.push(true);
         self.is_row_dirty.push(true);
         self.original_rows.push(self.original_rows[source]);
@@ -257,6 +267,11 @@ impl WorkingProblem<'_> {
         );
         if !self.can_remove_fixed_column(column, number) {
             let bounds = (lower.max(number.get_lower_bound()), upper.min(number.get_upper_bound()));
+            // The rows of a column that the input has fixed may have been reduced already.
+            if !std::mem::replace(&mut self.has_retained_column, true) {
+                self.is_row_dirty.fill(true);
+                self.change_count += 1;
+            }
             return self.set_bounds(column, bounds);
         } else if number.value != 0.0 {
             self.steps.push(Step::Fix { column: column as u32, value: number.value });

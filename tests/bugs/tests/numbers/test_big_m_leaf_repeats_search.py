@@ -7,8 +7,6 @@ solve has a big-M of 1,000. With --control, the second solve does too.
 import random
 from itertools import combinations
 
-import pytest
-
 from support.base import require
 from support.cpu_time import solve_within_cpu_limit
 
@@ -56,11 +54,6 @@ def solve_model(directory, big_m, cpu_seconds):
     return solve_within_cpu_limit(directory, cpu_seconds, model_path, "--threads", 1)
 
 
-@pytest.mark.xfail(
-    reason="The rounding error of a big-M side starts a search without presolve",
-    raises=AssertionError,
-    strict=False,
-)
 def test_big_m_leaf_repeats_search(directory, is_control):
     reference, reference_seconds = solve_model(directory, REFERENCE_BIG_M, 300)
     require(reference["status"] == "optimal", f"the reference solve is unfinished: {reference}")

@@ -7,8 +7,6 @@ second solve does too.
 
 import random
 
-import pytest
-
 from support.base import require
 from support.cpu_time import solve_within_cpu_limit
 
@@ -47,11 +45,6 @@ def solve_model(directory, side, cpu_seconds):
     return solve_within_cpu_limit(directory, cpu_seconds, model_path, "--threads", 1)
 
 
-@pytest.mark.xfail(
-    reason="An infeasible leaf starts a search of the whole model without presolve",
-    raises=AssertionError,
-    strict=False,
-)
 def test_infeasible_leaf_repeats_search(directory, is_control):
     reference, reference_seconds = solve_model(directory, REFERENCE_SIDE, 300)
     require(reference["status"] == "optimal", f"the reference solve is unfinished: {reference}")
