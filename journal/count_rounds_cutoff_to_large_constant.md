@@ -16,6 +16,6 @@ as its offset, so `CutoffRule::get_cutoff` takes a point within the rounding err
 error counts as 0, and the region is counted in bulk. If it is the first region, the verifier refuses its point, and `count_region` abandons the leaf.
 
 **Fix.** `compute_objective_side` rounds the side of the objective row outward, also for the bounds that a count derives from it. The margin covers that error, so each point within it
-goes to the verifier, which sums in decimals. The upgrade's test of a stored count now includes the decimal places of its cutoff.
+goes to the verifier, which sums in decimals. The upgrade distrusts a stored count with a cutoff and an objective term from 1e9 on.
 
 **Test.** `test_count_rounds_cutoff_to_large_constant`.

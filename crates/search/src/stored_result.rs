@@ -16,6 +16,8 @@ const MIN_INEXACT_DIGIT_COUNT: i32 = 14;
 const MAX_PLACE_COUNT: i32 = 9;
 /// A count verified the points within the optimality tolerance of its cutoff.
 const MAX_COST_PLACE_COUNT: i32 = 6;
+/// From terms of 1e9 on, the rounding of the objective row of a count can exceed that tolerance.
+const MIN_COUNT_CUTOFF_PLACE_COUNT: i32 = 5;
 /// Presolve capped the magnitude of a column here when it replaced a long coefficient by a fraction.
 const SCALING_MAGNITUDE_CAP: f64 = 1e9;
 const MIN_LONG_PLACE_COUNT: i32 = 13;
@@ -94,8 +96,9 @@ pub fn may_have_hidden_rounding_error(
             || entries.iter().any(is_scaled)
     };
     // A count with a cutoff, and a proof that no solution is within a cutoff, trusted the rounded objective constant.
+    let min_place_count = if is_counting && has_cutoff { MIN_COUNT_CUTOFF_PLACE_COUNT } else { 0 };
     let is_cost_affected = |(&cost, magnitude): (&f64, &f64)| {
-        let place_count = count_places(cost).min(MAX_COST_PLACE_COUNT);
+        let place_count = count_places(cost).clamp(min_place_count, MAX_COST_PLACE_COUNT);
         (cost * magnitude).abs() >= 10f64.powi(MIN_INEXACT_DIGIT_COUNT - place_count)
     };
     let mut terms =
@@ -127,6 +130,18 @@ mod tests {
     fn is_affected(text: &str, is_counting: bool, solution: Option<&[f64]>) -> bool {
         let problem = parse_model(text.as_bytes(), "model", None).unwrap().model.problem;
         may_have_hidden_rounding_error(&problem, is_counting, false, solution)
+    }
+
+    #[test]
+    fn count_with_a_large_constant_is_affected_only_with_a_cutoff() {
+        let text = "min 60 t - 102000000000\nbounds\n t <= 1700000010\ngen\n t\nend";
+        let problem = parse_model(text.as_bytes(), "model", None).unwrap().model.problem;
+        for has_cutoff in [false, true] {
+            assert_eq!(
+                may_have_hidden_rounding_error(&problem, true, has_cutoff, None),
+                has_cutoff
+            );
+        }
     }
 
     #[test]
