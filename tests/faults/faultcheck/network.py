@@ -11,6 +11,7 @@ import socket
 import struct
 import threading
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 
@@ -47,13 +48,11 @@ def find_socket_inode(local_port: int, remote_port: int) -> int | None:
     return int(struct.unpack_from("=I", reply, INODE_OFFSET)[0]) or None
 
 
-def has_socket(process_id: int, inode: int) -> bool:
+def list_open_files(process_id: int) -> Iterator[str]:
     with contextlib.suppress(OSError):
         for descriptor in os.listdir(f"/proc/{process_id}/fd"):
             with contextlib.suppress(OSError):
-                if os.readlink(f"/proc/{process_id}/fd/{descriptor}") == f"socket:[{inode}]":
-                    return True
-    return False
+                yield os.readlink(f"/proc/{process_id}/fd/{descriptor}")
 
 
 @dataclass(eq=False)
@@ -78,6 +77,10 @@ class Network:
         self._reservations: list[socket.socket] = []
         self._servers: list[asyncio.Server] = []
         self._tasks: set[asyncio.Task[None]] = set()
+        #: Reads the open files of the nodes. With many nodes, that would stall the loop's links.
+        self._executor = ThreadPoolExecutor(1)
+        #: The node of each open file at the last reading, which serves all waiting connections.
+        self._file_owners: dict[str, str] = {}
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()
@@ -117,6 +120,7 @@ class Network:
         asyncio.run_coroutine_threadsafe(cancel_tasks(), self._loop).result()
         self._loop.call_soon_threadsafe(self._loop.stop)
         self._thread.join()
+        self._executor.shutdown(cancel_futures=True)
         self._loop.close()
         for reservation in self._reservations:
             reservation.close()
@@ -136,10 +140,14 @@ class Network:
         inode = find_socket_inode(*ports)
         if inode is None:
             return None
-        for name, process_id in self._get_process_ids().items():
-            if has_socket(process_id, inode):
-                return name
-        return "client" if find_socket_inode(*ports) else None
+        file_name = f"socket:[{inode}]"
+        if file_name not in self._file_owners:
+            self._file_owners = {
+                open_file: name
+                for name, process_id in self._get_process_ids().items()
+                for open_file in list_open_files(process_id)
+            }
+        return self._file_owners.get(file_name) or ("client" if find_socket_inode(*ports) else None)
 
     def _accept(
         self, name: str, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -153,7 +161,7 @@ class Network:
     ) -> None:
         with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
             stack.callback(writer.close)
-            peer = self._identify_peer(writer)
+            peer = await self._loop.run_in_executor(self._executor, self._identify_peer, writer)
             if peer is None or self._find_rule("reset", (peer, name)):
                 return
             node_reader, node_writer = await asyncio.open_connection(LOOPBACK, port)

@@ -60,7 +60,10 @@ def has_cluster_version_risen(run: LocalRun, first_version: int) -> bool:
 
 
 def read_state(run: LocalRun, leader: Node) -> list[JsonObject] | None:
-    """Returns the committed status, plan and audit tree of each job, or None after an error."""
+    """Returns the committed status, plan and audit tree of each job, or None after an error.
+
+    The worker counts, which the headers of an export repeat, are not committed.
+    """
     with closing(HttpClient(run.cluster.credentials)) as client:
         listing, state = client.send(leader.address, "list"), []
         for job in listing.jobs:
@@ -69,8 +72,8 @@ def read_state(run: LocalRun, leader: Node) -> list[JsonObject] | None:
                 operation = client.send(leader.address, kind, job["job_id"])
                 if operation.outcome not in ("ok", "no_solution"):
                     return None
-                # The first line of an export is the status.
-                state[-1][kind] = (operation.text or "").splitlines()[kind == "audit" :]
+                lines = (operation.text or "").splitlines()
+                state[-1][kind] = [line for line in lines if '"type":"header"' not in line]
     return state if listing.outcome == "ok" and run.cluster.probe(leader, "leader") else None
 
 
@@ -97,6 +100,11 @@ def compare_replicas(run: LocalRun) -> None:
     run.recorder.record_check("harness", f"each replica has led: {list(states)}", is_complete)
     expected_state = next(iter(states.values()), [])
     for name, state in states.items():
-        job_ids = [job["job_id"] for job in state if job not in expected_state]
-        description = f"{name} has the {len(expected_state)} jobs of the others (not {job_ids})"
+        differences = [
+            (job["job_id"], field, value, expected_job.get(field))
+            for job, expected_job in zip(state, expected_state, strict=False)
+            for field, value in job.items()
+            if value != expected_job.get(field)
+        ]
+        description = f"{name} has the jobs of the others: {differences}"
         run.recorder.record_check("durability", description, state == expected_state)
