@@ -512,6 +512,9 @@ pub struct CoordinatorArguments {
     /// The address at which others reach this replica [default: its address in cluster.toml]
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise: Option<String>,
+    /// Set by `up`: the number of replicas on the disk of --data-dir
+    #[arg(long, hide = true, default_value_t = 1)]
+    pub disk_replica_count: u64,
 }
 
 #[derive(Args)]

@@ -40,7 +40,8 @@ pub fn count_cores() -> usize {
 
 pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) -> CommandResult {
     let stop = crate::watch_stop_signals()?;
-    let CoordinatorArguments { id, data_dir, cluster, listen, advertise } = arguments;
+    let CoordinatorArguments { id, data_dir, cluster, listen, advertise, disk_replica_count } =
+        arguments;
     // Read now: the path is no longer available once an upgrade has replaced the file.
     let program = std::env::current_exe();
     let config = ClusterConfig::load(&cluster.path)?;
@@ -60,6 +61,7 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
     let (disk, credentials) = (open_data_directory(&data_dir)?, config.get_credentials());
     let server = ApiServer::attach(&mut endpoint, host_name, &credentials, &data_dir)?;
     let mut replica = ReplicaOptions::new(id, &listen_address, endpoint, disk);
+    replica.disk_replica_count = disk_replica_count;
     replica.configured_members = config.replicas.clone();
     replica.api_token_hash = Some(Reloading::new(&credentials, |credentials| {
         credentials.read_api_token().map(|token| BlobHash::hash_bytes(token.as_bytes()).0)

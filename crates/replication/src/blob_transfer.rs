@@ -35,6 +35,7 @@ pub(crate) async fn receive_blob(
 ) -> io::Result<BlobReference> {
     let length: u64 = connection.receive_message(TRANSFER_STEP_TIMEOUT).await?;
     let (mut writer, mut hasher) = (store.create_writer(id), blake3::Hasher::new());
+    connection.report_during(writer.wait_for_space(length)).await?;
     let chunk = loop {
         let chunk: bytes::Bytes = connection.receive_message(TRANSFER_STEP_TIMEOUT).await?;
         if hasher.update(&chunk).count() >= length {

@@ -61,6 +61,7 @@ pub(crate) struct Node {
     pub endpoint: Endpoint,
     pub disk: Arc<MonitoredDisk>,
     pub is_standalone: bool,
+    pub disk_replica_count: u64,
     pub api_token_hash: Option<shunter_transport::Reloading<TokenHash>>,
     pub accepted_token_hashes: Option<shunter_transport::Reloading<Vec<TokenHash>>>,
     /// The replicas, this one included, that started on a full disk and have reported no space since.
@@ -248,6 +249,7 @@ impl Node {
             endpoint: options.endpoint.clone(),
             disk,
             is_standalone: options.is_standalone,
+            disk_replica_count: options.disk_replica_count,
             api_token_hash: options.api_token_hash.clone(),
             accepted_token_hashes: options.accepted_token_hashes.clone(),
             full_disk_ids: full_disk_ids.into(),

@@ -57,6 +57,8 @@ pub struct ReplicaOptions {
     pub blob_retention: Duration,
     /// There is no peer to repair a damaged directory from, so it is an error at once.
     pub is_standalone: bool,
+    /// The number of replicas on the disk of this one, with itself. Default: 1.
+    pub disk_replica_count: u64,
     /// A leader hands over if a majority shares another value. Default: none.
     pub api_token_hash: Option<shunter_transport::Reloading<[u8; 32]>>,
     /// Of the cluster's own API tokens, for [`StateMachine::permits_promotion`]. Default: none.
@@ -82,6 +84,7 @@ impl ReplicaOptions {
             compaction_bytes: 64 << 20,
             blob_retention: Duration::from_secs(600),
             is_standalone: false,
+            disk_replica_count: 1,
             api_token_hash: None,
             accepted_token_hashes: None,
             observer: None,

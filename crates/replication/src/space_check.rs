@@ -215,8 +215,13 @@ async fn fetch_missing_bytes(node: &Arc<Node>, member: &Member, request: &Reques
 /// Notifies `shortage_signal` if that exceeds the margin of the query.
 pub(crate) async fn compute_missing_bytes(node: &Node, blobs: &[(BlobId, u64)]) -> u64 {
     let store = &node.storage.blobs;
-    let required_bytes: u64 =
-        blobs.iter().map(|(id, byte_count)| store.count_unwritten_bytes(id, *byte_count)).sum();
+    // The leader has written its copy before it asks.
+    let copy_count = node.disk_replica_count.saturating_sub(1).max(1);
+    let count_bytes = |(id, byte_count): &(BlobId, u64)| match *id {
+        MARGIN_BLOB_ID => *byte_count,
+        _ => copy_count.saturating_mul(store.count_unwritten_bytes(id, *byte_count)),
+    };
+    let required_bytes = blobs.iter().map(count_bytes).fold(0, u64::saturating_add);
     let missing_bytes =
         required_bytes.saturating_sub(node.disk.get_free_bytes().await.unwrap_or(u64::MAX));
     let margin = blobs.iter().find(|(id, _)| *id == MARGIN_BLOB_ID);

@@ -37,6 +37,13 @@ pub struct Node {
     child: Child,
 }
 
+impl Node {
+    /// False once [`wait_for_exit`] has returned this node.
+    pub fn is_running(&self) -> bool {
+        self.child.id().is_some()
+    }
+}
+
 /// Starts `shunter OPTIONS DATA_DIR --cluster FILE`. The last option names the data directory.
 pub fn spawn_node(
     role: Role,
@@ -71,20 +78,21 @@ pub async fn run_unless_node_exits<T>(
 ) -> Result<T, ApiError> {
     tokio::select! {
         result = step => result,
-        message = wait_for_exit(nodes) => Err(ApiError::failed(message)),
+        (_, message) = wait_for_exit(nodes) => Err(ApiError::failed(message)),
     }
 }
 
-/// Waits until one of the running nodes exits, and describes the exit.
-pub async fn wait_for_exit(nodes: &mut [Node]) -> String {
-    let running_nodes = nodes.iter_mut().filter(|node| node.child.id().is_some());
+/// Waits until one of the running nodes exits, and returns its index and a description of the exit.
+pub async fn wait_for_exit(nodes: &mut [Node]) -> (usize, String) {
+    let running_nodes = nodes.iter_mut().enumerate().filter(|(_, node)| node.is_running());
     let exits: Vec<_> = running_nodes
-        .map(|node| Box::pin(async { (node.child.wait().await, &node.data_dir, &node.log_file) }))
+        .map(|(index, node)| Box::pin(async move { (node.child.wait().await, index) }))
         .collect();
     if exits.is_empty() {
         return std::future::pending().await;
     }
-    let ((status, data_dir, log_file), ..) = select_all(exits).await;
+    let (status, index) = select_all(exits).await.0;
+    let Node { data_dir, log_file, .. } = &nodes[index];
     let name = data_dir.file_name().unwrap_or_default().display();
     let cause = match status {
         Ok(status) if status.code().is_some_and(|code| code != 0) => {
@@ -94,7 +102,7 @@ pub async fn wait_for_exit(nodes: &mut [Node]) -> String {
         Ok(status) => status.to_string(),
         Err(error) => error.to_string(),
     };
-    format!("{name} exited ({cause}). Its log is {}", log_file.display())
+    (index, format!("{name} exited ({cause}). Its log is {}", log_file.display()))
 }
 
 pub async fn stop_nodes(nodes: &mut [Node], role: Role) {

@@ -67,7 +67,7 @@ pub async fn run_cluster(arguments: UpArguments, output: Output) -> CommandResul
         loop {
             tokio::select! {
                 // Reaps the children, so that their process ids disappear. None is restarted.
-                message = wait_for_exit(&mut nodes) => print_notice(&message),
+                (_, message) = wait_for_exit(&mut nodes) => print_notice(&message),
                 () = sleep(WRITE_RETRY_INTERVAL), if !is_written => {
                     is_written = write_processes().is_ok();
                 }
@@ -160,10 +160,15 @@ fn check_free_addresses(config: &ClusterConfig) -> Result<(), ApiError> {
     })
 }
 
+fn spawn_coordinator(id: u64, config: &ClusterConfig) -> Result<Node, ApiError> {
+    let count_option = format!("--disk-replica-count={}", config.replicas.len());
+    let options = ["coordinator", "--id", &id.to_string(), &count_option, "--data-dir"];
+    spawn_node(Role::Coordinator, id, &options, config)
+}
+
 async fn spawn_coordinators(config: &ClusterConfig, nodes: &mut Vec<Node>) -> Result<(), ApiError> {
     for member in &config.replicas {
-        let options = ["coordinator", "--id", &member.id.to_string(), "--data-dir"];
-        nodes.push(spawn_node(Role::Coordinator, member.id, &options, config)?);
+        nodes.push(spawn_coordinator(member.id, config)?);
     }
     if config.get_path().ends_with(CLUSTER_FILE_NAME) {
         return Ok(());
@@ -217,8 +222,10 @@ fn find_free_addresses(count: usize) -> Result<Vec<String>, ApiError> {
     Ok(listeners.into_iter().map(|(_, address)| address).collect())
 }
 
-/// Returns when the cluster has a leader, and all replicas and workers are connected to it. The result
-/// is true if the disk is full: only a `delete` may then let the workers join.
+/// Returns when the cluster has a leader, and all workers and running replicas are connected to it. The
+/// result is true if the disk is full: only a `delete` may then let the workers join.
+///
+/// `nodes` has the coordinators, in the order of `config`.
 async fn start_workers(
     arguments: &UpArguments,
     config: &ClusterConfig,
@@ -231,36 +238,68 @@ async fn start_workers(
         let options = ["worker", "--threads", &threads, "--listen", "127.0.0.1:0", "--cache-dir"];
         nodes.push(spawn_node(Role::Worker, index, &options, config)?);
     }
-    let wait_until_ready = async {
-        let mut notice_time = Instant::now() + NOTICE_INTERVAL;
-        loop {
-            match client.get_cluster().await {
-                Ok(cluster) if cluster.is_out_of_space => return Ok(true),
-                Ok(cluster) => {
-                    let missing_nodes = list_missing_nodes(&cluster, arguments.workers);
-                    if missing_nodes.is_empty() {
-                        return Ok(false);
-                    }
-                    if Instant::now() >= notice_time {
-                        notice_time = Instant::now() + NOTICE_INTERVAL;
-                        print_notice(&format!(
-                            "Waiting: {}; the logs are in {}",
-                            missing_nodes.join("; "),
-                            arguments.data_dir.display()
-                        ));
-                    }
-                    sleep(READINESS_POLL_INTERVAL).await;
-                }
-                Err(error) if !error.is_transient() => return Err(error),
-                Err(error) => print_notice(&format!("Waiting: {error}")),
-            }
+    let mut restart_count = 0;
+    loop {
+        let replicas = config.replicas.iter().zip(&*nodes);
+        let stopped_ids: Vec<_> =
+            replicas.filter(|(_, node)| !node.is_running()).map(|(member, _)| member.id).collect();
+        let wait = wait_until_ready(&client, arguments, &stopped_ids);
+        let (index, message) = tokio::select! {
+            result = wait => return result,
+            exit = wait_for_exit(nodes) => exit,
+        };
+        let is_minority = 2 * (stopped_ids.len() + 1) < config.replicas.len();
+        let is_replica = index < config.replicas.len();
+        if is_replica && is_minority && client.get_cluster().await.is_ok() {
+            print_notice(&message);
+        } else if is_replica && restart_count + 1 < START_ATTEMPT_COUNT {
+            // Replicas that copy a file to their shared disk can all fail, although one copy fits.
+            restart_count += 1;
+            nodes[index] = spawn_coordinator(config.replicas[index].id, config)?;
+        } else {
+            return Err(ApiError::failed(message));
         }
-    };
-    run_unless_node_exits(nodes, wait_until_ready).await
+    }
 }
 
-fn list_missing_nodes(cluster: &ClusterStatus, worker_count: usize) -> Vec<String> {
-    let replicas = cluster.replicas.iter().filter(|replica| !replica.is_healthy);
+/// Does not wait for the replicas with `stopped_ids`.
+async fn wait_until_ready(
+    client: &Client,
+    arguments: &UpArguments,
+    stopped_ids: &[u64],
+) -> Result<bool, ApiError> {
+    let mut notice_time = Instant::now() + NOTICE_INTERVAL;
+    loop {
+        match client.get_cluster().await {
+            Ok(cluster) if cluster.is_out_of_space => return Ok(true),
+            Ok(cluster) => {
+                let missing_nodes = list_missing_nodes(&cluster, arguments.workers, stopped_ids);
+                if missing_nodes.is_empty() {
+                    return Ok(false);
+                }
+                if Instant::now() >= notice_time {
+                    notice_time = Instant::now() + NOTICE_INTERVAL;
+                    print_notice(&format!(
+                        "Waiting: {}; the logs are in {}",
+                        missing_nodes.join("; "),
+                        arguments.data_dir.display()
+                    ));
+                }
+                sleep(READINESS_POLL_INTERVAL).await;
+            }
+            Err(error) if !error.is_transient() => return Err(error),
+            Err(error) => print_notice(&format!("Waiting: {error}")),
+        }
+    }
+}
+
+fn list_missing_nodes(
+    cluster: &ClusterStatus,
+    worker_count: usize,
+    stopped_ids: &[u64],
+) -> Vec<String> {
+    let replicas = (cluster.replicas.iter())
+        .filter(|replica| !replica.is_healthy && !stopped_ids.contains(&replica.id));
     let workers = (cluster.worker_count < worker_count)
         .then(|| format!("{} of {worker_count} workers have joined", cluster.worker_count));
     replicas
