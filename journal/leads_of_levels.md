@@ -22,4 +22,4 @@ The suspicions about 0.3.0 that could be lost data or a wrong answer, and what b
 | A trivially completable start is `ignored` for "its work limit" | Only attempts that no stop has interrupted count toward that outcome |
 | Under a dense limit row, the second level of `pilot4` or `greenbea` does not end, or fails | Both still reach a limit of 6 s with a plan, and neither fails. That is speed. |
 
-Not examined, because they can only delay a job: the solution lock during a switch or a forbidden `--replace`, the sequential release of `--after` jobs, and the memory of 100 dense levels.
+Not examined, because they can only delay a job: the solution lock during a switch, the sequential release of `--after` jobs, and the memory of 100 dense levels.

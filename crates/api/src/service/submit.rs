@@ -99,7 +99,14 @@ impl Service {
             let _exclusive = match submission.parse_start_job()?.filter(|_| options.replace) {
                 Some(id) => {
                     self.confirm_leader().await?;
-                    Some(self.coordinator.get_solution_lock(id).write_owned().await)
+                    // A submit that the ledger will refuse must not delay the job of another user.
+                    let result = self.coordinator.get_replica().with_state(|state| {
+                        state.0.authorize_operation(self.author, &Operation::Cancel(id))
+                    });
+                    match result {
+                        Ok(_) => Some(self.coordinator.get_solution_lock(id).write_owned().await),
+                        Err(_) => None,
+                    }
                 }
                 None => None,
             };

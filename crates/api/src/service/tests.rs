@@ -2,11 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
-use shunter_client::{JobOptions, JobUpdate, StartOutcome, Upload};
+use shunter_client::{ErrorCode, JobOptions, JobUpdate, NewToken, StartOutcome, Upload};
 use shunter_coordinator::{Coordinator, CoordinatorConfig};
 use shunter_ledger::{
-    Action, BlobHash, CheckedStart, Command, History, HistoryPoint, Incumbent, JobId, JobSpec,
-    JobStatus, Ledger, LevelSetup, LevelSwitch, NewJob, Operation, Rules,
+    Action, Author, BlobHash, CheckedStart, Command, History, HistoryPoint, Incumbent, JobId,
+    JobSpec, JobStatus, Ledger, LevelSetup, LevelSwitch, NewJob, Operation, Rules,
 };
 use shunter_model::parse_model;
 use shunter_replication::{FileDisk, ReplicaOptions};
@@ -190,4 +190,27 @@ async fn restarted_job_adds_no_tolerance_twice() {
     let job = service.replace_job_keeping_solution("1", create_submission(None)).await.unwrap();
     assert_eq!(job.levels[0].objective, Some(0.0));
     assert_eq!(wait_for_last_level("2").await, (Some(0.0), 4.0));
+}
+
+#[tokio::test]
+async fn forbidden_replacement_does_not_take_the_solution_lock() {
+    let (service, _directory) = start_service().await;
+    let create_submission = |options| {
+        let text = "Minimize\n x\nSubject To\n x >= 1\nEnd\n";
+        let model = parse_model(text.as_bytes(), "model.lp", None).unwrap();
+        let (start, fix, decomposition, variable_keys) = Default::default();
+        Submission { model, options, start, fix, decomposition, variable_keys }
+    };
+    let id =
+        service.submit_job(create_submission(JobOptions::default()), None).await.unwrap().job_id;
+    let token =
+        NewToken { user: "other".to_owned(), role: shunter_client::Role::Submitter, token: None };
+    let token = service.create_token(token).await.unwrap().token.unwrap();
+    let other =
+        service.clone().with_author(Author::UserToken(BlobHash::hash_bytes(token.as_bytes())));
+    // A commit of the owner's job holds this guard. A writer would wait for it, and block all later ones.
+    let _shared = service.coordinator.get_solution_lock(id.parse().unwrap()).read_owned().await;
+    let replacement = other.replace_job(&id, create_submission(JobOptions::default()));
+    let result = tokio::time::timeout(Duration::from_secs(60), replacement).await;
+    assert_eq!(result.unwrap().unwrap_err().code, ErrorCode::Forbidden);
 }
