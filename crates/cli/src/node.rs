@@ -59,6 +59,7 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
 
     let mut endpoint = Endpoint::new(&config, Role::Coordinator)?;
     let (disk, credentials) = (open_data_directory(&data_dir)?, config.get_credentials());
+    shunter_api::FREE_MEMORY_HOOK.get_or_init(|| release_free_memory);
     let server = ApiServer::attach(&mut endpoint, host_name, &credentials, &data_dir)?;
     let mut replica = ReplicaOptions::new(id, &listen_address, endpoint, disk);
     replica.disk_replica_count = disk_replica_count;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use shunter_replication::{HistoryId, ReplicaError, request_restore};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::fixture::{Cluster, create_member, wait_until};
 
@@ -322,12 +322,18 @@ async fn running_replica_refuses_a_snapshot_without_its_committed_entry() {
     join_all((2..1000).map(|value| leader.propose((value, None)))).await;
     let has_snapshot = async || (leader.get_health().snapshot_index > Some(900)).then_some(());
     wait_until("a snapshot", has_snapshot).await;
+    // A start drops the entries of the snapshot, so the leader cannot send them instead.
+    drop(leader);
+    cluster.stop_replica(1).await;
+    cluster.start_replica(1).await;
+    let leader = cluster.wait_for_leader().await;
     cluster.faults.lock().isolated_hosts.clear();
     tokio::select! {
         result = leader.add_member(create_member(2)) => assert!(result.is_err()),
         _ = cluster.replicas[&2].wait_for_failure() => {}
     }
-    let failure = cluster.replicas[&2].wait_for_failure().await;
+    let failure = timeout(Duration::from_secs(60), cluster.replicas[&2].wait_for_failure()).await;
+    let failure = failure.expect("replica 2 stops");
     assert!(failure.to_string().contains("holds as committed"), "{failure}");
     assert_eq!(cluster.replicas[&2].with_state(|state| state.values.clone()), [1]);
 }

@@ -8,6 +8,7 @@ import pytest
 from support.base import require_programs
 from support.commands import require_success
 from support.limited_cluster import LimitedCluster
+from support.memory import read_peak_memory_mib
 from support.models import format_terms
 
 CORES = sorted(os.sched_getaffinity(0))
@@ -65,6 +66,12 @@ def submit_with_start(cluster, model, *options):
     start_path = cluster.write_file("start.sol", "=obj= 0\nx0 1\n")
     model_path = cluster.write_file("model.lp", model)
     return cluster.run_command("submit", model_path, "--start", start_path, *options)
+
+
+def test_cached_models_exceed_coordinator_memory(cluster):
+    for cost in range(1, 9):
+        require_success(submit_with_start(cluster, format_dense_model(1500, cost)))
+    assert read_peak_memory_mib(cluster.processes[1]) <= 256
 
 
 @pytest.mark.parametrize("options", [["--change-penalty", 1], ["--relax-rows", "r1=5"]])
