@@ -2,7 +2,7 @@
 
 **Found by** the second history tester, as a lead.
 
-**How it showed.** Each job with a level's tolerance from 1e20 on was refuted with "a level may worsen by inf". Of 1,000 random models with coefficients from 1e-15 to 1e-11, 15 were refuted. Hand-made models with one such coefficient all passed.
+**How it showed.** Each job with a level's tolerance from 1e20 on was refuted with "a level may worsen by inf". Of 1,000 random models with coefficients from 1e-15 to 1e-11, 15 were refuted. Simple models with one such coefficient all passed.
 
 **Cause.** A side of 1e20 or more is infinite in MPS. And a point of HiGHS counted as a counterexample if it violated no row by over 1e-9, which in a row of such coefficients admits a change of a variable by 10,000.
 

@@ -1,6 +1,6 @@
 # The audit checker refutes a leaf that was closed on the original model (open)
 
-**Found by** a fixer, in one of 1,000 random models with coefficients from 1e-15 to 1e-11.
+**Found by** a fixer, in 2 of 1,500 random models with levels or one objective, and coefficients from 1e-15 to 1e-11.
 
 **How it showed.** The result is right, but the checker finds a point of `presolved_mps` that is better by 7e-8 of the objective, and refutes the only closed leaf.
 

@@ -313,7 +313,7 @@ pub struct ExportTarget {
 
 #[derive(Args, Clone)]
 pub struct ModelFile {
-    /// MPS or CPLEX LP, plain or gzip; other formats need --format
+    /// MPS or CPLEX LP, plain or compressed; other formats need --format
     pub model: PathBuf,
     /// The format of the model file
     #[arg(long, ignore_case = true)]
@@ -365,7 +365,7 @@ pub struct JobArguments {
     /// Start from the best solution of this job
     #[arg(long, value_name = "JOB", conflicts_with = "start")]
     pub start_job: Option<String>,
-    /// Stop the job of --start-job (it stays resumable), and queue this one first
+    /// Stop the job of --start-job (it stays resumable), and take its position in the queue
     #[arg(long, requires = "start_job")]
     pub replace: bool,
     /// Stay queued until this job has ended, and only then read the solution of --start-job
@@ -404,7 +404,7 @@ pub struct JobArguments {
     /// Retain the refinements for `shunter audit`
     #[arg(long)]
     pub audit: bool,
-    /// Random seed. Only a one-thread solve below 20,000 rows is reproducible
+    /// Random seed. Only a one-thread solve below 20,000 rows and with one objective level is reproducible
     #[arg(long, value_name = "S", default_value_t = 0)]
     pub seed: u64,
     /// Submits with one request id create one job [default: random]

@@ -91,6 +91,27 @@ def test_tiny_violation_is_no_counterexample(tmp_path):
     assert result.returncode in (0, 3), result.stderr
 
 
+@pytest.mark.xfail(strict=True, reason="the export does not mark a proof on the original model")
+def test_leaf_closed_without_presolve_is_not_refuted(tmp_path):
+    text = """Minimize multi-objectives
+ a: Priority=3
+ 7 x0 + x1 - 3 x2 - 2 x3 + 3 x4
+ b: Priority=2 RelTol=0.1
+ 0.5 x0 - 2 x1 - x2 + 7 x3 - 3 x4
+Subject To
+ tiny: 5e-12 x1 + 5e-13 x2 - 3e-13 x3 - 5e-15 x4 = 3
+Bounds
+ x0 <= 1
+ x1 <= 1e6
+ x2 <= 10
+ x3 <= 1e6
+ x4 <= 1
+End
+"""
+    result = run_checker(tmp_path, export_model(tmp_path, text, "--relax-rows", "tiny"))
+    assert result.returncode in (0, 3), result.stderr
+
+
 def test_tampered_levels_are_refuted(tmp_path):
     def assert_refuted(records, expected):
         result = run_checker(tmp_path, records)
