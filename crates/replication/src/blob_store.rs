@@ -27,8 +27,6 @@ const BLOB_PREFIX: &str = "blob-";
 const SNAPSHOT_COPY_FILE_NAME: &str = "snapshot-copy";
 /// Hashing this much takes less time than a handoff to another thread.
 const MAX_INLINE_HASH_BYTES: usize = 64 << 10;
-/// After a start of all replicas, the others need this one's answer to pass the recovery barrier.
-const SPACE_TIMEOUT: Duration = Duration::from_secs(3);
 const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A large blob is synced in parts. One large fsync would stall the log's on the same device.
 const SYNC_INTERVAL_BYTES: usize = 16 << 20;
@@ -339,10 +337,10 @@ pub(crate) struct BlobWriter {
 }
 
 impl BlobWriter {
-    /// Stops the replica unless `byte_count` bytes fit within [`SPACE_TIMEOUT`]. An attempt to write
+    /// Stops the replica unless `byte_count` bytes fit within `timeout`. An attempt to write
     /// them would fill the disk for a moment, which can stop the other replicas on it.
-    pub async fn wait_for_space(&self, byte_count: u64) -> io::Result<()> {
-        let (disk, deadline) = (&self.store.disk, Instant::now() + SPACE_TIMEOUT);
+    pub async fn wait_for_space(&self, byte_count: u64, timeout: Duration) -> io::Result<()> {
+        let (disk, deadline) = (&self.store.disk, Instant::now() + timeout);
         while let Some(free_bytes) = disk.get_free_bytes().await
             && byte_count > free_bytes
             && byte_count - free_bytes > disk.get_reserved_bytes().await

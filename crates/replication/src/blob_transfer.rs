@@ -4,6 +4,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::blob_store::{BlobId, BlobReference, BlobStore, format_blob_id};
 use crate::peer_link::{PeerLink, TRANSFER_STEP_TIMEOUT};
@@ -32,10 +33,11 @@ pub(crate) async fn receive_blob(
     connection: &mut PeerLink,
     store: &Arc<BlobStore>,
     id: BlobId,
+    space_timeout: Duration,
 ) -> io::Result<BlobReference> {
     let length: u64 = connection.receive_message(TRANSFER_STEP_TIMEOUT).await?;
     let (mut writer, mut hasher) = (store.create_writer(id), blake3::Hasher::new());
-    connection.report_during(writer.wait_for_space(length)).await?;
+    connection.report_during(writer.wait_for_space(length, space_timeout)).await?;
     let chunk = loop {
         let chunk: bytes::Bytes = connection.receive_message(TRANSFER_STEP_TIMEOUT).await?;
         if hasher.update(&chunk).count() >= length {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use shunter_transport::{ReplicaId, run_blocking};
 
@@ -19,6 +20,9 @@ use crate::released_blobs::write_tombstones;
 use crate::state_machine::read_snapshot;
 use crate::terms::is_overridden;
 use crate::types::{LogId, Snapshot};
+
+/// After a start of all replicas, the others need this one's answer to pass the recovery barrier.
+const SPACE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum CopyError {
@@ -176,7 +180,7 @@ async fn fetch_blobs(
         if !blobs.pin_blob(reference) && is_available(&reference.id) {
             let request = Request::CopyBlob(reference.id);
             connection.send_message(&request, CONTROL_TIMEOUT).await?;
-            *reference = receive_blob(connection, blobs, reference.id).await?;
+            *reference = receive_blob(connection, blobs, reference.id, SPACE_TIMEOUT).await?;
         }
     }
     Ok(())

@@ -262,7 +262,9 @@ impl PeerSession {
             if !self.node.storage.blobs.pin_blob(reference) {
                 self.send_reply(&Reply::NeedBlob(reference.id)).await?;
                 let blobs = &self.node.storage.blobs;
-                *reference = receive_blob(&mut self.connection, blobs, reference.id).await?;
+                // A follower that waited for space would count as one that has some.
+                *reference =
+                    receive_blob(&mut self.connection, blobs, reference.id, Duration::ZERO).await?;
                 // A request that fails later is retried without transferring this blob again.
                 blobs.retain_blob(&reference.id, self.node.blob_retention, true);
             }
