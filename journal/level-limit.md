@@ -37,3 +37,18 @@ Of 9,838 models with an exact optimum, from the seeds 700,000 to 709,999, with 3
 | A level beats its exact optimum | 295 | 498 | Never the first level. A later one spends the margin for ties. |
 | A level is worse than its exact optimum | 21 | 32 | Only third levels. In those examined, the margin let the second level improve. |
 | A row has a tiny needless violation | 39 | 31 | A later level spends the margin |
+
+## Later runs
+
+The seeds from 1,710,000 on found [a tiny violation that changed a feasible model](tiny_violation_changes_optimum_of_feasible_model.md). After that fix, the 9,874 models from 1,830,000 on gave:
+
+| Not optimal | Worsened | Feasible changed | Tie lost | Start matters | Better | Worse | Spurious row |
+|---|---|---|---|---|---|---|---|
+| 1, [since fixed](unreduced_search_misses_lattice_of_large_level.md) | 0 | 0 | 286 | 21 | 444 | 52 | 23 |
+
+**Better and worse.** The fuzzer's reference has no margin on a limit, and charges a row from its canonical side. So each of the 977 such models of both runs was solved again, with and without its start, and compared with two exact optima
+under the [charged sides](../docs/guarantees.md#relaxed-rows): with each earlier level limited to its reported value and stated tolerance, and to that plus the optimality tolerance. Every level lay between them, within its own tolerance.
+Both counts therefore come from the margin for ties, which 0.3.0 lacked, and 6 of the worse ones, at the first level, from the charged side.
+
+**The two changed answers of the earlier run.** In seed 705,929 the start is 1e-6 above the optimum, which is the optimality tolerance, and the fuzzer's binary comparison exceeds that by a rounding error.
+In seed 703,008, with the tolerance 0, the plan misses a row by 1e-15, which is within the rounding error of any solution.

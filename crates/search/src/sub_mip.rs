@@ -120,6 +120,12 @@ impl<'a> SubMipSearch<'a> {
         if self.keeps_every_point {
             // The parent refuses a solution above its threshold, which must then lower no cutoff here.
             tolerances.limit_allowance = 0.0;
+            // A parent with a lattice has no tolerance, and this problem may lack that lattice.
+            if let Some(parent_lattice) = context.shared.prepared.get_lattice() {
+                let gap = share * shunter_tree::get_optimality_tolerance(self.sub_mip.threshold);
+                (tolerances.absolute_gap, tolerances.relative_gap) =
+                    (gap.min(0.25 * parent_lattice.step), 0.0);
+            }
         }
         let config = PoolConfig {
             job: None,
