@@ -19,5 +19,6 @@ whose other columns are fixed into the bounds of its one integer column, in exac
 
 **Failed attempt.** The limit alone. The row and its two columns stayed in the problem, so the engine for knapsacks did not apply, and the job was open after 25 s.
 For the same reason, a row of only binaries is now exempt from the limit, except in a count.
+Leaving a violated row of integers to the search cost 22 s of heuristics on seed 8300326 with its large padding, so that is now a conflict (`test_presolve_refutes_row_that_only_rounding_admits`).
 
 **Test.** `test_infeasible_leaf_repeats_search`. It stops the job at twice the processor time of the same model with the lower side.

@@ -129,7 +129,7 @@ impl WorkingProblem<'_> {
 
     /// Applies the first reduction that succeeds. Each one marks the row dirty again.
     fn reduce_row(&mut self, row: usize) -> Outcome {
-        if self.absorb_row_exactly(row) {
+        if self.absorb_row_exactly(row)? {
             return Ok(());
         }
         self.normalize_integer_row(row)?;

@@ -51,3 +51,13 @@ def test_infeasible_leaf_repeats_search(directory, is_control):
     side = REFERENCE_SIDE if is_control else TIGHT_SIDE
     job, _ = solve_model(directory, side, MAX_CPU_RATIO * reference_seconds + 2)
     assert job["status"] == "optimal", [job[key] for key in ("status", "objective", "bound")]
+
+
+def test_presolve_refutes_row_that_only_rounding_admits(directory):
+    row = f"mean: {1 / 7} first + {1 / 7} second <= 485714285946.4285"
+    bounds = ["1700000000637 <= first <= 1700000000643", "1700000000988 <= second <= 1700000000994"]
+    sections = ["Minimize", "first - second", "Subject To", row, "Bounds", *bounds]
+    model_path = directory / "model.lp"
+    model_path.write_text("\n".join([*sections, "General", "first second", "End\n"]))
+    job, _ = solve_within_cpu_limit(directory, 10, model_path, "--threads", 1)
+    assert job["status"] == "infeasible" and "presolve" in (job["detail"] or ""), job
