@@ -46,7 +46,9 @@ The seeds from 1,710,000 on found [a tiny violation that changed a feasible mode
 |---|---|---|---|---|---|---|---|
 | 1, [since fixed](unreduced_search_misses_lattice_of_large_level.md) | 0 | 0 | 286 | 21 | 444 | 52 | 23 |
 
-**Better and worse.** The fuzzer's reference has no margin on a limit, and charges a row from its canonical side. So each of the 977 such models of both runs was solved again, with and without its start, and compared with two exact optima
+The 9,856 models from 1,950,000 on, with both fixes, had none that is not optimal or worsened, and [one changed answer](tiny_violation_of_blend_lowers_optimum.md).
+
+**Better and worse.** The fuzzer's reference has no margin on a limit, and charges a row from its canonical side. So each of the 977 such models of the first two runs was solved again, with and without its start, and compared with two exact optima
 under the [charged sides](../docs/guarantees.md#relaxed-rows): with each earlier level limited to its reported value and stated tolerance, and to that plus the optimality tolerance. Every level lay between them, within its own tolerance.
 Both counts therefore come from the margin for ties, which 0.3.0 lacked, and 6 of the worse ones, at the first level, from the charged side.
 
