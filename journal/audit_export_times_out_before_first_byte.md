@@ -15,3 +15,8 @@
 **Cost.** One thread for each step. A body that does stall is still reported as `no_quorum`.
 
 **Test.** `test_audit_export_times_out_before_first_byte`.
+
+**The original script** no longer reaches its check, because its filter matches `openat` only with an absolute path. Opening by that path was
+[another bug](replica_writes_into_recreated_directory.md). A blob could be opened twice, by its path and through the handle, but only the script would gain from that.
+With `read` in place of `openat`, the script holds: 24 archives, and the export after 182 s.
+The test was weaker in one point: it stalls one step, whereas each step of the script is shorter than the interval of 2 s. `steps_below_the_interval_are_kept_alive` covers that.

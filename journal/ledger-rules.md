@@ -16,3 +16,17 @@ An operator who upgrades the coordinators first would then have lost all workers
 
 **Test.** `crates/ledger/tests/released_logs.rs` has 55 logs with 2,320 commands, which 0.3.0 wrote while it ran the scripts of the bugs
 of levels and jobs. With each command it has the hash of that release's reply and snapshot. A comparison of final states alone would miss a difference that a later command overwrites.
+
+A snapshot is also decoded before each command, so every state of those logs is covered as a snapshot too. The logs have 2 switches to a guide, 36 to a later level,
+4 returns, 19 releases of waiting jobs, 6 pooled solutions, 7 tokens, 9 audit archives and 3 refuted leaves.
+
+## Workers of 0.3.0
+
+A cluster of version 5 refuses them, also a new cluster. That stops four scripts of the testers, whose mock worker has only version 4.
+
+| Option | Result |
+|---|---|
+| Admit them | The ledger trusts a worker's presolve and its closed leaves. The [wrong answers of 0.3.0](../docs/advisories.md) would return, in jobs that no upgrade checks any more |
+| Admit them, and give them no work | The mock needs its closed leaf to be committed, and a user would see a connected worker that never searches |
+| Raise the version of a new cluster only after its first worker | The scripts start a current worker before the mock. Jobs that are submitted before any worker would get the old rules |
+| **Refuse them, with a message that names the versions** | The documents of 0.3.0 say so. An upgrade in any order works, because the rise waits for the connected workers |

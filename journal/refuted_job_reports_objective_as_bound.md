@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **Test.** `refuted_bound_is_reported_nowhere` in `crates/api`. It sets the record directly, since no correct worker produces one.
+
+**The original script** no longer reaches its check. Its mock worker offers only protocol version 4, and [a cluster of version 5 refuses that](ledger-rules.md#workers-of-030). With the version 5 in its greeting, it holds.
+The unit test was weaker than the script: it had no repeated submit and no `compare`. `test_refuted_job_reports_objective_as_bound.py` has both, on real processes.

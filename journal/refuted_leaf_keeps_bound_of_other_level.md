@@ -11,3 +11,6 @@
 **Not chosen.** Clearing the levels in the ledger. The audit of a retired job needs their earlier results.
 
 **Tests.** `refuted_leaf_withdraws_the_bounds_of_all_levels`.
+
+**The original script** no longer reaches its check. Its mock worker offers only protocol version 4, and [a cluster of version 5 refuses that](ledger-rules.md#workers-of-030). With the version 5 in its greeting, it holds.
+The test applies the same commands to the ledger, and asserts more: no level has a bound or a proof.

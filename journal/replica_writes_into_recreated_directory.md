@@ -5,7 +5,7 @@ next start a job had the objective and the plan of another model.
 
 **Cause.** `FileDisk` locked the directory's inode, but opened each file by its path. The reader of the log accepted any sequence of indices.
 
-**Fix.** Every path leads through the locked handle (`/proc/self/fd/N`), which also covers the reserve and the space checks without a second set of
-calls such as `openat`. A log whose indices are not consecutive is damaged from there on, so a directory that 0.3.0 has mixed is repaired from a peer, or refused.
+**Fix.** Every name is relative to the locked handle, also for the reserve and the space checks. The first fix used `/proc/self/fd/N`, which
+[needs /proc](data_directory_needs_proc.md). A log whose indices are not consecutive is damaged from there on, so a directory that 0.3.0 has mixed is repaired from a peer, or refused.
 
 **Test.** `test_replica_writes_into_recreated_directory.py`, and unit tests in `disk.rs` and `log_format.rs`. **Cost.** None known.

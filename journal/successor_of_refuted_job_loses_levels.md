@@ -12,3 +12,6 @@ The upgrade retires such a successor of 0.3.0 (`test_upgraded_successors.py`).
 **Test.** `test_successors_of_refuted_jobs.py`, under this name.
 
 **Cost.** None.
+
+**The original script** no longer reaches its check. Its mock worker offers only protocol version 4, and [a cluster of version 5 refuses that](ledger-rules.md#workers-of-030). With the version 5 in its greeting, it holds.
+The test has the same steps on real processes, and also compares the model and the levels of both jobs.

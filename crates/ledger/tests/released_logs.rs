@@ -24,7 +24,7 @@ fn read_logs() -> Vec<ReleasedLog> {
     logs
 }
 
-fn assert_replay_matches(mut ledger: Ledger, entries: &[(Bytes, BlobHash)]) {
+fn assert_replay_matches(mut ledger: Ledger, entries: &[(Bytes, BlobHash)]) -> Ledger {
     for (stored_command, expected_hash) in entries {
         let command: Command = decode_stored(stored_command).unwrap();
         // A replica of that release can read what a later leader writes at cluster version 4.
@@ -34,6 +34,7 @@ fn assert_replay_matches(mut ledger: Ledger, entries: &[(Bytes, BlobHash)]) {
         let hash = BlobHash::hash_bytes(&[reply, ledger.encode_snapshot()].concat());
         assert!(hash == *expected_hash, "another reply or state follows {command:?}");
     }
+    ledger
 }
 
 #[test]
@@ -48,5 +49,17 @@ fn released_snapshots_continue_to_the_released_states() {
     for ReleasedLog { entries, snapshot } in read_logs() {
         let ledger = Ledger::decode_snapshot(&snapshot).unwrap();
         assert_replay_matches(ledger, &entries[entries.len() / 2..]);
+    }
+}
+
+/// The hashes show that each of these snapshots has the bytes that the release wrote.
+#[test]
+fn snapshot_after_each_released_command_continues_to_the_next_state() {
+    for log in read_logs() {
+        let mut ledger = Ledger::default();
+        for entry in log.entries.chunks(1) {
+            let decoded = Ledger::decode_snapshot(&ledger.encode_snapshot()).unwrap();
+            ledger = assert_replay_matches(decoded, entry);
+        }
     }
 }

@@ -19,6 +19,7 @@ use shunter_transport::{Member, ReplicaId};
 
 use crate::admission::Admissions;
 use crate::disk_monitor::SyncTimes;
+use crate::diverged_logs::find_diverged_log;
 use crate::history::{History, HistoryId};
 use crate::history_selection::select_newest_log;
 use crate::term_starts::TermStarts;
@@ -146,6 +147,13 @@ pub(crate) enum Obstacle {
          the replicas of the log to discard, and empty their data directories"
     )]
     MissingCommit { source_id: ReplicaId, holder_id: ReplicaId, index: u64 },
+    #[error(
+        "the override is refused: the log of replica {source_id} lacks entry {index}, which replica \
+         {holder_id} holds as committed, so one of their disks was rolled back. Stop all \
+         coordinators, and compare both with `recover`; then empty the data directories of the log \
+         to discard, and repeat the override"
+    )]
+    OverrideConflict { source_id: ReplicaId, holder_id: ReplicaId, index: u64 },
     #[error("replicas {0:?} reach another process, or none, at the member address of this replica")]
     NotAdmitted(Vec<ReplicaId>),
     #[error("waiting for the override of replica {0}")]
@@ -298,6 +306,10 @@ fn decide_override(
     let is_leading = |id: &&ReplicaId| round[id].is_leader && round[id].history == plan.history;
     if let Some(id) = participants.iter().find(is_leading) {
         return Err(Obstacle::LeaderPresent(*id));
+    }
+    // The terms of diverged logs are random, so they do not show which one the operator wants.
+    if let Some((holder_id, index)) = find_diverged_log(newest, participants.iter(), round) {
+        return Err(Obstacle::OverrideConflict { source_id: plan.source, holder_id, index });
     }
     // A replica that is silent because of the fence is awaited if it had a more recent log.
     let is_kept = |(history, last_log_id): &(History, Option<LogId>)| {

@@ -1,10 +1,9 @@
 //! The interface to a replica's directory, and its implementation on the file system.
 
-use std::fs::{self, File, OpenOptions, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind::{InvalidInput, NotFound, PermissionDenied};
 use std::io::{self, Read, Write};
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,6 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, openat, renameat, statat, unlinkat};
 use rustix::io::Errno;
 use shunter_transport::run_blocking;
 
@@ -88,9 +88,8 @@ pub struct FileDisk {
 }
 
 struct LockedDirectory {
-    /// Leads through `handle`, so it never names a later directory at `displayed_path`.
-    path: PathBuf,
     displayed_path: PathBuf,
+    /// Every file name is relative to this, so no operation reaches a later directory at `displayed_path`.
     handle: File,
     deferred_until: Mutex<Option<Instant>>,
     /// Whether the files that the directory had at its opening are durable. Those of a copy may not be.
@@ -100,7 +99,7 @@ struct LockedDirectory {
 
 impl LockedDirectory {
     fn run_write<T>(&self, write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-        self.reserve.run_write(&self.path, write)
+        self.reserve.run_write(&self.handle, write)
     }
 
     /// Runs `operation`, telling it whether to sync. The first one after a deferral syncs all files.
@@ -128,10 +127,13 @@ impl LockedDirectory {
     }
 
     fn sync_all_files(&self) -> io::Result<()> {
-        let entries = retry_open(|| fs::read_dir(&self.path))?.collect::<io::Result<Vec<_>>>()?;
-        let files = entries.iter().map(fs::DirEntry::path).filter(|path| path.is_file());
-        for path in files.chain([self.path.clone()]) {
-            match retry_open(|| File::open(&path)).and_then(|file| file.sync_all()) {
+        let is_file = |name: &String| {
+            statat(&self.handle, name, AtFlags::empty())
+                .is_ok_and(|status| FileType::from_raw_mode(status.st_mode).is_file())
+        };
+        for name in list_file_names(&self.handle)?.into_iter().filter(is_file).chain([".".into()]) {
+            let file = retry_open(|| open_file(&self.handle, &name, OFlags::RDONLY));
+            match file.and_then(|file| file.sync_all()) {
                 // Nothing rests on a file that is gone, unreadable or without a disk behind it.
                 Err(error)
                     if matches!(error.kind(), NotFound | PermissionDenied | InvalidInput) => {}
@@ -139,7 +141,7 @@ impl LockedDirectory {
             }
         }
         // The parent of a mount point may be on a file system that cannot sync.
-        File::open(self.path.join("..")).and_then(|parent| parent.sync_all()).ok();
+        open_file(&self.handle, "..", OFlags::RDONLY).and_then(|parent| parent.sync_all()).ok();
         Ok(())
     }
 }
@@ -157,10 +159,8 @@ impl FileDisk {
         let displayed_path = std::path::absolute(path)?;
         let handle =
             lock_directory(&displayed_path).map_err(|error| name_path(&displayed_path, error))?;
-        let path = PathBuf::from(format!("/proc/self/fd/{}", handle.as_raw_fd()));
         let (deferred_until, are_initial_files_synced, reserve) = Default::default();
         let directory = LockedDirectory {
-            path,
             displayed_path,
             handle,
             deferred_until,
@@ -178,17 +178,16 @@ impl FileDisk {
         *self.directory.deferred_until.lock() = Some(Instant::now() + duration);
     }
 
-    /// `operation` gets the file's path and, unless syncs are deferred, the directory's handle.
+    /// `operation` gets the directory's handle, `name`, and whether it may sync.
     fn run_operation<T: Send + 'static>(
         &self,
         name: &str,
-        operation: impl FnOnce(&Path, Option<&File>) -> io::Result<T> + Send + 'static,
+        operation: impl FnOnce(&File, &str, bool) -> io::Result<T> + Send + 'static,
     ) -> BoxFuture<'_, io::Result<T>> {
         let (name, directory) = (name.to_owned(), self.directory.clone());
         Box::pin(run_blocking(move || {
-            let path = directory.path.join(&name);
             directory
-                .run_operation(|may_sync| operation(&path, may_sync.then_some(&directory.handle)))
+                .run_operation(|may_sync| operation(&directory.handle, &name, may_sync))
                 .map_err(|error| name_path(&directory.displayed_path.join(name), error))
         }))
     }
@@ -211,6 +210,21 @@ fn lock_directory(path: &Path) -> io::Result<File> {
     }
 }
 
+/// Opens the file `name` of `directory`. Only the owner has access to a new one.
+pub(crate) fn open_file(directory: &File, name: &str, flags: OFlags) -> io::Result<File> {
+    Ok(openat(directory, name, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
+}
+
+fn list_file_names(directory: &File) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in retry_open(|| Ok(Dir::read_from(directory)?))? {
+        names.push(entry?.file_name().to_string_lossy().into_owned());
+    }
+    names.retain(|name| name != "." && name != "..");
+    names.sort();
+    Ok(names)
+}
+
 /// Repeats `open` while no descriptor is free. That is no fault of the disk, and has no effect on it.
 fn retry_open<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
     loop {
@@ -231,19 +245,12 @@ fn name_path(path: &Path, error: io::Error) -> io::Error {
 
 impl Disk for FileDisk {
     fn list_files(&self) -> BoxFuture<'_, io::Result<Vec<String>>> {
-        self.run_operation("", |path, _| {
-            let mut names = Vec::new();
-            for entry in retry_open(|| fs::read_dir(path))? {
-                names.push(entry?.file_name().to_string_lossy().into_owned());
-            }
-            names.sort();
-            Ok(names)
-        })
+        self.run_operation("", |directory, _, _| list_file_names(directory))
     }
 
     fn read_file(&self, name: &str) -> BoxFuture<'_, io::Result<Bytes>> {
-        self.run_operation(name, |path, _| {
-            let mut file = retry_open(|| File::open(path))?;
+        self.run_operation(name, |directory, name, _| {
+            let mut file = retry_open(|| open_file(directory, name, OFlags::RDONLY))?;
             let mut data = Vec::new();
             file.read_to_end(&mut data)?;
             Ok(data.into())
@@ -257,17 +264,18 @@ impl Disk for FileDisk {
         mode: AppendMode,
     ) -> BoxFuture<'_, io::Result<()>> {
         let locked_directory = self.directory.clone();
-        self.run_operation(name, move |path, directory| {
-            if mode.is_synced && directory.is_some() {
+        self.run_operation(name, move |directory, name, may_sync| {
+            if mode.is_synced && may_sync {
                 locked_directory.sync_initial_files()?;
             }
-            let open_file =
-                || OpenOptions::new().append(true).create_new(mode.is_new).mode(0o600).open(path);
-            let mut file = locked_directory.run_write(|| retry_open(open_file))?;
+            let mut flags = OFlags::WRONLY | OFlags::APPEND;
+            flags.set(OFlags::CREATE | OFlags::EXCL, mode.is_new);
+            let mut file =
+                locked_directory.run_write(|| retry_open(|| open_file(directory, name, flags)))?;
             if mode.is_new {
                 // The owner of the directory must be able to read what `sudo` creates. Only root
                 // has the permission for this.
-                let owner_id = locked_directory.handle.metadata()?.uid();
+                let owner_id = directory.metadata()?.uid();
                 fchown(&file, Some(owner_id), None).ok();
             }
             // A repetition continues after the bytes that a failed write has stored.
@@ -278,27 +286,29 @@ impl Disk for FileDisk {
                 }
                 Ok(())
             })?;
-            if mode.is_synced && directory.is_some() { file.sync_data() } else { Ok(()) }
+            if mode.is_synced && may_sync { file.sync_data() } else { Ok(()) }
         })
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> BoxFuture<'_, io::Result<()>> {
-        let (new_path, locked_directory) =
-            (self.directory.path.join(new_name), self.directory.clone());
-        self.run_operation(old_name, move |old_path, directory| {
-            locked_directory.run_write(|| fs::rename(old_path, &new_path))?;
-            directory.map_or(Ok(()), File::sync_all)
+        let (new_name, locked_directory) = (new_name.to_owned(), self.directory.clone());
+        self.run_operation(old_name, move |directory, old_name, may_sync| {
+            locked_directory
+                .run_write(|| Ok(renameat(directory, old_name, directory, &new_name)?))?;
+            if may_sync { directory.sync_all() } else { Ok(()) }
         })
     }
 
     fn remove_file(&self, name: &str) -> BoxFuture<'_, io::Result<()>> {
-        self.run_operation(name, |path, _| fs::remove_file(path))
+        self.run_operation(name, |directory, name, _| {
+            Ok(unlinkat(directory, name, AtFlags::empty())?)
+        })
     }
 
     fn update_reserve(&self, is_open: bool) -> BoxFuture<'_, ()> {
         let directory = self.directory.clone();
-        let update =
-            self.run_operation("", move |path, _| directory.reserve.update_size(path, is_open));
+        let update = self
+            .run_operation("", move |handle, _, _| directory.reserve.update_size(handle, is_open));
         Box::pin(async {
             if let Err(error) = update.await {
                 tracing::debug!(%error, "cannot update the reserve");
@@ -312,17 +322,18 @@ impl Disk for FileDisk {
 
     fn is_full(&self) -> BoxFuture<'_, bool> {
         let directory = self.directory.clone();
-        let check = self.run_operation("", move |path, _| directory.reserve.is_full(path));
+        let check = self.run_operation("", move |handle, _, _| directory.reserve.is_full(handle));
         Box::pin(async { check.await.unwrap_or(false) })
     }
 
     fn get_reserved_bytes(&self) -> BoxFuture<'_, u64> {
-        let query = self.run_operation("", |path, _| Ok(disk_reserve::get_reserved_bytes(path)));
+        let query =
+            self.run_operation("", |handle, _, _| Ok(disk_reserve::get_reserved_bytes(handle)));
         Box::pin(async { query.await.ok().flatten().unwrap_or(0) })
     }
 
     fn get_free_bytes(&self) -> BoxFuture<'_, Option<u64>> {
-        let query = self.run_operation("", |path, _| disk_reserve::get_free_bytes(path));
+        let query = self.run_operation("", |handle, _, _| disk_reserve::get_free_bytes(handle));
         Box::pin(async { query.await.ok() })
     }
 }
@@ -344,7 +355,7 @@ mod tests {
         assert!(disk.directory.deferred_until.lock().is_none());
 
         let copy = disk.read_file("large").await.unwrap();
-        let mut file = OpenOptions::new().write(true).open(directory.path().join("large")).unwrap();
+        let mut file = File::options().write(true).open(directory.path().join("large")).unwrap();
         file.write_all(b"damage").unwrap();
         disk.remove_file("large").await.unwrap();
         assert!(copy == large);

@@ -3,15 +3,14 @@
 //! The blocks lie beyond the end of an empty file, so a backup does not copy them. They never become free
 //! space that another process could take: a write draws only what it needs, and the rest returns at once.
 
-use std::fs::{self, OpenOptions};
+use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, StatVfs, fallocate, statvfs};
+use rustix::fs::{AtFlags, FallocateFlags, OFlags, StatVfs, fallocate, fstatvfs, statat};
 
+use crate::disk::open_file;
 use crate::log_format::LOG_FILE_NAME;
 
 const RESERVE_FILE_NAME: &str = "space-reserve";
@@ -24,19 +23,19 @@ const OPEN_STEP_BYTES: u64 = 32 << 10;
 /// Excludes a query of the free space while a resize has truncated the reserve.
 static RESIZE_LOCK: Mutex<()> = Mutex::new(());
 
-pub(crate) fn get_reserved_bytes(directory: &Path) -> Option<u64> {
-    Some(fs::metadata(directory.join(RESERVE_FILE_NAME)).ok()?.blocks() * 512)
+pub(crate) fn get_reserved_bytes(directory: &File) -> Option<u64> {
+    Some(statat(directory, RESERVE_FILE_NAME, AtFlags::empty()).ok()?.st_blocks as u64 * 512)
 }
 
 /// Returns the space that every user can take. Root cannot tell how much more it has: ext4 counts the
 /// blocks for its own metadata among the free ones.
-pub(crate) fn get_free_bytes(directory: &Path) -> io::Result<u64> {
+pub(crate) fn get_free_bytes(directory: &File) -> io::Result<u64> {
     let _guard = RESIZE_LOCK.lock();
     query_usage(directory).map(|usage| usage.f_bavail.saturating_mul(usage.f_frsize))
 }
 
-fn query_usage(directory: &Path) -> io::Result<StatVfs> {
-    let usage = statvfs(directory)?;
+fn query_usage(directory: &File) -> io::Result<StatVfs> {
+    let usage = fstatvfs(directory)?;
     if usage.f_blocks == 0 {
         return Err(io::Error::other("the file system reports no size"));
     }
@@ -44,18 +43,18 @@ fn query_usage(directory: &Path) -> io::Result<StatVfs> {
 }
 
 /// Returns whether the disk can hold the reserve, and as much again for the replica's own use.
-fn has_enough_space(directory: &Path, required_bytes: u64) -> io::Result<bool> {
+fn has_enough_space(directory: &File, required_bytes: u64) -> io::Result<bool> {
     let missing_bytes =
         (2 * required_bytes).saturating_sub(get_reserved_bytes(directory).unwrap_or(0));
     Ok(get_free_bytes(directory)? >= missing_bytes)
 }
 
 /// Sets the reserve to `byte_count` bytes. The caller holds [`RESIZE_LOCK`].
-fn resize_reserve(directory: &Path, byte_count: u64) -> io::Result<()> {
+fn resize_reserve(directory: &File, byte_count: u64) -> io::Result<()> {
     // ext4 cannot punch a hole beyond the end of a file.
-    let file = (OpenOptions::new().write(true).create(true).mode(0o600))
-        .truncate(get_reserved_bytes(directory) > Some(byte_count))
-        .open(directory.join(RESERVE_FILE_NAME))?;
+    let mut flags = OFlags::WRONLY | OFlags::CREATE;
+    flags.set(OFlags::TRUNC, get_reserved_bytes(directory) > Some(byte_count));
+    let file = open_file(directory, RESERVE_FILE_NAME, flags)?;
     if byte_count > 0 {
         fallocate(file, FallocateFlags::KEEP_SIZE, 0, byte_count)?;
     }
@@ -64,7 +63,7 @@ fn resize_reserve(directory: &Path, byte_count: u64) -> io::Result<()> {
 
 /// Gives the reserve as much of `required_bytes` as the disk has, in whole steps. The caller holds
 /// [`RESIZE_LOCK`].
-fn fill_reserve(directory: &Path, required_bytes: u64) -> io::Result<()> {
+fn fill_reserve(directory: &File, required_bytes: u64) -> io::Result<()> {
     let usage = query_usage(directory)?;
     let is_root = rustix::process::geteuid().is_root();
     let block_count = if is_root { usage.f_bfree } else { usage.f_bavail };
@@ -106,20 +105,21 @@ impl Reserve {
 
     /// Returns the space for rewriting the log at a start, and for the next snapshot. The record of a
     /// small job is larger than its entries, so the margin grows with the log.
-    fn compute_required_bytes(&self, directory: &Path) -> u64 {
-        let log_bytes = fs::metadata(directory.join(LOG_FILE_NAME)).map_or(0, |file| file.len());
+    fn compute_required_bytes(&self, directory: &File) -> u64 {
+        let log_bytes = statat(directory, LOG_FILE_NAME, AtFlags::empty())
+            .map_or(0, |status| status.st_size as u64);
         (log_bytes + self.snapshot_bytes.load(Relaxed) + MARGIN_BYTES.max(log_bytes))
             .next_multiple_of(STEP_BYTES)
     }
 
     /// A disk that never had the space for a reserve does not count as full.
-    pub fn is_full(&self, directory: &Path) -> io::Result<bool> {
+    pub fn is_full(&self, directory: &File) -> io::Result<bool> {
         Ok(get_reserved_bytes(directory).is_some()
             && !has_enough_space(directory, self.compute_required_bytes(directory))?)
     }
 
     /// Brings the reserve to its size. An open one takes what the disk has.
-    pub fn update_size(&self, directory: &Path, is_open: bool) -> io::Result<()> {
+    pub fn update_size(&self, directory: &File, is_open: bool) -> io::Result<()> {
         self.is_open.store(is_open, Relaxed);
         let required_bytes = self.compute_required_bytes(directory);
         let is_current = match get_reserved_bytes(directory) {
@@ -140,7 +140,7 @@ impl Reserve {
     /// Runs `write`, and repeats it with the space of an open reserve if the disk or the quota is full.
     pub fn run_write<T>(
         &self,
-        directory: &Path,
+        directory: &File,
         mut write: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
         match write() {

@@ -1,4 +1,4 @@
-//! Logs of one history of which the most recent lacks another's committed entry, and no longer has its replica as a member.
+//! Logs of one history of which the most recent lacks another's committed entry.
 //!
 //! A replica that returns from an image of before a growth can lead alone. Its skipped terms then make its log
 //! the most recent one, although it lacks the growth.
@@ -18,6 +18,15 @@ fn find_missing_commit(log: &Report, other: &Report) -> Option<LogId> {
         && !is_overridden(committed, Some(last))
         && is_missing)
         .then_some(committed)
+}
+
+/// Returns the first of `ids` that holds a committed entry which `log` lacks, and the index of that entry.
+pub(crate) fn find_diverged_log<'a>(
+    log: &Report,
+    mut ids: impl Iterator<Item = &'a ReplicaId>,
+    round: &PollRound,
+) -> Option<(ReplicaId, u64)> {
+    ids.find_map(|id| Some((*id, find_missing_commit(log, round.get(id)?)?.index)))
 }
 
 /// Makes each recovering replica in `round` count as empty whose log lacks both `own_id` and its committed
@@ -52,10 +61,9 @@ pub(crate) fn check_configured_logs(
     round: &PollRound,
 ) -> Result<Plan, Obstacle> {
     let source = &round[&plan.source];
-    let conflict = (round[&own_id].configured_members.keys())
-        .filter(|id| plan.fenced_boot_ids.is_none() && !source.members.contains_key(id))
-        .find_map(|id| Some((*id, find_missing_commit(source, round.get(id)?)?.index)));
-    match conflict {
+    let ids = (round[&own_id].configured_members.keys())
+        .filter(|id| plan.fenced_boot_ids.is_none() && !source.members.contains_key(id));
+    match find_diverged_log(source, ids, round) {
         Some((holder_id, index)) => {
             Err(Obstacle::MissingCommit { source_id: plan.source, holder_id, index })
         }

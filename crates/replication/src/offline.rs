@@ -82,7 +82,7 @@ pub async fn read_offline_state<M: StateMachine>(
 /// This is safe only if none of them has lost data. Otherwise, whatever only the unreachable
 /// replicas hold is lost for good, acknowledged jobs and solutions included.
 pub async fn force_recovery(disk: Arc<dyn Disk>) -> io::Result<()> {
-    write_override(&*disk, b"").await
+    write_offline_file(&*disk, FORCE_FILE_NAME, Bytes::new()).await
 }
 
 /// Like [`force_recovery`], but the new history begins from the log on `disk`, and the replicas
@@ -91,7 +91,7 @@ pub async fn request_restore(disk: Arc<dyn Disk>) -> io::Result<()> {
     let file_names = list_replica_files(&*disk).await?;
     let (log, _) = load_directory(disk.clone(), &file_names, StopSignal::default(), true).await?;
     check_backup(&log)?;
-    write_override(&*disk, RESTORE_MARKER).await
+    write_offline_file(&*disk, FORCE_FILE_NAME, Bytes::from_static(RESTORE_MARKER)).await
 }
 
 /// Records the operator's word that a log without the file `log-end` is complete, by writing that
@@ -103,13 +103,17 @@ pub async fn confirm_log_end(disk: Arc<dyn Disk>) -> io::Result<()> {
     }
     let (log, _) = load_directory(disk.clone(), &file_names, StopSignal::default(), true).await?;
     let frame = encode_frame(&log.image.get_last_log_id());
-    replace_file(&*disk, LOG_END_FILE_NAME, frame.into()).await
+    write_offline_file(&*disk, LOG_END_FILE_NAME, frame.into()).await
 }
 
-async fn write_override(disk: &dyn Disk, contents: &'static [u8]) -> io::Result<()> {
-    let temporary_name = format!("{TEMPORARY_PREFIX}{FORCE_FILE_NAME}");
+/// Replaces the file `name`, also after an interrupted attempt, and with the reserve of a full disk.
+async fn write_offline_file(disk: &dyn Disk, name: &str, contents: Bytes) -> io::Result<()> {
+    let temporary_name = format!("{TEMPORARY_PREFIX}{name}");
     if list_replica_files(disk).await?.contains(&temporary_name) {
         disk.remove_file(&temporary_name).await?;
     }
-    replace_file(disk, FORCE_FILE_NAME, Bytes::from_static(contents)).await
+    if disk.is_full().await {
+        disk.update_reserve(true).await;
+    }
+    replace_file(disk, name, contents).await
 }

@@ -190,6 +190,11 @@ async fn obtain_plan_from_polls(node: &Arc<Node>, restarted: &mut PollRound) -> 
                     false => skip_terms_after_full_stop(plan, &round),
                 };
             }
+            // The refusal is final: the operator has to stop a replica to compare its log.
+            Err(obstacle @ Obstacle::OverrideConflict { .. }) => {
+                node.report_obstacle(obstacle);
+                return std::future::pending().await;
+            }
             Err(obstacle @ Obstacle::Unreachable(_)) => conflict.unwrap_or(obstacle),
             Err(obstacle @ Obstacle::NotMember) => divergence.unwrap_or(obstacle),
             Err(obstacle) => obstacle,

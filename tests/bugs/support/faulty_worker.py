@@ -77,12 +77,12 @@ class FaultyWorker:
         payload = encode_value(message)
         self.stream.sendall(struct.pack("<I", len(payload)) + payload)
 
-    def close_leaf(self, leaf_id, search_seconds):
+    def close_leaf(self, leaf_id, search_seconds, cutoff=float("inf")):
         seconds = dict.fromkeys(["heuristics", "racing", "waiting", "discarded"], 0.0)
         batch = {
             "worker": self.process_id,
             "sequence": self.sequence,
-            "refinements": [{"leaf_id": leaf_id, "subtree": b"\x00", "cutoff": float("inf")}],
+            "refinements": [{"leaf_id": leaf_id, "subtree": b"\x00", "cutoff": cutoff}],
             "statistics": {
                 "node_count": 1,
                 "uncertified_bound_count": 0,

@@ -146,3 +146,20 @@ fn split_crossed_rows(model: &Model) -> Cow<'_, Model> {
     split.problem = Problem { objective_offset: problem.objective_offset, ..builder.build() };
     Cow::Owned(split)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn steps_below_the_interval_are_kept_alive() {
+        let mut output = Vec::new();
+        let mut keep_alive = KeepAlive::new(&mut output);
+        let run_short_step = || {
+            thread::sleep(KEEP_ALIVE_INTERVAL / 4);
+            Ok(())
+        };
+        (0..5).for_each(|_| keep_alive.run_step(run_short_step).unwrap());
+        assert!(output.starts_with(b" "));
+    }
+}
