@@ -21,7 +21,9 @@ pub(crate) async fn raise_cluster_version(coordinator: Coordinator) {
     while let Some(version) = coordinator.find_next_version() {
         let is_supported = coordinator.is_version_supported(version).await;
         passed_count = if is_supported { passed_count + 1 } else { 0 };
-        if passed_count >= MIN_CHECK_COUNT {
+        if passed_count >= MIN_CHECK_COUNT
+            && Arc::strong_count(&coordinator.shared.version_delays) == 1
+        {
             coordinator.propose_version(version).await;
         }
         sleep(CHECK_INTERVAL).await;
@@ -29,6 +31,11 @@ pub(crate) async fn raise_cluster_version(coordinator: Coordinator) {
 }
 
 impl Coordinator {
+    /// Delays the periodic raise of the cluster version until the result is dropped.
+    pub fn delay_version_raise(&self) -> Arc<()> {
+        self.shared.version_delays.clone()
+    }
+
     /// Raises the version of a cluster without jobs, or of a single replica, so that its first
     /// request already gets the latest rules.
     pub(crate) async fn raise_version_before_read(&self) {

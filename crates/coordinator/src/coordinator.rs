@@ -89,6 +89,8 @@ pub(crate) struct Shared {
     pub endpoint: Endpoint,
     /// The connection of each worker that lacks the highest protocol version holds a clone.
     pub earlier_workers: Arc<()>,
+    /// Each result of [`Coordinator::delay_version_raise`] is a clone.
+    pub version_delays: Arc<()>,
     pub mark_key: Option<MarkKey>,
     pub scheduler_config: SchedulerConfig,
     pub wall_clock: WallClock,
@@ -133,6 +135,7 @@ impl Coordinator {
             boot_id,
             endpoint,
             earlier_workers: Arc::default(),
+            version_delays: Arc::default(),
             mark_key: config.mark_key,
             scheduler_config: config.scheduler,
             wall_clock: config.wall_clock,

@@ -87,7 +87,10 @@ impl Service {
 
     /// Commits the next verdict on job `id`, if it needs one: that on its conversion, or that on its upgrade.
     pub(super) async fn check_converted_job(&self, id: JobId) -> Result<(), ApiError> {
-        let _guard = self.conversion_lock.lock().await;
+        let _guard = match self.is_upgrade_prepared(id) {
+            true => None,
+            false => Some(self.conversion_lock.lock().await),
+        };
         let Some(record) = self.find_unchecked_record(id).await? else { return Ok(()) };
         if !record.is_unchecked() {
             return self.upgrade_job(id).await;

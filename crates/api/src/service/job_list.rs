@@ -4,7 +4,7 @@ use futures::{Stream, StreamExt, stream};
 use shunter_client::ApiError;
 use shunter_ledger::{JobRecord, Ledger};
 
-use super::{Service, error::convert_error};
+use super::{Service, error::convert_error, upgrade_verdicts::compute_restart_deadline};
 
 /// A chunk of the reply ends with the status that reaches this size.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -39,9 +39,10 @@ impl Service {
 
     /// Replaces each record of an earlier version with its checked one.
     pub(super) async fn check_records(&self, records: &mut [JobRecord]) -> Result<(), ApiError> {
+        let deadline = compute_restart_deadline();
         for record in records {
             if self.needs_check(record) {
-                *record = self.read_record(record.id).await?;
+                *record = self.check_shown_record(record.clone(), deadline).await?;
             }
         }
         Ok(())

@@ -41,6 +41,7 @@ mod successor;
 #[cfg(test)]
 pub(crate) mod tests;
 mod tokens;
+mod upgrade_verdicts;
 mod upgraded_jobs;
 mod variable_keys;
 mod verdict;
@@ -98,6 +99,7 @@ pub struct Service {
     conversion_lock: Arc<tokio::sync::Mutex<()>>,
     /// The jobs whose restart by the upgrade has failed once. It is repeated in the background.
     postponed_restarts: Arc<Mutex<BTreeSet<JobId>>>,
+    upgrade_verdicts: Arc<Mutex<upgrade_verdicts::Verdicts>>,
 }
 
 fn parse_job_id(job_id: &str) -> Result<JobId, ApiError> {
@@ -124,15 +126,17 @@ impl Service {
             membership_locks: Arc::default(),
             conversion_lock: Arc::default(),
             postponed_restarts: Arc::default(),
+            upgrade_verdicts: Arc::default(),
         };
         service.coordinator.spawn_task(service.clone().switch_levels());
         service.coordinator.spawn_task(service.clone().check_converted_jobs());
+        service.coordinator.spawn_task(service.clone().prepare_verdicts());
         service.coordinator.spawn_task(service.clone().release_jobs());
         service
     }
 
     pub async fn get_job(&self, job_id: &str) -> Result<JobStatus, ApiError> {
-        self.read_status(parse_job_id(job_id)?).await
+        self.build_status(&self.read_shown_record(parse_job_id(job_id)?).await?).await
     }
 
     pub(crate) fn with_unknown_ids(self, job_ids: &[&str]) -> Self {
@@ -148,7 +152,7 @@ impl Service {
 
     /// Returns the status without the plan and the leader's soft state.
     pub(crate) async fn describe_committed_job(&self, job_id: &str) -> Result<JobStatus, ApiError> {
-        describe_job(&self.read_record(parse_job_id(job_id)?).await?)
+        describe_job(&self.read_shown_record(parse_job_id(job_id)?).await?)
     }
 
     pub(crate) fn list_member_addresses(&self) -> Vec<String> {
@@ -249,10 +253,6 @@ impl Service {
         self.check_records(&mut records).await?;
         let summary = self.coordinator.get_summary();
         records.iter().map(|record| self.complete_status(record, &summary)).collect()
-    }
-
-    async fn read_status(&self, id: JobId) -> Result<JobStatus, ApiError> {
-        self.build_status(&self.read_record(id).await?).await
     }
 
     async fn read_record(&self, id: JobId) -> Result<JobRecord, ApiError> {

@@ -80,7 +80,7 @@ pub(super) fn is_feasible_within_limit(
 
 impl Service {
     pub async fn get_solution(&self, job_id: &str) -> Result<JobSolution, ApiError> {
-        let record = self.read_record(parse_job_id(job_id)?).await?;
+        let record = self.read_shown_record(parse_job_id(job_id)?).await?;
         let _permit = SOLUTION_PERMITS.acquire().await;
         let (record, model, values) = self.decode_job_solution(record).await?;
         let job = self.build_status(&record).await?;

@@ -1,6 +1,6 @@
 //! Tests of states that a client cannot cause quickly, on a coordinator in this process.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use shunter_client::{ErrorCode, JobOptions, JobUpdate, NewToken, StartOutcome, Upload};
 use shunter_coordinator::{Coordinator, CoordinatorConfig};
@@ -10,7 +10,7 @@ use shunter_ledger::{
 };
 use shunter_model::parse_model;
 use shunter_replication::{FileDisk, ReplicaOptions};
-use shunter_transport::{ClusterId, Endpoint, Member, MemoryNetwork, Role};
+use shunter_transport::{ClusterId, Endpoint, Member, MemoryNetwork, PROTOCOL_VERSIONS, Role};
 use tempfile::TempDir;
 
 use super::{
@@ -19,9 +19,12 @@ use super::{
 };
 use crate::http::memory::Reservation;
 
-pub(crate) async fn start_service() -> (Service, TempDir) {
+pub(super) async fn start_coordinator(
+    versions: RangeInclusive<u32>,
+) -> (Coordinator, Vec<Member>, TempDir) {
     let (directory, network) = (tempfile::tempdir().unwrap(), Arc::new(MemoryNetwork::default()));
-    let endpoint = Endpoint::new_in_process(network, ClusterId(1), Role::Coordinator);
+    let endpoint = Endpoint::new_in_process(network, ClusterId(1), Role::Coordinator)
+        .with_protocol_versions(versions);
     let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
     let mut config = CoordinatorConfig::new(ReplicaOptions::new(1, "replica:1", endpoint, disk));
     config.replica.is_standalone = true;
@@ -31,6 +34,11 @@ pub(crate) async fn start_service() -> (Service, TempDir) {
     let mut leadership = coordinator.get_replica().watch_leadership();
     let election = leadership.wait_for(|view| view.is_leader);
     tokio::time::timeout(Duration::from_secs(120), election).await.unwrap().unwrap();
+    (coordinator, members, directory)
+}
+
+pub(crate) async fn start_service() -> (Service, TempDir) {
+    let (coordinator, members, directory) = start_coordinator(PROTOCOL_VERSIONS).await;
     // A read raises the cluster version, as before every submit. Jobs of an earlier version may be retired.
     coordinator.read(|_| ()).await.unwrap();
     (Service::new(coordinator, members), directory)

@@ -65,6 +65,16 @@ pub(super) fn may_have_rounded_penalty(
     model.may_have_rounded_penalty(values, tolerance)
 }
 
+/// Returns whether a job from before 0.3.0 may have admitted a point beyond its cutoff. Those versions allowed for
+/// the rounding error of each number with over 15 digits. A count stores only one of its points, as `values`.
+fn may_exceed_cutoff(record: &JobRecord, problem: &Problem, values: Option<&[f64]>) -> bool {
+    let options = &record.spec.options;
+    let (Some(limit), Some(values)) = (options.objective_limit, values) else { return false };
+    let is_long = |number: f64| format!("{number:.14e}").parse() != Ok(number);
+    let mut numbers = problem.objective.iter().copied().chain([problem.objective_offset, limit]);
+    !problem.is_objective_within(values, limit) || options.is_counting && numbers.any(is_long)
+}
+
 /// Returns whether the result of `record`, with the solution `values`, may be wrong although `model` is valid.
 pub(super) fn may_have_wrong_result(
     record: &JobRecord,
@@ -80,6 +90,7 @@ pub(super) fn may_have_wrong_result(
     };
     !record.levels.is_empty()
         || may_have_hidden_rounding_error(problem, options.is_counting, has_cutoff, values)
+        || has_literal_model(record) && may_exceed_cutoff(record, problem, values)
         || has_literal_model(record)
             && !options.is_counting
             && values.is_some_and(gains_from_rounding)
@@ -108,6 +119,13 @@ pub fn judge_upgraded_job(
     Ok(if is_affected { JobUpgrade::Retire { is_model_reusable: true } } else { JobUpgrade::Keep })
 }
 
+/// Returns `record`, which waits for its restart, with its status but without its bound and count.
+pub(super) fn withdraw_claims(mut record: JobRecord) -> JobRecord {
+    let status = record.status;
+    record.withdraw_result(true);
+    JobRecord { status, ..record }
+}
+
 impl Service {
     /// Proposes the upgrade of job `id`. The ledger ignores it if the job changes meanwhile.
     pub(super) async fn upgrade_job(&self, id: JobId) -> Result<(), ApiError> {
@@ -115,7 +133,10 @@ impl Service {
         let lock = self.coordinator.get_solution_lock(id);
         let _exclusive = timeout(SOLUTION_LOCK_TIMEOUT, lock.write_owned()).await;
         let Some(record) = self.find_unchecked_record(id).await? else { return Ok(()) };
-        let mut upgrade = self.judge_upgrade(&record).await?;
+        let mut upgrade = match self.find_verdict(&record) {
+            Some(upgrade) => upgrade,
+            None => self.judge_upgrade(&record).await?,
+        };
         tracing::info!(job = id.0, ?upgrade, "checked a job of an earlier version");
         if record.status.is_active() && upgrade == (JobUpgrade::Retire { is_model_reusable: true })
         {
@@ -159,11 +180,7 @@ impl Service {
             return Ok(None);
         }
         let record = self.find_unchecked_record(id).await?;
-        Ok(record.filter(|record| self.is_restart_postponed(record)).map(|mut record| {
-            let status = record.status;
-            record.withdraw_result(true);
-            JobRecord { status, ..record }
-        }))
+        Ok(record.filter(|record| self.is_restart_postponed(record)).map(withdraw_claims))
     }
 
     /// The incumbent of an earlier level sets that level's limit, so that no tolerance is added twice.
