@@ -303,12 +303,15 @@ fn decide_override(
     plan: Plan,
 ) -> Result<Plan, Obstacle> {
     let (round, newest) = (rounds.round, &rounds.round[&plan.source]);
+    // The most recent log can be from before a growth, which only the `cluster.toml` shows.
+    let configured = round[&own_id].configured_members.keys().filter(|id| round.contains_key(id));
+    let witnesses = participants.iter().chain(configured);
     let is_leading = |id: &&ReplicaId| round[id].is_leader && round[id].history == plan.history;
-    if let Some(id) = participants.iter().find(is_leading) {
+    if let Some(id) = witnesses.clone().find(is_leading) {
         return Err(Obstacle::LeaderPresent(*id));
     }
     // The terms of diverged logs are random, so they do not show which one the operator wants.
-    if let Some((holder_id, index)) = find_diverged_log(newest, participants.iter(), round) {
+    if let Some((holder_id, index)) = find_diverged_log(newest, witnesses, round) {
         return Err(Obstacle::OverrideConflict { source_id: plan.source, holder_id, index });
     }
     // A replica that is silent because of the fence is awaited if it had a more recent log.

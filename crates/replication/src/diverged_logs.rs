@@ -1,6 +1,6 @@
 //! Logs of one history of which the most recent lacks another's committed entry.
 //!
-//! A replica that returns from an image of before a growth can lead alone. Its skipped terms then make its log
+//! A replica that returns from an image of before a growth can lead alone. Its skipped terms can make its log
 //! the most recent one, although it lacks the growth.
 
 use shunter_transport::ReplicaId;
@@ -29,12 +29,18 @@ pub(crate) fn find_diverged_log<'a>(
     ids.find_map(|id| Some((*id, find_missing_commit(log, round.get(id)?)?.index)))
 }
 
-/// Makes each recovering replica in `round` count as empty whose log lacks both `own_id` and its committed
+/// Makes each recovering replica in `round` count as empty whose diverged log lacks both `own_id` and its committed
 /// entries, if a majority of the voters has other logs. Otherwise returns the conflict with such a log.
 pub(crate) fn hide_diverged_logs(own_id: ReplicaId, round: &mut PollRound) -> Option<Obstacle> {
     let own = round[&own_id].clone();
     let find_conflict = |report: &Report| {
-        find_missing_commit(report, &own).filter(|_| !report.members.contains_key(&own_id))
+        // Either log can have skipped more terms.
+        let find_newer_commit = || {
+            find_missing_commit(&own, report)?;
+            own.committed.min(own.last_log_id).filter(|&log_id| Some(log_id) > report.last_log_id)
+        };
+        (find_missing_commit(report, &own).or_else(find_newer_commit))
+            .filter(|_| !report.members.contains_key(&own_id))
     };
     let is_intact = |id: &ReplicaId| {
         let report = &round[id];
