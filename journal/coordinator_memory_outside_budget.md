@@ -12,6 +12,6 @@
 
 **Cost.** A model with penalties or logical constraints needs a larger coordinator, and a small coordinator reads its blobs again more often.
 
-**Not guarded.** The completion of a trivial solution, which ends after 5 s, and that of a stored solution in the upgrade's check.
+**Missed at first.** [Objective levels and the trivial solution](levels_exceed_coordinator_memory.md), and [the upgrade's check](upgrade_check_of_solution_blocks_all_jobs.md).
 
 **Tests.** `test_coordinator_memory_outside_budget.py`.

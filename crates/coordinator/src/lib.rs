@@ -33,4 +33,4 @@ pub use shunter_scheduler::{
 };
 pub use solution_pool::count_integer_differences;
 pub use solutions::SolutionOutcome;
-pub use trivial_solution::MIN_TRIVIAL_NONZERO_COUNT;
+pub use trivial_solution::{MEMORY_GUARD_HOOK, MIN_TRIVIAL_NONZERO_COUNT, MemoryGuard};

@@ -1,6 +1,9 @@
 //! The first solution of a large model that a greedy pass satisfies. It does not wait for presolve.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::OnceLock,
+    time::{Duration, Instant},
+};
 
 use shunter_acceptance::accept_solution;
 use shunter_heuristics::find_greedy_point;
@@ -16,12 +19,22 @@ pub const MIN_TRIVIAL_NONZERO_COUNT: usize = 1_000_000;
 /// The commit of the presolve waits for the completion, and the search finds a solution without it.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Returns true once a completion exceeds the memory budget of this process.
+pub type MemoryGuard = Box<dyn Fn() -> bool>;
+
+/// Creates the guard of one completion. Without it, that memory has no limit.
+pub static MEMORY_GUARD_HOOK: OnceLock<fn() -> MemoryGuard> = OnceLock::new();
+
 /// Returns the completion of the greedy point, whose own violations may be worth a part of its objective.
 fn find_trivial_solution(problem: &Problem) -> Option<CompletedStart> {
     let mut values = find_greedy_point(problem)?;
     accept_solution(problem, &mut values).ok()?;
-    let start = Instant::now();
-    complete_start(problem, values, None, &|| start.elapsed() > COMPLETION_TIMEOUT)
+    let (start, guard) = (Instant::now(), MEMORY_GUARD_HOOK.get().map(|create| create()));
+    let should_stop = || {
+        start.elapsed() > COMPLETION_TIMEOUT
+            || guard.as_ref().is_some_and(|is_out_of_memory| is_out_of_memory())
+    };
+    complete_start(problem, values, None, &should_stop)
 }
 
 impl Coordinator {

@@ -233,15 +233,6 @@ fn open_model(bytes: Array<u8>) -> Result<BlobReader, DecodeError> {
     Ok(reader)
 }
 
-/// Converts `model_blob` from version 1 to version 2.
-pub fn add_attachment(mut model_blob: Vec<u8>, attachment: &impl Serialize) -> Vec<u8> {
-    assert!(model_blob.starts_with(&MODEL_TAG), "model_blob must have version 1");
-    let mut writer = BlobWriter::new(ATTACHMENT_TAG);
-    writer.write_value(attachment);
-    model_blob.splice(..MODEL_TAG.len(), writer.into_bytes());
-    model_blob
-}
-
 pub fn decode_attachment<T: DeserializeOwned>(bytes: Array<u8>) -> Result<Option<T>, DecodeError> {
     let bytes = expand_blob(bytes)?;
     let has_attachment = bytes.starts_with(&ATTACHMENT_TAG);
@@ -353,18 +344,32 @@ impl Model {
 
     /// `row_blocks` is empty, or has an entry for each row.
     pub fn encode_blob_with_blocks(&self, row_blocks: &[Option<u32>]) -> Vec<u8> {
-        let mut writer = self.write_sections(&self.name);
+        self.encode_after_header(BlobWriter::new(MODEL_TAG), row_blocks)
+    }
+
+    /// As [`Self::encode_blob_with_blocks`], in version 2.
+    pub fn encode_blob_with_attachment(
+        &self,
+        row_blocks: &[Option<u32>],
+        attachment: &impl Serialize,
+    ) -> Vec<u8> {
+        let mut header = BlobWriter::new(ATTACHMENT_TAG);
+        header.write_value(attachment);
+        self.encode_after_header(header, row_blocks)
+    }
+
+    fn encode_after_header(&self, header: BlobWriter, row_blocks: &[Option<u32>]) -> Vec<u8> {
+        let mut writer = self.write_sections(header, &self.name);
         writer.write_optional_list(row_blocks);
         writer.into_bytes()
     }
 
     /// Returns the BLAKE3 hash of the blob that this model has with an empty name.
     pub fn hash_without_name(&self) -> [u8; 32] {
-        self.write_sections("").compute_hash()
+        self.write_sections(BlobWriter::new(MODEL_TAG), "").compute_hash()
     }
 
-    fn write_sections(&self, name: &str) -> BlobWriter {
-        let mut writer = BlobWriter::new(MODEL_TAG);
+    fn write_sections(&self, mut writer: BlobWriter, name: &str) -> BlobWriter {
         writer.write_problem(&self.problem);
         writer.write_value(&(name, self.sense, &self.column_names, &self.row_names));
         writer

@@ -33,9 +33,8 @@ pub use allowances::{
 };
 pub use array::Array;
 pub use blob::{
-    BlobReader, BlobWriter, DecodeError, VariableKeys, add_attachment, add_optional_lists,
-    decode_attachment, decode_literal_sides, decode_row_blocks, decode_stated_constraints,
-    decode_variable_keys,
+    BlobReader, BlobWriter, DecodeError, VariableKeys, add_optional_lists, decode_attachment,
+    decode_literal_sides, decode_row_blocks, decode_stated_constraints, decode_variable_keys,
 };
 pub use compressed_blob::{compress_blob, expand_blob, read_compression_header};
 pub use conflict::describe_conflict;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use shunter_model::{
     Array, Condition, DecodeError, LiteralSides, MAX_ALLOWANCE, Model, NamedSolution,
-    ObjectiveLevel, OrderedSet, Problem, add_attachment, decode_attachment, decode_literal_sides,
+    ObjectiveLevel, OrderedSet, Problem, decode_attachment, decode_literal_sides,
 };
 
 use crate::derivations::Derivations;
@@ -114,14 +114,13 @@ impl JobModel {
     }
 
     pub fn encode_blob_with_blocks(&self, row_blocks: &[Option<u32>]) -> Vec<u8> {
-        let blob = self.linear.encode_blob_with_blocks(row_blocks);
         let terms = Vec::from_iter(self.get_levels().iter().map(|level| &level.tolerance_terms));
         match &self.mapping {
-            None => blob,
+            None => self.linear.encode_blob_with_blocks(row_blocks),
             Some(mapping) if terms.iter().all(|terms| terms.is_empty()) => {
-                add_attachment(blob, mapping)
+                self.linear.encode_blob_with_attachment(row_blocks, mapping)
             }
-            Some(mapping) => add_attachment(blob, &(mapping, terms)),
+            Some(mapping) => self.linear.encode_blob_with_attachment(row_blocks, &(mapping, terms)),
         }
     }
 

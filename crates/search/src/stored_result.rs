@@ -3,6 +3,9 @@
 //! That version trusted presolved rows within their rounding error, a nested proof with an unrounded
 //! objective, and a greedy point without its completion (`docs/advisories.md`).
 
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
 use shunter_model::{Decimal, Problem};
 use shunter_tree::get_optimality_tolerance;
 
@@ -22,6 +25,9 @@ const MIN_COUNT_CUTOFF_PLACE_COUNT: i32 = 5;
 const SCALING_MAGNITUDE_CAP: f64 = 1e9;
 const MIN_LONG_PLACE_COUNT: i32 = 13;
 const MIN_GREEDY_NONZERO_COUNT: usize = 1_000_000;
+/// The processor time of a completion, so that no verdict depends on the load of the machine.
+const COMPLETION_BASE_TIMEOUT: Duration = Duration::from_secs(2);
+const COMPLETION_TIMEOUT_PER_NONZERO: Duration = Duration::from_micros(2);
 
 fn get_finite_magnitude(value: f64) -> f64 {
     if value.is_finite() { value.abs() } else { 0.0 }
@@ -60,12 +66,13 @@ fn estimate_column_magnitudes(problem: &Problem) -> Vec<f64> {
 }
 
 /// Returns whether the status, bound or count that version 0.3.0 gave for `problem`, the stored model of a
-/// job or level, may be wrong. `solution` has the values of its incumbent. This takes as long as checking a start.
+/// job or level, may be wrong. `solution` has the values of its incumbent. See [`may_gain_from_rounding`] for `should_stop`.
 pub fn may_have_hidden_rounding_error(
     problem: &Problem,
     is_counting: bool,
     has_cutoff: bool,
     solution: Option<&[f64]>,
+    should_stop: &dyn Fn() -> bool,
 ) -> bool {
     let objective = solution.map_or(0.0, |values| problem.compute_objective(values));
     let largest_cost = problem.objective.iter().map(|cost| cost.abs()).fold(0.0, f64::max);
@@ -105,20 +112,44 @@ pub fn may_have_hidden_rounding_error(
         problem.objective.iter().zip(&magnitudes).chain([(&problem.objective_offset, &1.0)]);
     (0..problem.row_count()).any(is_row_affected)
         || (is_counting || has_cutoff && solution.is_none()) && terms.any(is_cost_affected)
-        || solution
-            .is_some_and(|values| !is_counting && is_objective_affected(problem, values, objective))
+        || solution.is_some_and(|values| {
+            !is_counting && is_objective_affected(problem, values, objective, should_stop)
+        })
 }
 
 /// Returns whether continuous or fractional terms cancel in `objective`, or `values` may be a greedy point with a gainful violation.
-fn is_objective_affected(problem: &Problem, values: &[f64], objective: f64) -> bool {
+fn is_objective_affected(
+    problem: &Problem,
+    values: &[f64],
+    objective: f64,
+    should_stop: &dyn Fn() -> bool,
+) -> bool {
     let inexact_columns = (0..values.len())
         .filter(|&column| !problem.is_integer[column] || problem.objective[column].fract() != 0.0);
     let magnitude: f64 =
         inexact_columns.map(|column| (problem.objective[column] * values[column]).abs()).sum();
     f64::EPSILON * magnitude > get_negligible_gap(objective)
         || problem.nonzero_count() >= MIN_GREEDY_NONZERO_COUNT
-            && complete_start(problem, values.to_vec(), None, &|| false)
-                .is_none_or(|start| start.is_repaired)
+            && may_gain_from_rounding(problem, values, should_stop)
+}
+
+fn read_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a processor time is not negative")
+}
+
+/// Returns true unless the completion of the solution `values` confirms its objective, before its timeout and
+/// before `should_stop` returns true.
+pub fn may_gain_from_rounding(
+    problem: &Problem,
+    values: &[f64],
+    should_stop: &dyn Fn() -> bool,
+) -> bool {
+    let deadline = read_thread_cpu_time()
+        + COMPLETION_BASE_TIMEOUT
+        + COMPLETION_TIMEOUT_PER_NONZERO.mul_f64(problem.nonzero_count() as f64);
+    let should_stop = || should_stop() || read_thread_cpu_time() > deadline;
+    complete_start(problem, values.to_vec(), None, &should_stop)
+        .is_none_or(|start| start.is_repaired)
 }
 
 #[cfg(test)]
@@ -129,7 +160,7 @@ mod tests {
 
     fn is_affected(text: &str, is_counting: bool, solution: Option<&[f64]>) -> bool {
         let problem = parse_model(text.as_bytes(), "model", None).unwrap().model.problem;
-        may_have_hidden_rounding_error(&problem, is_counting, false, solution)
+        may_have_hidden_rounding_error(&problem, is_counting, false, solution, &|| false)
     }
 
     #[test]
@@ -138,7 +169,7 @@ mod tests {
         let problem = parse_model(text.as_bytes(), "model", None).unwrap().model.problem;
         for has_cutoff in [false, true] {
             assert_eq!(
-                may_have_hidden_rounding_error(&problem, true, has_cutoff, None),
+                may_have_hidden_rounding_error(&problem, true, has_cutoff, None, &|| false),
                 has_cutoff
             );
         }

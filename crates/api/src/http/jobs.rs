@@ -170,15 +170,20 @@ async fn admit_update(
     job_id: &str,
     request_id: Option<&str>,
     request: Request,
+    is_resume: bool,
 ) -> Result<JobUpdate, ApiError> {
     let memory = service.get_reservation();
     let update = receive_update(request, &memory).await;
     let has_start =
         update.as_ref().is_ok_and(|item| item.start.is_some() || item.start_base64.is_some());
     let part = if has_start { JobPart::Names } else { JobPart::Status };
-    if let Err(refusal) =
-        memory.add_last_demand(service.estimate_job_demand(job_id, part).await).await
-    {
+    let mut demand = service.estimate_job_demand(job_id, part).await;
+    if is_resume {
+        let successor = service.estimate_job_demand(job_id, JobPart::Successor).await;
+        demand.required_bytes = demand.required_bytes.max(successor.required_bytes);
+        demand.peak_bytes = demand.peak_bytes.max(successor.peak_bytes);
+    }
+    if let Err(refusal) = memory.add_last_demand(demand).await {
         service.refuse_unread_request(request_id, refusal).await?;
     }
     update
@@ -194,7 +199,7 @@ pub async fn update_job(
     request: Request,
 ) -> JsonResult<JobStatus> {
     let request_id = request_id.as_deref();
-    let update = admit_update(&service, &job_id, request_id, request).await?;
+    let update = admit_update(&service, &job_id, request_id, request, false).await?;
     Ok(Json(service.update_job(&job_id, update, request_id).await?))
 }
 
@@ -231,7 +236,7 @@ pub async fn resume_job(
     request: Request,
 ) -> JsonResult<JobStatus> {
     let request_id = request_id.as_deref();
-    let update = admit_update(&service, &job_id, request_id, request).await?;
+    let update = admit_update(&service, &job_id, request_id, request, true).await?;
     Ok(Json(service.resume_job(&job_id, update, request_id).await?))
 }
 

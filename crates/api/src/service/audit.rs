@@ -92,7 +92,7 @@ impl Service {
     ) -> Result<impl Stream<Item = Result<Vec<u8>, ApiError>> + use<>, ApiError> {
         let permit = EXPORT_PERMITS.acquire().await;
         let (mut record, mut snapshots) =
-            self.read_job(parse_job_id(job_id)?, take_snapshots).await?;
+            self.read_record_with(parse_job_id(job_id)?, take_snapshots).await?;
         // The check after an upgrade has found the solution of any other job feasible for the stored sides.
         let format_version = match has_literal_model(&record) && record.conversion.is_some() {
             true => LITERAL_MODEL_FORMAT_VERSION,
@@ -227,13 +227,12 @@ fn complete_proven_levels(
     }
 }
 
-fn take_snapshots(job: &Job) -> (JobRecord, Vec<AuditSnapshot>) {
+fn take_snapshots(job: &Job) -> Vec<AuditSnapshot> {
     // The proof of infeasibility can be that of a guide, which is the search of no level.
-    let snapshots = match job.record.status {
+    match job.record.status {
         shunter_ledger::JobStatus::Infeasible => vec![take_snapshot(job)],
         _ => (0..).map_while(|index| job.get_level_search(index)).map(take_snapshot).collect(),
-    };
-    (job.record.clone(), snapshots)
+    }
 }
 
 fn take_snapshot(job: &Job) -> AuditSnapshot {

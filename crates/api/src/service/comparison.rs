@@ -10,7 +10,7 @@ use shunter_transport::run_blocking;
 
 use super::{
     JobPart, Service, compare_results, error::convert_error, memory_estimates::REPLY_COPY_COUNT,
-    parse_job_id, variable_keys::KeyedSolution,
+    parse_job_id, postponed_restarts::withdraw_claims, variable_keys::KeyedSolution,
 };
 use crate::http::memory::Demand;
 
@@ -130,9 +130,15 @@ impl Service {
                 .await
                 .map_err(convert_error)?
                 .map_err(convert_error)?;
-            match records.iter().find(|record| self.needs_check(record)) {
-                Some(record) => self.check_converted_job(record.id).await?,
-                None => return Ok(records),
+            let is_postponed = |record: &JobRecord| self.is_restart_postponed(record);
+            match records.iter().find(|record| self.needs_check(record) && !is_postponed(record)) {
+                Some(record) => _ = self.read_record(record.id).await?,
+                None => {
+                    let hide_claims = |record| {
+                        if is_postponed(&record) { withdraw_claims(record) } else { record }
+                    };
+                    return Ok(records.into_iter().map(hide_claims).collect());
+                }
             }
         }
     }

@@ -87,14 +87,15 @@ impl Service {
 
     /// Commits the next verdict on job `id`, if it needs one: that on its conversion, or that on its upgrade.
     pub(super) async fn check_converted_job(&self, id: JobId) -> Result<(), ApiError> {
-        let _guard = match self.is_upgrade_prepared(id) {
+        let guard = match self.is_upgrade_prepared(id) {
             true => None,
             false => Some(self.conversion_lock.lock().await),
         };
         let Some(record) = self.find_unchecked_record(id).await? else { return Ok(()) };
         if !record.is_unchecked() {
-            return self.upgrade_job(id).await;
+            return self.upgrade_job(id, guard).await;
         }
+        let _memory = self.reserve_check_memory(&record).await?;
         let mut verdict = ConversionVerdict::Retire { is_model_reusable: false };
         if let Some((model_blob, values)) = self.load_judged_data(&record).await? {
             // A model that cannot be decoded must not block the queue or the list of jobs.

@@ -11,11 +11,14 @@ use shunter_ledger::{
 use shunter_transport::run_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Service, change::StartFindings, error::convert_error, status::JobMetadata};
+use super::{JobPart, Service, change::StartFindings, error::convert_error, status::JobMetadata};
+use crate::http::memory::Demand;
 
 /// The warnings about a start have this prefix.
 const START_PREFIX: &str = "start: ";
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The model of `start_job`, its decoded names, and its solution by name.
+const SOURCE_COPY_COUNT: usize = 3;
 /// Each search visits the whole queue.
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -150,6 +153,11 @@ impl Service {
             metadata.warnings.push(warning);
             return Ok(None);
         };
+        let source_bytes = self.measure_blob(plan.model).await.unwrap_or(0);
+        let peak_bytes = self.estimate_demand(record, JobPart::Names).await.peak_bytes
+            + SOURCE_COPY_COUNT * source_bytes;
+        // The submit has admitted both models.
+        let _memory = self.reserve_task_memory(Demand { required_bytes: 0, peak_bytes }).await?;
         let keys = self.load_variable_keys(record).await?;
         let source_model = (plan.model, self.load_model_blob(plan.model).await?);
         let values = self.load_incumbent(&plan.solution).await?;

@@ -1,10 +1,10 @@
 //! The memory of the ledger, and of the requests that read a job.
 //! `journal/duals_request_aborts_coordinators.md` has the measurements.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, time::Duration};
 
-use shunter_client::ApiError;
-use shunter_ledger::{BlobHash, HistoryPoint, Job, JobRecord, LogLine};
+use shunter_client::{ApiError, ErrorCode};
+use shunter_ledger::{BlobHash, HistoryPoint, Job, JobRecord, LogLine, Rules};
 use shunter_model::{Array, read_compression_header};
 
 use super::{Service, parse_job_id, status::JobMetadata};
@@ -20,6 +20,12 @@ const PROGRESS_BYTES: usize = 2 << 20;
 /// A blob has its matrix by row and by column.
 const STORED_NONZERO_BYTES: usize = 24;
 const MAX_CACHED_SIZE_COUNT: usize = 1024;
+/// A request that waits for a task may hold the memory that the task needs. Both then fail, and are repeated.
+const TASK_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The base of a new model, its matrix in growing arrays, and its encoding. A submit has admitted more than this.
+const LEVEL_MODEL_COUNT: usize = 4;
+/// With the problem that verifies its solutions, and the compressed blobs.
+const PEAK_DERIVED_MODEL_COUNT: usize = 6;
 
 /// The expanded length of each model blob.
 pub(super) type BlobSizes = HashMap<BlobHash, usize>;
@@ -34,6 +40,10 @@ pub enum JobPart {
     Names,
     /// The model and the presolved model of each level.
     Audit,
+    /// The model and one that derives from it: that of a level, of a successor, or of a completion.
+    DerivedModel,
+    /// As [`Self::DerivedModel`] for a job that is retired or may become so, and otherwise nothing.
+    Successor,
 }
 
 fn estimate_status_bytes(record: &JobRecord) -> usize {
@@ -65,6 +75,18 @@ impl Service {
             Some(memory) => memory.add_demand(demand).await,
             None => Ok(()),
         }
+    }
+
+    /// Reserves `demand` for a task of the leader that belongs to no request, until the result is dropped.
+    pub(super) async fn reserve_task_memory(
+        &self,
+        demand: Demand,
+    ) -> Result<Reservation, ApiError> {
+        let memory = Reservation::new(self, Default::default());
+        let result = tokio::time::timeout(TASK_WAIT_TIMEOUT, memory.add_last_demand(demand)).await;
+        let message = "other requests hold the leader's memory; try again";
+        result.map_err(|_| ApiError::new(ErrorCode::NoQuorum, message))??;
+        Ok(memory)
     }
 
     pub(super) async fn reserve_statuses(&self, records: &[JobRecord]) -> Result<(), ApiError> {
@@ -117,6 +139,13 @@ impl Service {
             JobPart::Progress => {
                 return Demand { required_bytes: 0, peak_bytes: status_bytes + PROGRESS_BYTES };
             }
+            JobPart::Successor
+                if record.get_retirement().is_none() && !record.needs_upgrade(Rules::LATEST) =>
+            {
+                return Demand::default();
+            }
+            JobPart::DerivedModel | JobPart::Successor if record.levels.is_empty() => 2,
+            JobPart::DerivedModel | JobPart::Successor => LEVEL_MODEL_COUNT,
             JobPart::Names => 1,
             JobPart::Audit => 2 * record.list_levels().len().max(1),
         };
@@ -124,13 +153,18 @@ impl Service {
         let nonzero_count = JobMetadata::decode(record).map_or(0, |data| data.model.nonzero_count);
         // The names, and some tens of bytes for each row and column.
         let name_bytes = blob_bytes.saturating_sub(STORED_NONZERO_BYTES * nonzero_count);
+        if let JobPart::DerivedModel | JobPart::Successor = part {
+            let required_bytes = model_count * blob_bytes + 2 * name_bytes;
+            let peak_bytes = PEAK_DERIVED_MODEL_COUNT * (blob_bytes + name_bytes);
+            return Demand { required_bytes, peak_bytes };
+        }
         let required_bytes = model_count * blob_bytes + name_bytes;
         let peak_bytes = required_bytes + REPLY_COPY_COUNT * name_bytes + status_bytes;
         Demand { required_bytes, peak_bytes }
     }
 
     /// Loads one blob at a time, and none twice.
-    async fn measure_blob(&self, hash: BlobHash) -> Option<usize> {
+    pub(super) async fn measure_blob(&self, hash: BlobHash) -> Option<usize> {
         let mut sizes = self.blob_sizes.lock().await;
         if sizes.len() >= MAX_CACHED_SIZE_COUNT {
             sizes.clear();

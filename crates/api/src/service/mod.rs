@@ -22,6 +22,7 @@ mod model_cache;
 mod options;
 mod plan;
 mod pool;
+mod postponed_restarts;
 mod request;
 mod resubmit;
 mod revocation;
@@ -97,7 +98,9 @@ pub struct Service {
     membership_locks: Arc<Mutex<BTreeMap<BlobHash, Weak<tokio::sync::Mutex<()>>>>>,
     /// Held while a job of an earlier version is checked, which needs the memory of its model.
     conversion_lock: Arc<tokio::sync::Mutex<()>>,
-    /// The jobs whose restart by the upgrade has failed once. It is repeated in the background.
+    /// Held during a restart by the upgrade, so that concurrent reads do not repeat it.
+    restart_lock: Arc<tokio::sync::Mutex<()>>,
+    /// The jobs whose restart by the upgrade has failed once, or is slow. It is repeated in the background.
     postponed_restarts: Arc<Mutex<BTreeSet<JobId>>>,
     upgrade_verdicts: Arc<Mutex<upgrade_verdicts::Verdicts>>,
 }
@@ -125,9 +128,11 @@ impl Service {
             change_lock: Arc::default(),
             membership_locks: Arc::default(),
             conversion_lock: Arc::default(),
+            restart_lock: Arc::default(),
             postponed_restarts: Arc::default(),
             upgrade_verdicts: Arc::default(),
         };
+        solver_memory::register_memory_guard();
         service.coordinator.spawn_task(service.clone().switch_levels());
         service.coordinator.spawn_task(service.clone().check_converted_jobs());
         service.coordinator.spawn_task(service.clone().prepare_verdicts());
@@ -234,10 +239,10 @@ impl Service {
     }
 
     pub async fn get_history(&self, job_id: &str) -> Result<(JobStatus, JobHistory), ApiError> {
-        let select = |job: &Job| (job.record.clone(), job.history.clone());
-        let (record, history) = self.read_job(parse_job_id(job_id)?, select).await?;
+        let select = |job: &Job| job.history.clone();
+        let (record, history) = self.read_record_with(parse_job_id(job_id)?, select).await?;
         let job = self.build_status(&record).await?;
-        let history = status::describe_history(&job, &history);
+        let history = status::describe_history(&record, &job, &history);
         Ok((job, history))
     }
 
@@ -256,13 +261,7 @@ impl Service {
     }
 
     async fn read_record(&self, id: JobId) -> Result<JobRecord, ApiError> {
-        if let Some(record) = self.read_postponed_record(self.check_job_id(id)?).await? {
-            return Ok(record);
-        }
-        match self.read_job(id, |job| job.record.clone()).await {
-            Err(error) => self.read_postponed_record(id).await?.ok_or(error),
-            result => result,
-        }
+        Ok(self.read_record_with(id, |_| ()).await?.0)
     }
 
     /// Checks a job of an earlier version first, so that no reply has an unchecked result.

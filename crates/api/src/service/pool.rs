@@ -60,9 +60,8 @@ impl Service {
     }
 
     pub async fn get_pool(&self, job_id: &str) -> Result<JobPool, ApiError> {
-        let (record, pool) = self
-            .read_job(parse_job_id(job_id)?, |job| (job.record.clone(), job.pool.clone()))
-            .await?;
+        let (record, pool) =
+            self.read_record_with(parse_job_id(job_id)?, |job| job.pool.clone()).await?;
         let Some(PoolOptions { size, min_distance }) = record.spec.options.pool else {
             return Err(ApiError::new(
                 ErrorCode::Conflict,

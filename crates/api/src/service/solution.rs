@@ -95,10 +95,10 @@ impl Service {
         &self,
         job_id: &str,
     ) -> Result<(JobStatus, JobHistory, Option<PlanChanges>), ApiError> {
-        let select = |job: &Job| (job.record.clone(), job.history.clone());
-        let (record, history) = self.read_job(parse_job_id(job_id)?, select).await?;
+        let select = |job: &Job| job.history.clone();
+        let (record, history) = self.read_record_with(parse_job_id(job_id)?, select).await?;
         let job = self.build_status(&record).await?;
-        let history = describe_history(&job, &history);
+        let history = describe_history(&record, &job, &history);
         Ok((job, history, self.compare_with_start(&record).await?))
     }
 

@@ -48,8 +48,8 @@ fn describe_result(job: &JobStatus) -> LogLine {
 
 impl Service {
     pub async fn get_log(&self, job_id: &str) -> Result<JobLog, ApiError> {
-        let select = |job: &Job| (job.record.clone(), job.log.clone());
-        let (record, log) = self.read_job(parse_job_id(job_id)?, select).await?;
+        let select = |job: &Job| job.log.clone();
+        let (record, log) = self.read_record_with(parse_job_id(job_id)?, select).await?;
         let (job, metadata) = (describe_job(&record)?, JobMetadata::decode(&record)?);
         let mut lines =
             Vec::from_iter(log.lines.into_iter().map(|line| describe_line(line, &metadata)));

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use shunter_coordinator::MEMORY_GUARD_HOOK;
 use shunter_model::Problem;
 
 use super::Service;
@@ -40,6 +41,12 @@ pub(super) fn create_memory_guard(
         }
         *is_exhausted
     }
+}
+
+/// Limits the completions that the coordinator itself starts. No request has reserved a part of their memory.
+pub(super) fn register_memory_guard() {
+    MEMORY_GUARD_HOOK
+        .get_or_init(|| || Box::new(create_memory_guard(Some(Reservation::default()), 0)));
 }
 
 impl Service {

@@ -18,6 +18,8 @@ use super::{
     request::hash_parts,
 };
 
+const PENDING_RESTART_DETAIL: &str = "an earlier version began this job, and its bound may be wrong; \
+    it restarts from its solution once the coordinators have the disk space and the memory for that";
 /// Workers report thread time in batches, so shorter means would be noisy.
 const MIN_UTILIZATION_INTERVAL_SECONDS: f64 = 2.0;
 /// A shorter time without a gain is common in any search.
@@ -111,12 +113,15 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         &metadata,
     );
     let options = merge_options(metadata.options, record.spec.options);
-    let earlier_result = record.get_retirement().map(|earlier| EarlierResult {
-        status: convert_state(earlier.status),
-        bound: find_earlier_bound(record).and_then(|bound| convert_finite(sense, bound)),
-        solution_count: options.count.then_some(earlier.solution_count),
-        detail: earlier.message.clone(),
-    });
+    // An active job with a retirement waits for its restart.
+    let is_active = record.status.is_active();
+    let earlier_result =
+        record.get_retirement().filter(|_| !is_active).map(|earlier| EarlierResult {
+            status: convert_state(earlier.status),
+            bound: find_earlier_bound(record).and_then(|bound| convert_finite(sense, bound)),
+            solution_count: options.count.then_some(earlier.solution_count),
+            detail: earlier.message.clone(),
+        });
     Ok(JobStatus {
         job_id: record.id.to_string(),
         name: options.name.clone(),
@@ -126,7 +131,7 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         gap: if status == JobState::Optimal { Some(0.0) } else { compute_gap(objective, bound) },
         node_count: record.statistics.node_count,
         open_node_count: record.open_node_count,
-        solution_count: (options.count && earlier_result.is_none())
+        solution_count: (options.count && record.get_retirement().is_none())
             .then_some(record.solution_count),
         earlier_result,
         phase: if status.is_finished() { "finished".to_owned() } else { status.to_string() },
@@ -155,7 +160,7 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
         thread_seconds,
         submitted_at: convert_time(record.submitted_unix_ms),
         finished_at: record.finished_unix_ms.map(convert_time),
-        is_resumable: record.is_resumable(),
+        is_resumable: !is_active && record.is_resumable(),
         options,
         model: metadata.model,
         start: record.starts.last().map(|start| {
@@ -236,6 +241,9 @@ fn describe_stop(record: &JobRecord) -> Option<String> {
 
 fn describe_retirement(record: &JobRecord) -> Option<String> {
     let (status, id) = (convert_state(record.get_retirement()?.status), record.id);
+    if record.status.is_active() {
+        return Some(PENDING_RESTART_DETAIL.to_owned());
+    }
     let remedy = match record.is_resumable() {
         true => format!("`shunter resume {id}`"),
         false => format!("a submit with --start-job {id}"),
@@ -301,11 +309,11 @@ pub fn convert_state(status: ledger::JobStatus) -> JobState {
     }
 }
 
-pub fn describe_history(job: &JobStatus, history: &History) -> JobHistory {
+pub fn describe_history(record: &JobRecord, job: &JobStatus, history: &History) -> JobHistory {
     let sense = get_sense(&job.model);
     // A retired job, and one whose bound is refuted, withdraw their earlier bounds too.
-    let is_withdrawn =
-        job.earlier_result.is_some() || (job.status == JobState::Failed && job.bound.is_none());
+    let is_withdrawn = record.get_retirement().is_some()
+        || (job.status == JobState::Failed && job.bound.is_none());
     let progress: Vec<_> = (history.points.iter())
         .map(|point| ProgressPoint {
             elapsed_seconds: point.running_seconds,

@@ -111,7 +111,7 @@ async fn refuted_bound_is_reported_nowhere() {
                 open_node_count,
                 thread_seconds,
             }];
-            let history = describe_history(&job, &History { points, outages: Vec::new() });
+            let history = describe_history(&record, &job, &History { points, outages: Vec::new() });
             let values = [job.bound, job.gap, history.progress[0].bound];
             assert_eq!(values.map(|value| value.is_some()), [is_reported; 3]);
         }

@@ -7,7 +7,7 @@ use shunter_coordinator::LedgerMachine;
 use shunter_ledger::{BlobHash, JobId, JobRecord, JobUpgrade, Rules};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Service, upgraded_jobs::withdraw_claims};
+use super::{Service, postponed_restarts::withdraw_claims};
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// How long one request waits for restarts, before it shows their jobs without a bound.
@@ -67,6 +67,7 @@ impl Service {
                 // A blob may be repaired before the rise.
                 if let Some(record) = record.filter(|record| record.needs_upgrade(Rules::LATEST))
                     && record.list_blobs().into_iter().all(|hash| self.contains_blob(hash))
+                    && let Ok(_memory) = self.reserve_check_memory(&record).await
                     && let Ok(upgrade) = self.judge_upgrade(&record).await
                 {
                     self.store_verdict(&record, upgrade);
@@ -86,12 +87,12 @@ impl Service {
         })
     }
 
-    fn find_local_record(&self, id: JobId) -> Option<JobRecord> {
+    pub(super) fn find_local_record(&self, id: JobId) -> Option<JobRecord> {
         let replica = self.coordinator.get_replica();
         replica.with_state(|state| Some(state.0.get_job(id).ok()?.record.clone()))
     }
 
-    fn is_check_pending(&self, id: JobId) -> bool {
+    pub(super) fn is_check_pending(&self, id: JobId) -> bool {
         self.coordinator.get_replica().with_state(|LedgerMachine(ledger)| {
             ledger.get_job(id).is_ok_and(|job| ledger.needs_check(&job.record))
         })

@@ -3,22 +3,24 @@
 use std::time::Duration;
 
 use shunter_client::{ApiError, RESTART_WARNING};
-use shunter_ledger::{Action, JobId, JobRecord, JobUpgrade, Rules, SearchRestart};
+use shunter_ledger::{Action, JobId, JobRecord, JobUpgrade, SearchRestart};
 use shunter_model::{Array, Problem};
 use shunter_reformulate::JobModel;
-use shunter_search::{complete_start, may_have_hidden_rounding_error};
+use shunter_search::{may_gain_from_rounding, may_have_hidden_rounding_error};
 use shunter_transport::run_blocking;
 use shunter_tree::get_optimality_tolerance;
-use tokio::time::timeout;
+use tokio::{sync::MutexGuard, time::timeout};
 
 use super::{
-    Service,
+    JobPart, Service,
     error::convert_error,
     levels::build_level_spec,
+    solver_memory::create_memory_guard,
     start::{prepare_start, run_preparation},
     status::JobMetadata,
     successor::has_literal_model,
 };
+use crate::http::memory::{Demand, Reservation};
 
 const SOLUTION_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -83,13 +85,18 @@ pub(super) fn may_have_wrong_result(
 ) -> bool {
     let (problem, options) = (&model.linear.problem, &record.spec.options);
     let has_cutoff = options.objective_limit.is_some();
+    let is_out_of_memory = create_memory_guard(Some(Reservation::default()), 0);
     // Versions before 0.3.0 did not complete their solutions, which could gain from the rounding error of a row.
-    let gains_from_rounding = |values: &[f64]| {
-        complete_start(problem, values.to_vec(), None, &|| false)
-            .is_none_or(|start| start.is_repaired)
-    };
+    let gains_from_rounding =
+        |values: &[f64]| may_gain_from_rounding(problem, values, &is_out_of_memory);
     !record.levels.is_empty()
-        || may_have_hidden_rounding_error(problem, options.is_counting, has_cutoff, values)
+        || may_have_hidden_rounding_error(
+            problem,
+            options.is_counting,
+            has_cutoff,
+            values,
+            &is_out_of_memory,
+        )
         || has_literal_model(record) && may_exceed_cutoff(record, problem, values)
         || has_literal_model(record)
             && !options.is_counting
@@ -119,35 +126,57 @@ pub fn judge_upgraded_job(
     Ok(if is_affected { JobUpgrade::Retire { is_model_reusable: true } } else { JobUpgrade::Keep })
 }
 
-/// Returns `record`, which waits for its restart, with its status but without its bound and count.
-pub(super) fn withdraw_claims(mut record: JobRecord) -> JobRecord {
-    let status = record.status;
-    record.withdraw_result(true);
-    JobRecord { status, ..record }
-}
-
 impl Service {
     /// Proposes the upgrade of job `id`. The ledger ignores it if the job changes meanwhile.
-    pub(super) async fn upgrade_job(&self, id: JobId) -> Result<(), ApiError> {
+    /// `conversion_guard` is released before a restart, which can take minutes.
+    pub(super) async fn upgrade_job(
+        &self,
+        id: JobId,
+        conversion_guard: Option<MutexGuard<'_, ()>>,
+    ) -> Result<(), ApiError> {
         // The lock only saves retries. Its holder may be waiting for this check, in a read of the job.
         let lock = self.coordinator.get_solution_lock(id);
         let _exclusive = timeout(SOLUTION_LOCK_TIMEOUT, lock.write_owned()).await;
         let Some(record) = self.find_unchecked_record(id).await? else { return Ok(()) };
-        let mut upgrade = match self.find_verdict(&record) {
+        let upgrade = match self.find_verdict(&record) {
             Some(upgrade) => upgrade,
-            None => self.judge_upgrade(&record).await?,
+            None => {
+                let _memory = self.reserve_check_memory(&record).await?;
+                self.judge_upgrade(&record).await?
+            }
         };
         tracing::info!(job = id.0, ?upgrade, "checked a job of an earlier version");
         if record.status.is_active() && upgrade == (JobUpgrade::Retire { is_model_reusable: true })
         {
-            let restart = self.prepare_restart(&record).await;
-            if restart.as_ref().is_err_and(|error| !error.is_transient()) {
-                self.postponed_restarts.lock().insert(id);
-            }
-            upgrade = JobUpgrade::Restart(Box::new(restart?));
+            drop(conversion_guard);
+            return self.run_restart(id, self.commit_restart(&record)).await;
         }
+        self.propose_upgrade(id, upgrade).await
+    }
+
+    async fn commit_restart(&self, record: &JobRecord) -> Result<(), ApiError> {
+        let _guard = self.restart_lock.lock().await;
+        if !self.is_check_pending(record.id) {
+            return Ok(());
+        }
+        let demand = self.estimate_demand(record, JobPart::DerivedModel).await;
+        let _memory = self.reserve_task_memory(demand).await?;
+        let restart = Box::new(self.prepare_restart(record).await?);
+        self.propose_upgrade(record.id, JobUpgrade::Restart(restart)).await
+    }
+
+    async fn propose_upgrade(&self, id: JobId, upgrade: JobUpgrade) -> Result<(), ApiError> {
         let commit = self.coordinator.propose(Action::UpgradeJob(id, upgrade));
         commit.await.map(drop).map_err(convert_error)
+    }
+
+    /// A check is never refused, since a job cannot be listed or deleted without it.
+    pub(super) async fn reserve_check_memory(
+        &self,
+        record: &JobRecord,
+    ) -> Result<Reservation, ApiError> {
+        let demand = self.estimate_demand(record, JobPart::Names).await;
+        self.reserve_task_memory(Demand { required_bytes: 0, ..demand }).await
     }
 
     pub(super) async fn judge_upgrade(&self, record: &JobRecord) -> Result<JobUpgrade, ApiError> {
@@ -162,25 +191,6 @@ impl Service {
         let result =
             run_blocking(move || judge_upgraded_job(&record, has_hash, model_blob, values));
         Ok(result.await.unwrap_or(outdated))
-    }
-
-    /// Returns whether the restart of the active job of `record` has failed, as it does on full disks.
-    pub(super) fn is_restart_postponed(&self, record: &JobRecord) -> bool {
-        record.status.is_active()
-            && record.needs_upgrade(Rules::LATEST)
-            && self.postponed_restarts.lock().contains(&record.id)
-    }
-
-    /// Returns the record of job `id` without its claims, if its restart is postponed. It stays active.
-    pub(super) async fn read_postponed_record(
-        &self,
-        id: JobId,
-    ) -> Result<Option<JobRecord>, ApiError> {
-        if !self.postponed_restarts.lock().contains(&id) {
-            return Ok(None);
-        }
-        let record = self.find_unchecked_record(id).await?;
-        Ok(record.filter(|record| self.is_restart_postponed(record)).map(withdraw_claims))
     }
 
     /// The incumbent of an earlier level sets that level's limit, so that no tolerance is added twice.

@@ -139,6 +139,7 @@ impl ModelDraft {
             column_name_bytes: self.column_names.count_bytes() + self.logic.set_name_bytes,
             indicator_count: indicators.len(),
             disjunction_count: sets.len() + member_count + semicontinuous_columns.len(),
+            objective_count: self.objectives.len(),
             line_buffer_bytes: 0,
         }
     }

@@ -1,10 +1,12 @@
 //! The size of a model while it is read, by which a caller can limit its memory.
 
 const NONZERO_BYTES: usize = 64;
-/// One derived row or column is enough for a second copy of the matrix, built in growing arrays.
+/// One derived row, column or level is enough for a second copy of the matrix, built in growing arrays.
 const REFORMULATED_NONZERO_BYTES: usize = 160;
 const ROW_OR_COLUMN_BYTES: usize = 256;
 const NAME_COPY_COUNT: usize = 4;
+/// The model of a level is built beside that of the previous one.
+const LEVEL_NAME_COPY_COUNT: usize = 8;
 /// For the rows and columns that one penalty or logical constraint adds.
 const DERIVED_BYTES: usize = 1500;
 const DERIVED_NAME_COPY_COUNT: usize = 12;
@@ -20,6 +22,8 @@ pub struct ModelSize {
     pub indicator_count: usize,
     /// Sets, their members and semicontinuous columns.
     pub disjunction_count: usize,
+    /// Those of a file with several objectives.
+    pub objective_count: usize,
     pub line_buffer_bytes: usize,
 }
 
@@ -36,11 +40,16 @@ impl ModelSize {
             + is_charged * self.column_count;
         let derived_name_bytes = (is_relaxed + has_indicators) * self.row_name_bytes
             + (is_charged + usize::from(self.disjunction_count > 0)) * self.column_name_bytes;
-        let nonzero_bytes =
-            if derived_count > 0 { REFORMULATED_NONZERO_BYTES } else { NONZERO_BYTES };
+        let has_levels = relaxes_rows || self.objective_count > 1;
+        let name_copy_count = if has_levels { LEVEL_NAME_COPY_COUNT } else { NAME_COPY_COUNT };
+        let nonzero_bytes = if derived_count > 0 || has_levels {
+            REFORMULATED_NONZERO_BYTES
+        } else {
+            NONZERO_BYTES
+        };
         nonzero_bytes * self.nonzero_count
             + ROW_OR_COLUMN_BYTES * (self.row_count + self.column_count)
-            + NAME_COPY_COUNT * (self.row_name_bytes + self.column_name_bytes)
+            + name_copy_count * (self.row_name_bytes + self.column_name_bytes)
             + DERIVED_BYTES * derived_count
             + DERIVED_NAME_COPY_COUNT * derived_name_bytes
             + 2 * self.line_buffer_bytes

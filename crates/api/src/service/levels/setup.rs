@@ -129,10 +129,10 @@ impl Service {
         let plan_blob = values.as_ref().map(|values| self.put_blob(encode_solution(values).into()));
         let plan_blob = OptionFuture::from(plan_blob).await.transpose()?;
         let objective = incumbent.as_ref().filter(|_| !is_guide).map(|solution| solution.objective);
-        let submitted = self.load_model_blob(record.spec.model).await?;
+        let literal_sides = self.load_model(record).await?.literal_sides.clone();
         let derive_model = move |model: &JobModel| match objective.zip(values.as_deref()) {
             Some((objective, values)) => {
-                let literal_sides = &submitted.literal_sides;
+                let literal_sides = &literal_sides;
                 let solution =
                     LevelSolution { objective, values, literal_sides, has_exact_completion };
                 model.build_next_level(index - 1, solution)

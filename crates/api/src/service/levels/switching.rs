@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::policy::LevelPolicy;
 use crate::service::{
-    Service,
+    JobPart, Service,
     error::convert_error,
     options::convert_deadline,
     status::{JobMetadata, compute_gap},
@@ -105,6 +105,8 @@ impl Service {
             *published = Some((run_id, solution.objective));
         }
         let Some((index, is_guide)) = self.select_search(record)? else { return Ok(()) };
+        let demand = self.estimate_demand(record, JobPart::DerivedModel).await;
+        let _memory = self.reserve_task_memory(demand).await?;
         // Frequent improvements would otherwise outdate each new model before its commit.
         let _exclusive = self.coordinator.get_solution_lock(job).write_owned().await;
         let switch =
