@@ -1,4 +1,4 @@
-# A second start ends the repair of the first one (open)
+# A second start ends the repair of the first one
 
 **Found by** the tester of the solver fixes, in the code that [repairs starts side by side](unrepairable_start_delays_later_start.md).
 
@@ -7,8 +7,12 @@ worse plan for millions of nodes. Without the second start it is optimal after 3
 
 **Promise.** docs/cli.md: any other start is repaired by a worker, or ignored. This one stays pending without an attempt. Version 0.3.0 repairs it, so this is a regression, from commit 47f37649.
 
-**Cause.** With under three threads, all attempts but the first run as the heuristic `start repair`. `repair_start` (crates/search/src/start_solution.rs) registers one for each start, even
-if its first attempt has succeeded, and `register_heuristic` replaces the one of the same name. The earlier start then has no outcome, and keeps its entry in `PendingStarts::kinds`.
+**Cause.** With under three threads, all attempts but the first run as the heuristic `start repair`. `repair_start` (crates/search/src/start_solution.rs) registered one for each start, even
+if its first attempt had succeeded, and `register_heuristic` replaces the one of the same name. The earlier start then had no outcome, and kept its entry in `PendingStarts::kinds`.
 Only a further worker would get it. Jobs with levels offer all starts again at each level.
 
-**Test.** `test_later_start_ends_repair_of_earlier_start`. It passes if the worker happens to load the second start first.
+**Fix.** The one heuristic of that name holds all pending repairs, and runs their attempts in round-robin order. A new start adds its repair to them.
+
+**Cost.** Pending repairs share the work that one had.
+
+**Test.** `test_later_start_ends_repair_of_earlier_start`. Without the fix it failed in 4 of 6 runs: it passes if the worker happens to load the second start first.

@@ -50,6 +50,8 @@ pub(crate) struct PendingStarts {
     total_count: usize,
     /// The kind of task that repairs each start without an outcome, by its index.
     kinds: BTreeMap<usize, TaskKind>,
+    /// Those of the registered [`RepairHeuristic`].
+    repairs: Vec<Arc<StartRepair>>,
 }
 
 /// Reports the outcome of one start. A thread is reserved until each start has one.
@@ -155,21 +157,26 @@ fn repair_start(
     let (shared, start_index) = (context.shared, reporter.start_index);
     let (attempt_count, finished_count) = (0.into(), 0.into());
     let repair = Arc::new(StartRepair { values, attempt_count, finished_count, reporter });
-    repair.run_attempt(context, 0);
+    repair.run_attempt(context);
     if repair.reporter.is_pending() {
         shared.emit_event(SearchEvent::StartDeferred { start_index });
     }
     if shared.thread_count >= MIN_SPARING_THREAD_COUNT {
         continue_repair(context, repair.clone(), ATTEMPT_COUNT - 1);
     }
-    shared.update_state(|state| state.heuristics.register_heuristic(repair));
+    shared.update_state(|state| {
+        let PendingStarts { kinds, repairs, .. } = &mut *shared.starts.lock();
+        repairs.push(repair);
+        repairs.retain(|repair| kinds.contains_key(&repair.reporter.start_index));
+        state.heuristics.register_heuristic(Arc::new(RepairHeuristic(repairs.clone())));
+    });
 }
 
 /// Runs `attempt_count` attempts. While another start is pending, each one is a job behind the waiting ones.
 fn continue_repair(context: &mut ThreadContext, repair: Arc<StartRepair>, attempt_count: usize) {
     let shared = context.shared;
     for remaining_count in (0..attempt_count).rev() {
-        repair.run_attempt(context, 0);
+        repair.run_attempt(context);
         if repair.reporter.is_pending() && shared.starts.lock().kinds.len() > 1 {
             let job = move |context: &mut ThreadContext| {
                 continue_repair(context, repair, remaining_count)
@@ -226,6 +233,34 @@ fn offer_to_construction(
     None
 }
 
+/// Runs the attempts of all pending repairs in round-robin order. A pool has one heuristic of each name.
+struct RepairHeuristic(Vec<Arc<StartRepair>>);
+
+impl Heuristic for RepairHeuristic {
+    fn get_name(&self) -> &'static str {
+        "start repair"
+    }
+
+    fn is_applicable(&self, _has_solution: bool) -> bool {
+        self.0.iter().any(|repair| repair.reporter.is_pending())
+    }
+
+    fn get_weight(&self, _has_solution: bool) -> f64 {
+        20.0
+    }
+
+    fn get_share_factor(&self) -> f64 {
+        if self.is_applicable(true) { 5.0 } else { 1.0 }
+    }
+
+    fn run_attempt(&self, context: &mut ThreadContext, call_index: u64) {
+        let pending = Vec::from_iter(self.0.iter().filter(|repair| repair.reporter.is_pending()));
+        if let Some(index) = (call_index as usize).checked_rem(pending.len()) {
+            pending[index].run_attempt(context);
+        }
+    }
+}
+
 /// Solves sub-MIPs around the start. They are on the original problem, because presolve may have
 /// removed the start.
 struct StartRepair {
@@ -236,24 +271,8 @@ struct StartRepair {
     reporter: Arc<StartReporter>,
 }
 
-impl Heuristic for StartRepair {
-    fn get_name(&self) -> &'static str {
-        "start repair"
-    }
-
-    fn is_applicable(&self, _has_solution: bool) -> bool {
-        self.reporter.is_pending()
-    }
-
-    fn get_weight(&self, _has_solution: bool) -> f64 {
-        20.0
-    }
-
-    fn get_share_factor(&self) -> f64 {
-        if self.reporter.is_pending() { 5.0 } else { 1.0 }
-    }
-
-    fn run_attempt(&self, context: &mut ThreadContext, _call_index: u64) {
+impl StartRepair {
+    fn run_attempt(&self, context: &mut ThreadContext) {
         if !self.reporter.is_pending() || context.should_stop() {
             return;
         }
@@ -277,9 +296,7 @@ impl Heuristic for StartRepair {
             self.reporter.report_outcome(StartOutcome::Ignored);
         }
     }
-}
 
-impl StartRepair {
     /// Fixes the integer columns that do not conflict, the nonzero ones first.
     fn fix_values(
         &self,

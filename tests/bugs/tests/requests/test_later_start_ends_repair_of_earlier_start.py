@@ -3,8 +3,6 @@
 With --control, the job gets no second start.
 """
 
-import pytest
-
 from support.cluster import Cluster
 from support.commands import require_success
 from support.level_jobs import MarketSplit, wait_for_status
@@ -21,11 +19,6 @@ DEPOT_ROWS = [
 ]
 
 
-@pytest.mark.xfail(
-    reason="The repair of the second start replaces the heuristic of the first one",
-    raises=AssertionError,
-    strict=False,
-)
 def test_later_start_ends_repair_of_earlier_start(directory, is_control):
     hard, soft = MarketSplit("hard", 7, seed=1), MarketSplit("soft", 7, seed=2)
     path, point = directory / "model.lp", hard.point | soft.point
