@@ -6,7 +6,7 @@ import pytest
 
 from faultcheck.checks import CHECKS, check_history
 from faultcheck.checks.index import HistoryIndex
-from faultcheck.history import COMMAND_LINE, Expectation, History, Interval, Operation
+from faultcheck.history import COMMAND_LINE, VERSION_RISE, Expectation, History, Interval, Operation
 from faultcheck.models import ModelSpec, create_model, get_answer, maximize_levels
 from faultcheck.plan_models import PlanSpec, create_plan_model
 
@@ -109,7 +109,13 @@ CANCEL = create_operation("cancel", 1, create_status("cancelled"))
 OPTIMAL = {"objective": OPTIMUM, "bound": OPTIMUM}
 LATE_REFUSAL = create_operation("status", 1, outcome="no_quorum", seconds=11)
 
+#: Between the first two reads of `create_level_history`.
+RISE = Interval("fault", 1.6, 1.9, [], VERSION_RISE)
 CORRECT_HISTORIES = {
+    "bound of a first level that an upgrade withdraws": [
+        *create_level_history((None, FIRST_OPTIMUM, None), (None, None, None)),
+        RISE,
+    ],
     "plan with penalties": create_plan_history(),
     "last level that restarts": create_level_history(
         (FIRST_OPTIMUM - 1, None, LAST_OPTIMUM - 1), (FIRST_OPTIMUM, FIRST_OPTIMUM, LAST_OPTIMUM)
@@ -182,6 +188,16 @@ DOCTORED_HISTORIES = {
         "check_levels",
         "P2",
         create_level_history((FIRST_OPTIMUM, None, None), (FIRST_OPTIMUM - 1, None, None)),
+    ),
+    "first level that gets worse in an upgrade": (
+        "check_upgraded_plans",
+        "P2",
+        [*create_level_history((FIRST_OPTIMUM, None, None), (FIRST_OPTIMUM - 1, None, None)), RISE],
+    ),
+    "bound of a first level that is withdrawn after an upgrade": (
+        "check_levels",
+        "P3",
+        [*create_level_history(*[(None, FIRST_OPTIMUM, None)] * 2, (None, None, None)), RISE],
     ),
     "plan without the value of its first level": (
         "check_levels",

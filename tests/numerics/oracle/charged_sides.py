@@ -139,7 +139,7 @@ def set_charged_sides(
             return row.upper
         if all(unfixed.columns[name].is_integer for name in row.terms):
             return find_integer_side(unfixed_row, unfixed_bounds, literal_row.upper)
-        if is_widened and is_exact:
+        if is_widened and is_exact and fixed_solution is not None:
             excess, error = compute_excess(unfixed_row, fixed_solution)
             return unfixed_row.upper + (excess if 0 < excess <= error else 0)
         return unfixed_row.upper
