@@ -129,3 +129,21 @@ fn repeated_changes_of_a_bound_visit_its_conflicts_once() {
     assert_eq!(domain.get_upper()[second], 3999.0);
     assert!(domain.get_visited_entry_count() - earlier_count < 100_000);
 }
+
+/// Each of the items is implied by one long row, so the full analysis would read 200 million entries.
+#[test]
+fn shortening_shares_the_entry_limit_of_an_analysis() {
+    const ITEM_COUNT: usize = 10_000;
+    let mut builder = ProblemBuilder::default();
+    (0..=ITEM_COUNT).for_each(|_| _ = builder.add_column(0.0, 0.0, 1.0, true));
+    let (items, capacity) = ((1..=ITEM_COUNT).map(|column| (column, 1.0)), ITEM_COUNT as f64);
+    builder.add_row(f64::NEG_INFINITY, capacity, [(0, capacity)].into_iter().chain(items.clone()));
+    builder.add_row(1.0, f64::INFINITY, items);
+    let mut domain = Domain::new(&builder.build());
+    domain.enable_learning(usize::MAX);
+    assert!(domain.propagate().is_ok() && domain.tighten_bound(BoundChange::lower(0, 1.0)).is_ok());
+    assert!(domain.propagate().is_err());
+    assert!(!domain.take_learned_conflicts().conflicts.is_empty());
+    let entry_count = domain.get_visited_entry_count();
+    assert!((20_000_000..21_000_000).contains(&entry_count), "{entry_count} entries");
+}

@@ -15,7 +15,7 @@ const USABLE_VIOLATION_FRACTION: f64 = 1.0 - 1e-6;
 const BASE_SHORTENING_ENTRY_COUNT: usize = 4000;
 const SHORTENING_ENTRY_FACTOR: usize = 3;
 /// A row can imply all its terms, and each explanation takes a pass over it. A resolution that has read this many
-/// entries ends before its implication point.
+/// entries ends before its implication point, and the shortening of its conflict shares the limit.
 const MAX_RESOLUTION_ENTRY_COUNT: usize = 20_000_000;
 
 /// What the analyses since the last [`Domain::take_learned_conflicts`] have produced.
@@ -88,7 +88,8 @@ impl Domain {
             BASE_SHORTENING_ENTRY_COUNT + SHORTENING_ENTRY_FACTOR * analysis.entry_count;
         let mut max_length = analysis.max_length;
         for max_new_count in [0, 1] {
-            analysis.max_entry_count = analysis.entry_count + entry_budget;
+            analysis.max_entry_count =
+                (analysis.entry_count + entry_budget).min(MAX_RESOLUTION_ENTRY_COUNT);
             analysis.heap.clear();
             analysis.heap.extend(&positions);
             self.shorten_conflict(&mut analysis, max_new_count);

@@ -25,7 +25,8 @@ from support.http_api import encode_form
 from support.log_growth import grow_log
 from support.proxies import DelayProxy
 
-LOG_BYTES, FREE_BYTES = 600 << 10, 200 << 10
+#: A snapshot needs a log of over twice the state, which grows with the running time of the job.
+LOG_BYTES, FREE_BYTES = 700 << 10, 200 << 10
 SMALL_RESERVE_BYTES, LARGE_RESERVE_BYTES = 1024 << 10, 1536 << 10
 FALLOCATE_DELAY_MS, ROUND_TRIP_SECONDS, SUBMIT_INTERVAL_SECONDS = 400, 0.3, 0.1
 
