@@ -14,6 +14,9 @@
 **Fix.** The relaxation's state carries the time on the job's clock at which its successor is due, as a suffix that earlier releases ignore. An early state delays the next one, and a late one
 advances it. The decomposition's interval grows with the job's age to 40 s, and its states are due at multiples of it on the job's clock. A cache removes a state once no process uses it.
 
+**Result.** The hour-long run passes its unchanged checks. The writes stay at 24 to 25 MiB a minute, and the caches have 91, 105 and 112 MiB.
+The final gap was 2.18% instead of 1.92%, but on another machine, and the seed of the earlier run's model is not recorded.
+
 **Rejected.** A full interval from each takeover: workers that live for less than the interval would never save anything. A rate that falls with the job's age: late in a job, it has the same effect.
 
 **Cost.** A fault repeats up to 40 s of the decomposition instead of 8 s, and up to two intervals of the relaxation after a handover. In a stable cluster, the other workers get the relaxation's point at the documented

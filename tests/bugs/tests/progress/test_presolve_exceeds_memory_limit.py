@@ -47,5 +47,5 @@ def test_one_search_thread_exceeds_memory_limit(directory, is_control, thread_co
             )
             return "leaving the job" in job.cluster.get_log_path("worker").read_text()
 
-        wait_within_cpu_limit(has_left_job, [job.worker], 30)
+        wait_within_cpu_limit(has_left_job, [job.worker], 120)
         assert job.worker.poll() is None

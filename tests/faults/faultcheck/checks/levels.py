@@ -41,11 +41,18 @@ def check_levels(index: HistoryIndex) -> Iterator[Violation]:
 
 
 def check_upgraded_plans(index: HistoryIndex) -> Iterator[Violation]:
-    """Checks that a job keeps the value of its first level when an upgrade withdraws claims."""
+    """Checks that a job keeps the values of its plan when an upgrade withdraws its claims."""
     for job in index.upgraded_jobs:
         for earlier, later in job.pair_with_maximum(partial(get_plan_rank, job)):
             if get_plan_rank(job, later.job) < get_plan_rank(job, earlier.job):
                 message = f"{later.operation.describe()} has {later.job}, after {earlier.job}"
+                yield Violation("P2", message)
+        optima = {
+            seen.job["objective"] for seen in job.observations if seen.job["status"] == "optimal"
+        }
+        for seen in job.observations:
+            if seen.job["status"] == "unverified" and not optima <= {seen.job["objective"]}:
+                message = f"{seen.operation.describe()} has {seen.job}, after the optimum {optima}"
                 yield Violation("P2", message)
 
 
