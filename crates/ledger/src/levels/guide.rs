@@ -45,8 +45,13 @@ impl Job {
         level.has_had_guide = true;
         level.has_had_feasibility_guide |= is_feasibility_guide;
         self.record.levels.guide = Some(Guide { model: setup.model, has_ended: false });
-        if let Some(solution) = setup.solution {
-            self.commit_solution(solution, unix_ms);
+        match setup.solution {
+            // The level does not have this solution yet.
+            Some(solution) if is_feasibility_guide => {
+                self.offer_guided_solution(solution, unix_ms);
+            }
+            Some(solution) => _ = self.commit_solution(solution, unix_ms),
+            None => {}
         }
         Reply::Done
     }

@@ -61,8 +61,8 @@ impl Service {
         Ok(LevelSwitch { index, setup })
     }
 
-    /// A violation within its optimality tolerance can admit a cheaper plan than a feasible model has. So if the
-    /// plan has no completion without it, a guide searches for another plan before the violation sets a limit.
+    /// A violation within its optimality tolerance can admit a cheaper plan than a feasible model has. So a guide
+    /// replaces the plan before the violation sets a limit: by its completion without a violation, or by a search.
     async fn prepare_feasibility_guide(
         &self,
         record: &JobRecord,
@@ -88,11 +88,14 @@ impl Service {
             objective_limit: None,
             published_blobs: Vec::new(),
         };
-        Ok(self.complete_plan(&search, values).await?.is_none().then(|| LevelSetup {
+        let solution = self.complete_plan(&search, values).await?;
+        let is_improving =
+            |plan: &Incumbent| compare_level_values(plan.objective, incumbent.objective).is_lt();
+        Ok(solution.as_ref().is_none_or(is_improving).then(|| LevelSetup {
             model,
             previous_objective: None,
-            solution: None,
-            unrepaired_starts: vec![plan_blob],
+            unrepaired_starts: Vec::from_iter(solution.is_none().then_some(plan_blob)),
+            solution,
             previous_limit: None,
             candidate_key: Some(record.get_candidate_key()),
         }))
