@@ -1,0 +1,16 @@
+# A local solve waits for ever for the memory of its next level (open)
+
+**Found by** the tester of the later upgrade fixes.
+
+**How it showed.** `shunter solve --relax-rows demand` got 200,000 binaries with names of 210 bytes, under `ulimit -d` of 800 to 1,150 MiB.
+It proved the first level, and then printed "cannot switch the objective level; retrying" twice a second, with the advice to "give the coordinators more memory".
+It never ends, not even at its `--time-limit`, because the job's clock stops meanwhile. With 1,300 MiB it is optimal in 5 s.
+
+**Promise.** `docs/operations.md`, Sizing: a `solve` that runs out of memory exits with `failed`. Version 0.3.0 is optimal in 4 s under 1,150 MiB.
+So is the commit before [the reservation of a switch](levels_exceed_coordinator_memory.md) from 1,000 MiB on, and under 800 MiB it exits with "out of memory".
+
+**Cause.** A local solve has no limit on its requests, so nothing refuses its submit. But `reserve_task_memory` creates a reservation with the limit of a coordinator also there.
+A switch requires 4 times the stored model plus twice its names, within 37.5% of `ulimit -d`: up to 16 times the model, where the solve needs about 12.
+`switch_job_levels` repeats the `too_large` for ever, although the limit of the process cannot change.
+
+**Test.** The test of this name.
