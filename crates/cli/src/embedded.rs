@@ -244,7 +244,7 @@ async fn start_coordinator(
         ApiError::bad_input(format!("cannot use {directory}: {error}; pass another --data-dir"))
     })?;
     let members = vec![Member { id: REPLICA_ID, address: ADDRESS.to_owned() }];
-    let service = Service::new(coordinator.clone(), members);
+    let service = Service::create_local(coordinator.clone(), members);
     let wait_for_leader = async {
         match service.bootstrap_cluster().await {
             Err(error) if error.code != ErrorCode::Conflict => Err(ApiError::failed(error)),

@@ -1,7 +1,7 @@
 //! The handle through which the API uses a coordinator.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     panic::{AssertUnwindSafe, resume_unwind},
     sync::{Arc, Weak},
@@ -100,6 +100,8 @@ pub(crate) struct Shared {
     /// The scheduler's latest reading for each running job, and its time.
     /// A clock that is paused has no time.
     pub job_clocks: Mutex<BTreeMap<JobId, (JobClock, Option<Instant>)>>,
+    /// The jobs whose level switch waits for this replica's memory.
+    pub memory_waits: Mutex<BTreeSet<JobId>>,
     pub problems: ProblemCache,
     pub served_blobs: ServedBlobs,
     solution_locks: Mutex<FxHashMap<JobId, Weak<RwLock<()>>>>,
@@ -142,6 +144,7 @@ impl Coordinator {
             term: watch::Sender::new(None),
             summary: Mutex::default(),
             job_clocks: Mutex::default(),
+            memory_waits: Mutex::default(),
             problems: ProblemCache::default(),
             served_blobs: ServedBlobs::default(),
             solution_locks: Mutex::default(),
@@ -200,6 +203,12 @@ impl Coordinator {
     /// Returns the running time of a running job, which is ahead of the committed one.
     pub fn read_job_clock(&self, job_id: JobId) -> Option<JobClock> {
         self.shared.job_clocks.lock().get(&job_id).map(extrapolate_clock)
+    }
+
+    /// While `is_waiting`, the running time of a job whose level has ended also passes without workers.
+    pub fn set_memory_wait(&self, job_id: JobId, is_waiting: bool) {
+        let mut job_ids = self.shared.memory_waits.lock();
+        _ = if is_waiting { job_ids.insert(job_id) } else { job_ids.remove(&job_id) };
     }
 
     /// Whoever commits a solution of `job_id` holds this lock shared, so an exclusive holder sees no

@@ -188,6 +188,7 @@ impl<'a> Term<'a> {
     fn run_step(&mut self) -> Result<(), CoordinatorError> {
         let (shared, now) = (&self.coordinator.shared, Instant::now());
         let time = Time { monotonic: now - self.started_at, unix_ms: (shared.wall_clock)() };
+        self.scheduler.set_memory_waits(&shared.memory_waits.lock());
         self.coordinator.read_local(|ledger| {
             self.scheduler.advance(time, ledger);
             self.handle_inputs(ledger)?;

@@ -23,6 +23,8 @@ pub struct Time {
 
 pub(crate) struct RunClock {
     pub reading: JobClock,
+    /// While this is set, the time also passes without a search thread.
+    pub is_wait_counted: bool,
     /// The running time in the ledger, and that of `reading` when it last changed.
     last_commit: (f64, f64),
     updated_at: Duration,
@@ -39,6 +41,7 @@ impl RunClock {
                 running_seconds: job.record.running_seconds,
                 connected_thread_seconds: job.connected_thread_seconds,
             },
+            is_wait_counted: false,
             last_commit: (job.record.running_seconds, job.record.running_seconds),
             updated_at: now,
             last_tick_at: now,
@@ -54,7 +57,7 @@ impl RunClock {
             self.last_commit = (record.running_seconds, self.reading.running_seconds);
         }
         // A job without a search thread or without commits is paused. Only its deadline can expire.
-        let is_running = thread_count > 0
+        let is_running = (thread_count > 0 || self.is_wait_counted)
             && self.reading.running_seconds
                 < self.last_commit.0.max(self.last_commit.1) + MAX_UNCOMMITTED_SECONDS;
         if is_running {

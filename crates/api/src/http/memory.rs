@@ -235,6 +235,11 @@ impl Reservation {
         remainder.clamp(limit / LARGE_REQUEST_DIVISOR, limit)
     }
 
+    /// Returns what one request could add to `used_bytes` if it were alone.
+    pub fn compute_room_bytes(&self, used_bytes: usize) -> usize {
+        self.get_limit().saturating_sub(used_bytes).max(get_request_limit() / LARGE_REQUEST_DIVISOR)
+    }
+
     pub fn check_limit(&self) -> Result<(), ApiError> {
         let byte_count = self.0.required_bytes.load(Relaxed);
         if byte_count <= get_request_limit() / LARGE_REQUEST_DIVISOR

@@ -82,6 +82,9 @@ impl Service {
         &self,
         demand: Demand,
     ) -> Result<Reservation, ApiError> {
+        if self.is_local {
+            return Ok(Reservation::default());
+        }
         let memory = Reservation::new(self, Default::default());
         let result = tokio::time::timeout(TASK_WAIT_TIMEOUT, memory.add_last_demand(demand)).await;
         let message = "other requests hold the leader's memory; try again";

@@ -84,6 +84,8 @@ pub struct Service {
     unknown_ids: Arc<[JobId]>,
     /// That of the HTTP request, if this clone serves one.
     memory: Option<Reservation>,
+    /// Set in a local solve, whose tasks reserve no memory: it has no other job to protect.
+    is_local: bool,
     /// The replicas that a bootstrap starts the cluster with.
     initial_members: Arc<[Member]>,
     cached_model: Arc<tokio::sync::Mutex<model_cache::ModelCache>>,
@@ -112,6 +114,15 @@ fn parse_job_id(job_id: &str) -> Result<JobId, ApiError> {
 impl Service {
     /// Also starts the tasks that switch objective levels and release jobs, which end with `coordinator`.
     pub fn new(coordinator: Coordinator, initial_members: Vec<Member>) -> Self {
+        Self::start_tasks(coordinator, initial_members, false)
+    }
+
+    /// As [`Self::new`], for the embedded coordinator of a local solve.
+    pub fn create_local(coordinator: Coordinator, initial_members: Vec<Member>) -> Self {
+        Self::start_tasks(coordinator, initial_members, true)
+    }
+
+    fn start_tasks(coordinator: Coordinator, initial_members: Vec<Member>, is_local: bool) -> Self {
         let service = Self {
             coordinator,
             author: Author::ClusterToken,
@@ -120,6 +131,7 @@ impl Service {
             initial_members: initial_members.into(),
             cached_model: Arc::default(),
             memory: None,
+            is_local,
             blob_sizes: Arc::default(),
             cached_plans: Arc::default(),
             start_checks: Arc::default(),

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use shunter_coordinator::MEMORY_GUARD_HOOK;
+use shunter_coordinator::{MEMORY_GUARD_HOOK, MemoryGuard};
 use shunter_model::Problem;
 
 use super::Service;
@@ -26,17 +26,37 @@ pub(super) fn create_memory_guard(
     reserved_bytes: usize,
 ) -> impl Fn() -> bool + Send + Sync {
     let initial_bytes = memory.as_ref().and_then(|_| measure_resident_bytes());
+    let try_hold = move |bytes| memory.as_ref().is_some_and(|own| own.try_hold_extra_bytes(bytes));
+    create_growth_guard(initial_bytes.map(|bytes| bytes + reserved_bytes), try_hold)
+}
+
+/// Returns the guard of the check of a stored solution. With `room_bytes`, its caller has reserved that much.
+/// Without, it takes what no request holds, so another request can stop it.
+pub(super) fn create_check_guard(room_bytes: Option<usize>) -> MemoryGuard {
+    match room_bytes {
+        Some(room_bytes) => Box::new(create_growth_guard(measure_resident_bytes(), move |bytes| {
+            bytes <= room_bytes
+        })),
+        None => Box::new(create_memory_guard(Some(Reservation::default()), 0)),
+    }
+}
+
+/// The result is true from the first time that `try_hold` refuses the resident memory beyond `base_bytes`.
+fn create_growth_guard(
+    base_bytes: Option<usize>,
+    try_hold: impl Fn(usize) -> bool + Send + Sync,
+) -> impl Fn() -> bool + Send + Sync {
     let state = Mutex::new((Instant::now(), false));
     move || {
         let (last_poll, is_exhausted) = &mut *state.lock();
-        if let Some((memory, initial_bytes)) = memory.as_ref().zip(initial_bytes)
+        if let Some(base_bytes) = base_bytes
             && !*is_exhausted
             && last_poll.elapsed() >= MEMORY_POLL_INTERVAL
         {
             let resident_bytes = measure_resident_bytes().unwrap_or(0);
-            let excess_bytes = resident_bytes.saturating_sub(initial_bytes + reserved_bytes);
+            let excess_bytes = resident_bytes.saturating_sub(base_bytes);
             // The arrays of the factors double.
-            *is_exhausted = excess_bytes > 0 && !memory.try_hold_extra_bytes(2 * excess_bytes);
+            *is_exhausted = excess_bytes > 0 && !try_hold(2 * excess_bytes);
             *last_poll = Instant::now();
         }
         *is_exhausted
@@ -45,8 +65,7 @@ pub(super) fn create_memory_guard(
 
 /// Limits the completions that the coordinator itself starts. No request has reserved a part of their memory.
 pub(super) fn register_memory_guard() {
-    MEMORY_GUARD_HOOK
-        .get_or_init(|| || Box::new(create_memory_guard(Some(Reservation::default()), 0)));
+    MEMORY_GUARD_HOOK.get_or_init(|| || create_check_guard(None));
 }
 
 impl Service {

@@ -17,6 +17,7 @@ use super::{
     error::convert_error,
     levels::build_level_spec,
     options::merge_options,
+    solver_memory::create_check_guard,
     start::{parse_upload, prepare_start, run_preparation},
     status::JobMetadata,
     submit::{build_new_job, build_spec},
@@ -172,7 +173,12 @@ impl Service {
             let prepare = move |_: &_| {
                 let is_exact = is_exact
                     && !may_have_rounded_penalty(&record, &retired_model, Some(&values))
-                    && !may_have_wrong_result(&record, &retired_model, Some(&values));
+                    && !may_have_wrong_result(
+                        &record,
+                        &retired_model,
+                        Some(&values),
+                        &create_check_guard(None),
+                    );
                 (prepare_start(&model, &retired_model.name_solution(&values)), is_exact)
             };
             let spec = build_level_spec(&job.spec, job.spec.model, metadata.levels.is_empty());
@@ -210,7 +216,7 @@ impl Service {
         let outdated = JobUpgrade::Retire { is_model_reusable: false };
         if !retired.is_resumable()
             || retired.needs_upgrade(Rules::LATEST)
-                && self.judge_upgrade(retired).await? == outdated
+                && self.judge_upgrade(retired, None).await?.upgrade == outdated
         {
             let message = format!(
                 "the stored model of job {0} may differ from that of its files, because an earlier \

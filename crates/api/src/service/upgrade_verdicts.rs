@@ -67,8 +67,7 @@ impl Service {
                 // A blob may be repaired before the rise.
                 if let Some(record) = record.filter(|record| record.needs_upgrade(Rules::LATEST))
                     && record.list_blobs().into_iter().all(|hash| self.contains_blob(hash))
-                    && let Ok(_memory) = self.reserve_check_memory(&record).await
-                    && let Ok(upgrade) = self.judge_upgrade(&record).await
+                    && let Ok(upgrade) = self.decide_upgrade(&record).await
                 {
                     self.store_verdict(&record, upgrade);
                 }

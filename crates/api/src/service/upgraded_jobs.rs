@@ -15,7 +15,7 @@ use super::{
     JobPart, Service,
     error::convert_error,
     levels::build_level_spec,
-    solver_memory::create_memory_guard,
+    solver_memory::create_check_guard,
     start::{prepare_start, run_preparation},
     status::JobMetadata,
     successor::has_literal_model,
@@ -82,20 +82,20 @@ pub(super) fn may_have_wrong_result(
     record: &JobRecord,
     model: &JobModel,
     values: Option<&[f64]>,
+    is_out_of_memory: &dyn Fn() -> bool,
 ) -> bool {
     let (problem, options) = (&model.linear.problem, &record.spec.options);
     let has_cutoff = options.objective_limit.is_some();
-    let is_out_of_memory = create_memory_guard(Some(Reservation::default()), 0);
     // Versions before 0.3.0 did not complete their solutions, which could gain from the rounding error of a row.
     let gains_from_rounding =
-        |values: &[f64]| may_gain_from_rounding(problem, values, &is_out_of_memory);
+        |values: &[f64]| may_gain_from_rounding(problem, values, is_out_of_memory);
     !record.levels.is_empty()
         || may_have_hidden_rounding_error(
             problem,
             options.is_counting,
             has_cutoff,
             values,
-            &is_out_of_memory,
+            is_out_of_memory,
         )
         || has_literal_model(record) && may_exceed_cutoff(record, problem, values)
         || has_literal_model(record)
@@ -111,6 +111,28 @@ pub fn judge_upgraded_job(
     model_blob: Array<u8>,
     values: Option<Vec<f64>>,
 ) -> Result<JobUpgrade, ApiError> {
+    Ok(judge_within_memory(record, has_submission_hash, model_blob, values, None)?.upgrade)
+}
+
+pub(super) struct Judgement {
+    pub upgrade: JobUpgrade,
+    /// Whether `upgrade` may rest on a stop by the memory guard.
+    is_out_of_memory: bool,
+}
+
+impl Judgement {
+    const OUTDATED: Self =
+        Self { upgrade: JobUpgrade::Retire { is_model_reusable: false }, is_out_of_memory: false };
+}
+
+/// See [`create_check_guard`] for `room_bytes`.
+fn judge_within_memory(
+    record: &JobRecord,
+    has_submission_hash: bool,
+    model_blob: Array<u8>,
+    values: Option<Vec<f64>>,
+    room_bytes: Option<usize>,
+) -> Result<Judgement, ApiError> {
     let model = JobModel::decode_blob(model_blob).map_err(ApiError::failed)?;
     let (problem, values) = (&model.linear.problem, values.as_deref());
     let metadata = JobMetadata::decode(record)?;
@@ -120,10 +142,13 @@ pub fn judge_upgraded_job(
         || model.may_discount_violation(has_fixings)
         || may_have_rounded_penalty(record, &model, values)
     {
-        return Ok(JobUpgrade::Retire { is_model_reusable: false });
+        return Ok(Judgement::OUTDATED);
     }
-    let is_affected = may_have_wrong_result(record, &model, values);
-    Ok(if is_affected { JobUpgrade::Retire { is_model_reusable: true } } else { JobUpgrade::Keep })
+    let guard = create_check_guard(room_bytes);
+    let is_affected = may_have_wrong_result(record, &model, values, &guard);
+    let upgrade =
+        if is_affected { JobUpgrade::Retire { is_model_reusable: true } } else { JobUpgrade::Keep };
+    Ok(Judgement { upgrade, is_out_of_memory: is_affected && guard() })
 }
 
 impl Service {
@@ -140,10 +165,7 @@ impl Service {
         let Some(record) = self.find_unchecked_record(id).await? else { return Ok(()) };
         let upgrade = match self.find_verdict(&record) {
             Some(upgrade) => upgrade,
-            None => {
-                let _memory = self.reserve_check_memory(&record).await?;
-                self.judge_upgrade(&record).await?
-            }
+            None => self.decide_upgrade(&record).await?,
         };
         tracing::info!(job = id.0, ?upgrade, "checked a job of an earlier version");
         if record.status.is_active() && upgrade == (JobUpgrade::Retire { is_model_reusable: true })
@@ -179,18 +201,38 @@ impl Service {
         self.reserve_task_memory(Demand { required_bytes: 0, ..demand }).await
     }
 
-    pub(super) async fn judge_upgrade(&self, record: &JobRecord) -> Result<JobUpgrade, ApiError> {
-        let outdated = JobUpgrade::Retire { is_model_reusable: false };
+    /// Returns a verdict that does not depend on other requests. Their memory can stop a check, so such a check
+    /// is repeated under a reservation of the whole pool.
+    pub(super) async fn decide_upgrade(&self, record: &JobRecord) -> Result<JobUpgrade, ApiError> {
+        let memory = self.reserve_check_memory(record).await?;
+        let judgement = self.judge_upgrade(record, None).await?;
+        if !judgement.is_out_of_memory {
+            return Ok(judgement.upgrade);
+        }
+        drop(memory);
+        let model_bytes = self.estimate_demand(record, JobPart::Names).await.required_bytes;
+        let whole_pool = Demand { required_bytes: 0, peak_bytes: usize::MAX };
+        let memory = self.reserve_task_memory(whole_pool).await?;
+        Ok(self.judge_upgrade(record, Some(memory.compute_room_bytes(model_bytes))).await?.upgrade)
+    }
+
+    /// See [`create_check_guard`] for `room_bytes`.
+    pub(super) async fn judge_upgrade(
+        &self,
+        record: &JobRecord,
+        room_bytes: Option<usize>,
+    ) -> Result<Judgement, ApiError> {
         let Some((model_blob, values)) = self.load_judged_data(record).await? else {
-            return Ok(outdated);
+            return Ok(Judgement::OUTDATED);
         };
         let has_hash = self.coordinator.get_replica().with_state(|state| {
             state.0.get_job(record.id).is_ok_and(|job| job.submission_hash.is_some())
         });
         let record = record.clone();
-        let result =
-            run_blocking(move || judge_upgraded_job(&record, has_hash, model_blob, values));
-        Ok(result.await.unwrap_or(outdated))
+        let result = run_blocking(move || {
+            judge_within_memory(&record, has_hash, model_blob, values, room_bytes)
+        });
+        Ok(result.await.unwrap_or(Judgement::OUTDATED))
     }
 
     /// The incumbent of an earlier level sets that level's limit, so that no tolerance is added twice.

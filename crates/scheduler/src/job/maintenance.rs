@@ -58,9 +58,14 @@ impl JobScheduler {
         self.demand.get_thread_count(self.clock.reading.running_seconds)
     }
 
-    /// Such a job gets no worker, which also stops its running time.
+    /// Such a job gets no worker, which also stops its running time unless it waits for memory.
     pub fn is_switch_overdue(&self) -> bool {
         self.demand.is_switch_overdue(self.clock.reading.running_seconds)
+    }
+
+    /// The leader's memory may never suffice, so that wait counts against the job's time limit.
+    pub fn set_memory_wait(&mut self, is_waiting: bool) {
+        self.clock.is_wait_counted = is_waiting && self.is_switch_overdue();
     }
 
     /// Ranks the workers by the uncommitted state that the job loses with them.

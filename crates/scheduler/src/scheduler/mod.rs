@@ -117,6 +117,11 @@ impl Scheduler {
         }
     }
 
+    /// Sets the jobs whose level switch waits for the leader's memory. Call it before each [`Self::advance`].
+    pub fn set_memory_waits(&mut self, job_ids: &BTreeSet<JobId>) {
+        self.jobs.iter_mut().for_each(|(id, job)| job.set_memory_wait(job_ids.contains(id)));
+    }
+
     /// Sets the time, follows the ledger, and starts whatever is possible now. Call it before and
     /// after a batch of events, and at [`Self::poll_timeout`].
     pub fn advance(&mut self, time: Time, ledger: &Ledger) {

@@ -7,8 +7,6 @@ Another model is submitted during its check. With --control, that submit follows
 
 from pathlib import Path
 
-import pytest
-
 from support.base import require_programs, rerun_in_network_namespace
 from support.commands import require_success
 from support.models import format_terms
@@ -28,7 +26,6 @@ def format_large_model():
     return f"Minimize\n x0\nSubject To\n{rows}End\n"
 
 
-@pytest.mark.xfail(reason="the check's memory guard counts the memory of other requests")
 def test_upload_during_upgrade_withdraws_proof(request, directory, is_control):
     require_programs("prlimit")
     if rerun_in_network_namespace(request):

@@ -9,6 +9,8 @@ import random
 import pytest
 
 from support.base import ACTIVE_STATUSES, require_programs, wait_until
+from support.commands import require_success
+from support.level_jobs import wait_for_status, wait_for_stop
 from support.limited_cluster import LimitedCluster
 from support.models import format_terms
 
@@ -45,17 +47,21 @@ def test_submit_with_levels_aborts_coordinator(cluster, is_control):
     assert job.get("error") in (None, "too_large")
 
 
-@pytest.mark.parametrize(("row_count", "is_switched"), [(2000, True), (2400, False)])
-def test_level_switch_aborts_coordinator(cluster, is_control, row_count, is_switched):
+def start_oversized_job(cluster, model_path):
     """A larger coordinator admits the model."""
     limited_prefix, cluster.prefix = cluster.prefix, []
     cluster.stop_node(1)
     cluster.start_coordinator(1)
-    cluster.submit_job(write_model(cluster, row_count, is_control))
+    cluster.submit_job(model_path)
     cluster.stop_node(1)
     cluster.prefix = limited_prefix
     cluster.start_coordinator(1)
     cluster.start_worker()
+
+
+@pytest.mark.parametrize(("row_count", "is_switched"), [(2000, True), (2400, False)])
+def test_level_switch_aborts_coordinator(cluster, is_control, row_count, is_switched):
+    start_oversized_job(cluster, write_model(cluster, row_count, is_control))
 
     def get_outcome():
         job = cluster.try_command("status", 1, timeout_seconds=2)
@@ -67,3 +73,16 @@ def test_level_switch_aborts_coordinator(cluster, is_control, row_count, is_swit
 
     expected = "optimal" if is_switched or is_control else "waiting"
     assert wait_until(get_outcome, 600, "the end of the job") == expected
+
+
+def test_wait_for_level_memory_ends_at_time_limit(cluster):
+    start_oversized_job(cluster, write_model(cluster, 2400, is_control=False))
+
+    def is_waiting(job):
+        return "more memory" in (job["waiting_reason"] or "") and not job["assigned_worker_count"]
+
+    job = wait_for_status(cluster, 1, is_waiting, "the wait for memory", 600)
+    require_success(cluster.run_command("update", 1, "--time-limit", job["elapsed_seconds"] + 5))
+    job = wait_for_stop(cluster, 1)
+    assert job["status"] == "time_limit"
+    assert job["levels"][0]["objective"] == 0

@@ -5,8 +5,6 @@ Version 0.3.0 solves this model under the same limit. With --control, the limit 
 
 import subprocess
 
-import pytest
-
 from support.base import get_binary, require_programs, wait_until
 
 COLUMN_COUNT = 200_000
@@ -27,7 +25,6 @@ def write_model(path):
         file.writelines(f"{name}\n" for name in [*names, "End"])
 
 
-@pytest.mark.xfail(reason="the level switch of a local solve retries a permanent refusal")
 def test_local_solve_waits_for_level_memory(directory, is_control):
     require_programs("prlimit")
     write_model(directory / "model.lp")
@@ -47,7 +44,7 @@ def test_local_solve_waits_for_level_memory(directory, is_control):
         try:
             wait_until(is_decided, 300, "the end of the solve")
             assert process.poll() is not None, log_path.read_text().splitlines()[-1]
-            assert process.returncode == 0 or not is_control
+            assert process.returncode == 0, log_path.read_text().splitlines()[-1]
         finally:
             process.kill()
             (directory / "model.lp").unlink()

@@ -82,6 +82,7 @@ impl Service {
             _ = timeout(POLL_INTERVAL, changes.changed()).await;
         }
         self.switch_errors.lock().remove(&id);
+        self.coordinator.set_memory_wait(id, false);
         id
     }
 
@@ -106,7 +107,9 @@ impl Service {
         }
         let Some((index, is_guide)) = self.select_search(record)? else { return Ok(()) };
         let demand = self.estimate_demand(record, JobPart::DerivedModel).await;
-        let _memory = self.reserve_task_memory(demand).await?;
+        let memory = self.reserve_task_memory(demand).await;
+        self.coordinator.set_memory_wait(job, memory.is_err());
+        let _memory = memory?;
         // Frequent improvements would otherwise outdate each new model before its commit.
         let _exclusive = self.coordinator.get_solution_lock(job).write_owned().await;
         let switch =
