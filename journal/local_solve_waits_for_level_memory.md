@@ -1,4 +1,4 @@
-# A local solve waits for ever for the memory of its next level (open)
+# A local solve waits for ever for the memory of its next level
 
 **Found by** the tester of the later upgrade fixes.
 
@@ -13,4 +13,10 @@ So is the commit before [the reservation of a switch](levels_exceed_coordinator_
 A switch requires 4 times the stored model plus twice its names, within 37.5% of `ulimit -d`: up to 16 times the model, where the solve needs about 12.
 `switch_job_levels` repeats the `too_large` for ever, although the limit of the process cannot change.
 
-**Test.** The test of this name.
+**Fix.** The tasks of a local solve reserve no memory, as its requests do not. On a cluster, the leader tells the scheduler which switches wait for memory, and the clock of such a job goes on without workers. So it ends as `time_limit`, with its plan.
+
+**Rejected.** Counting every wait for a switch: one for [disk space](level_switch_waits_on_full_disks_without_reason.md) is a pause.
+
+**Cost.** A job whose switch waits behind large uploads uses up its time limit meanwhile.
+
+**Tests.** The test of this name, which now requires the solve to succeed, and `test_wait_for_level_memory_ends_at_time_limit`.

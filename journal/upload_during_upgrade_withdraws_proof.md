@@ -1,4 +1,4 @@
-# A submit during the upgrade's check withdraws the proof of another job (open)
+# A submit during the upgrade's check withdraws the proof of another job
 
 **Found by** the tester of the later upgrade fixes.
 
@@ -11,5 +11,11 @@ The commit before [the check's memory guard](upgrade_check_of_solution_blocks_al
 
 **Cause.** `create_memory_guard` charges the growth of the whole process to the check, also what the upload has reserved for itself. It then asks the pool for twice that, without waiting, while the upload holds most of it.
 `may_gain_from_rounding` does not tell that stop from a solution that gains, so a temporary shortage is committed as the verdict `Retire`, instead of being repeated.
+
+**Fix.** A check that its guard has stopped is no verdict. It is repeated under a reservation of the whole pool, and only a stop of that one counts. If the pool is not free within 5 s, the job is checked again later.
+
+**Rejected.** Reserving the whole pool for every check: each would empty the caches, and wait for every upload.
+
+**Cost.** A check that really exceeds the memory runs twice, and large requests wait for the second one.
 
 **Test.** The test of this name.

@@ -20,6 +20,8 @@ pub enum JobUpgrade {
     Retire { is_model_reusable: bool },
     /// An active job searches its model again, from its first level on.
     Restart(Box<SearchRestart>),
+    /// A restart would lose the plan of an active job. It is retired instead, with a reusable model.
+    Stop,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,9 +94,9 @@ impl Ledger {
             JobUpgrade::Keep if job.record.conversion.is_some() => {}
             JobUpgrade::Keep => job.record.rules = rules,
             JobUpgrade::Retire { is_model_reusable } if !(is_model_reusable && is_active) => {
-                job.record.withdraw_result(is_model_reusable);
-                job.record.finished_unix_ms.get_or_insert(unix_ms);
+                job.retire_job(is_model_reusable, unix_ms);
             }
+            JobUpgrade::Stop => job.retire_job(true, unix_ms),
             JobUpgrade::Restart(restart)
                 if is_active && restart.candidate_key == job.record.get_candidate_key() =>
             {
@@ -111,6 +113,11 @@ impl Ledger {
 }
 
 impl Job {
+    fn retire_job(&mut self, is_model_reusable: bool, unix_ms: u64) {
+        self.record.withdraw_result(is_model_reusable);
+        self.record.finished_unix_ms.get_or_insert(unix_ms);
+    }
+
     /// Discards the presolve results, trees, bounds and counts of all levels. No command of an earlier run applies.
     fn restart_search(&mut self, restart: SearchRestart, rules: Rules, unix_ms: u64) {
         let JobRecord { id, ref spec, tolerances, submitted_unix_ms, .. } = self.record;

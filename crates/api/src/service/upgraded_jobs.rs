@@ -17,7 +17,7 @@ use super::{
     levels::build_level_spec,
     solver_memory::create_check_guard,
     start::{prepare_start, run_preparation},
-    status::JobMetadata,
+    status::{CHECK_MEMORY_MESSAGE, CHECK_TIMEOUT_MESSAGE, JobMetadata},
     successor::has_literal_model,
 };
 use crate::http::memory::{Demand, Reservation};
@@ -183,8 +183,7 @@ impl Service {
         }
         let demand = self.estimate_demand(record, JobPart::DerivedModel).await;
         let _memory = self.reserve_task_memory(demand).await?;
-        let restart = Box::new(self.prepare_restart(record).await?);
-        self.propose_upgrade(record.id, JobUpgrade::Restart(restart)).await
+        self.propose_upgrade(record.id, self.prepare_restart(record).await?).await
     }
 
     async fn propose_upgrade(&self, id: JobId, upgrade: JobUpgrade) -> Result<(), ApiError> {
@@ -236,7 +235,8 @@ impl Service {
     }
 
     /// The incumbent of an earlier level sets that level's limit, so that no tolerance is added twice.
-    async fn prepare_restart(&self, record: &JobRecord) -> Result<SearchRestart, ApiError> {
+    /// Returns [`JobUpgrade::Stop`] if the check of an incumbent has no result: as it is, it could prove a wrong optimum.
+    async fn prepare_restart(&self, record: &JobRecord) -> Result<JobUpgrade, ApiError> {
         let spec = build_level_spec(&record.spec, record.spec.model, record.levels.is_empty());
         let incumbents = record.list_levels().into_iter().flat_map(|level| level.incumbent);
         let mut incumbents = Vec::from_iter(incumbents.chain(record.get_best_solution().cloned()));
@@ -246,7 +246,17 @@ impl Service {
             let values = self.load_incumbent(&incumbent).await?;
             let model = self.load_model_blob(record.spec.model).await?;
             let prepare = move |_: &_| prepare_start(&model, &model.name_solution(&values));
-            starts.push(self.check_start(&spec, run_preparation(prepare).await).await?);
+            let checked = self.check_start(&spec, run_preparation(prepare).await).await?;
+            if [CHECK_MEMORY_MESSAGE, CHECK_TIMEOUT_MESSAGE].contains(&&*checked.start.message) {
+                let reason = checked.start.message;
+                tracing::warn!(
+                    job = record.id.0,
+                    reason,
+                    "cannot confirm a plan; retiring its job"
+                );
+                return Ok(JobUpgrade::Stop);
+            }
+            starts.push(checked);
         }
         let pool = self.complete_pool(record, &spec, &mut starts).await?;
         let mut metadata = JobMetadata::decode(record)?;
@@ -258,7 +268,7 @@ impl Service {
         let predict_record =
             |switches| record.predict_restart(SearchRestart { switches, ..restart.clone() });
         let switches = self.prepare_level_switches(record, &restart.starts, predict_record).await?;
-        Ok(SearchRestart { switches, ..restart })
+        Ok(JobUpgrade::Restart(Box::new(SearchRestart { switches, ..restart })))
     }
 }
 

@@ -17,7 +17,6 @@ DATA_LIMIT_BYTES = 300 << 20
 ACKNOWLEDGED_OBJECTIVE = 150066
 
 
-@pytest.mark.xfail(reason="a restart turns a plan whose check stops into a pending start")
 def test_upgrade_restart_drops_unconfirmed_plan(request, directory, is_control):
     require_programs("prlimit")
     if rerun_in_network_namespace(request):
@@ -37,3 +36,4 @@ def test_upgrade_restart_drops_unconfirmed_plan(request, directory, is_control):
         reply = cluster.run_command("solution", 1, "--solution", directory / "plan.sol")
         assert reply.get("error") is None
         assert job["objective"] == pytest.approx(ACKNOWLEDGED_OBJECTIVE)
+        assert (job["status"], job["is_resumable"]) == ("cancelled", True)
