@@ -10,5 +10,6 @@ None of 500 had a wrong optimum, presumably because a certified bound is lower b
 **Fix.** If a cost is no short decimal, the lattice exists only if 1e-15 of the terms that the bounds let cancel is within its slack. The constant counts as a term.
 
 **Cost.** Such a model is pruned with the optimality tolerance instead of the step. That needs costs of both signs with over 12 decimal places, and totals above 5e8 steps or without a bound.
+With narrow bounds, [a corrected offset](dropped_lattice_stalls_epoch_times.md) now keeps the lattice.
 
 **Test.** The case of this name in `tests/numerics/cases/large_values.toml`. Of the 500 models, 498 now agree with an enumeration. The other two have sides above 2^53, which the enumeration did not round.

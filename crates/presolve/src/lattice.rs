@@ -1,6 +1,6 @@
 //! Objective granularity.
 
-use shunter_model::{Problem, is_integer};
+use shunter_model::{Problem, compute_shortest_residual, is_integer};
 use shunter_tree::ObjectiveLattice;
 
 use crate::{activity::Sum, number::Decimal, rows::find_integral_scale};
@@ -9,6 +9,8 @@ use crate::{activity::Sum, number::Decimal, rows::find_integral_scale};
 const MIN_DECIMAL_STEP: f64 = 1e-4;
 /// The relative distance of a cost with full precision from the multiple of the step that it is taken for.
 const MAX_COST_ERROR: f64 = 1e-15;
+/// The part of the lattice's slack of 1e-6 steps that the errors of the offset leave to the costs.
+const MAX_DEVIATION_RANGE: f64 = 8e-7;
 
 /// Returns the greatest common divisor of `costs`, as fractions or as decimal numbers.
 fn find_step(costs: &[f64]) -> Option<f64> {
@@ -43,6 +45,36 @@ fn compute_cancelling_magnitude(problem: &Problem) -> f64 {
     2.0 * positive.min(negative)
 }
 
+/// Returns the minimum, within the column bounds, of what the decimal costs add to the objective beyond their
+/// multiples of `step`. Returns `None` unless the slack of the lattice covers the maximum too.
+fn find_min_deviation(problem: &Problem, step: f64) -> Option<f64> {
+    let (mut min_deviation, mut range) = (0.0, 0.0);
+    for (column, &cost) in problem.objective.iter().enumerate().filter(|entry| *entry.1 != 0.0) {
+        let deviation =
+            (cost / step).round().mul_add(-step, cost) + compute_shortest_residual(cost);
+        if deviation != 0.0 {
+            let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
+            min_deviation += (deviation * lower).min(deviation * upper);
+            range += deviation.abs() * (upper - lower);
+        }
+    }
+    (range <= MAX_DEVIATION_RANGE * step.min(1.0)).then_some(min_deviation)
+}
+
+/// Returns what the offset of the lattice needs for `costs` that are inexact multiples of `step`, or `None` if no
+/// offset keeps each objective within the slack. `costs` are those of `problem`, moved to its integral columns.
+fn find_offset_correction(problem: &Problem, costs: &[f64], step: f64) -> Option<f64> {
+    let is_decimal = |&cost: &f64| Decimal::from_float(cost).is_some();
+    // The slack grows with the objective, so it covers the error of the terms that do not cancel.
+    let step_error = MAX_COST_ERROR * compute_cancelling_magnitude(problem) / step.min(1.0);
+    if step_error <= 1e-8 || costs.iter().chain(&*problem.objective).all(is_decimal) {
+        return Some(0.0);
+    }
+    // Moved costs have rounding errors of their own.
+    let correction = (*costs == *problem.objective).then(|| find_min_deviation(problem, step));
+    correction.flatten().or((step_error <= 1e-6).then_some(0.0))
+}
+
 /// Returns a lattice that contains the objective value of every feasible point that is integral in
 /// the columns for which `is_integral` holds.
 pub fn find_objective_lattice(
@@ -73,13 +105,10 @@ pub fn find_objective_lattice(
         costs[column] = 0.0;
     }
     let step = if costs.iter().all(|&cost| cost == 0.0) { 1.0 } else { find_step(&costs)? };
-    let lattice = ObjectiveLattice { step, offset: problem.objective_offset + shift.get_value() };
-    // The slack grows with the objective, so it covers the error of the terms that do not cancel.
-    let are_costs_accurate = (costs.iter().chain(&*problem.objective))
-        .all(|&cost| Decimal::from_float(cost).is_some())
-        || MAX_COST_ERROR * compute_cancelling_magnitude(problem) <= 1e-6 * step.min(1.0);
+    let correction = find_offset_correction(problem, &costs, step)?;
+    let offset = problem.objective_offset + shift.get_value() + correction;
     // An inexact shift must be far more accurate than the slack with which bounds are rounded.
-    (are_costs_accurate && shift.get_error() <= 1e-7 * step.min(1.0)).then_some(lattice)
+    (shift.get_error() <= 1e-7 * step.min(1.0)).then_some(ObjectiveLattice { step, offset })
 }
 
 /// Returns the lattice with a step of 1, if the costs sum to an integer at each integer point.

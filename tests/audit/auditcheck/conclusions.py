@@ -3,8 +3,9 @@
 import math
 import sys
 from dataclasses import replace
+from fractions import Fraction
 
-from .export import SATURATED_COUNT, Export, get_optimality_tolerance, parse_value, require
+from .export import SATURATED_COUNT, Export, Lattice, get_optimality_tolerance, parse_value, require
 from .model import LITERAL_MODEL_TOLERANCE, SOLUTION_TOLERANCE, Model
 from .replay import Tree
 
@@ -47,6 +48,20 @@ def check_user_values(export: Export, original: Model) -> None:
         require(is_equal, f"the job's {name} is {user_value}, but the header's is {value}")
 
 
+def compute_common_deviation(model: Model, costs: dict[int, float], lattice: Lattice) -> float:
+    """Returns what the decimal `costs` add to every objective beyond their multiples of the step.
+
+    Returns 0 if that varies by more than the slack within the column bounds.
+    """
+    step, minimum, total_range = Fraction(lattice.step), 0.0, 0.0
+    for index, cost in costs.items():
+        if deviation := float(Fraction(repr(cost)) - round(Fraction(cost) / step) * step):
+            lower, upper = model.box.lower[index], model.box.upper[index]
+            minimum += min(deviation * lower, deviation * upper)
+            total_range += abs(deviation) * (upper - lower)
+    return minimum if total_range <= replace(lattice, offset=0).get_slack(0) else 0.0
+
+
 def check_lattice(export: Export, model: Model) -> bool:
     """Returns False if the lattice rests on continuous columns, which only a solve can confirm."""
     if not (lattice := export.lattice):
@@ -75,7 +90,10 @@ def check_lattice(export: Export, model: Model) -> bool:
         # The slack follows from the model, so that a large offset of the lattice cannot widen it.
         slack = replace(lattice, offset=0).get_slack(2 * math.fsum(map(abs, constants)))
         remainders = (math.remainder(term, lattice.step) for term in [*constants, -lattice.offset])
-        check_multiple(math.fsum(remainders), slack)
+        remainder = math.fsum(remainders)
+        if abs(math.remainder(remainder, lattice.step)) > slack:
+            remainder += compute_common_deviation(model, costs, lattice)
+        check_multiple(remainder, slack)
     return not continuous_columns
 
 
