@@ -109,7 +109,7 @@ fn allocate_within_limit(byte_count: usize, allocate: impl Fn() -> *mut u8) -> *
 
 #[cold]
 fn retry_allocation(byte_count: usize, allocate: &dyn Fn() -> *mut u8) -> *mut u8 {
-    if RESIDENT_MEMORY.get().is_some() && byte_count >= EXEMPT_BYTES.get() {
+    if may_wait(byte_count) {
         for _ in 0..RETRY_COUNT {
             mimalloc::collect(true);
             if renew_credit(byte_count)
@@ -120,6 +120,18 @@ fn retry_allocation(byte_count: usize, allocate: &dyn Fn() -> *mut u8) -> *mut u
             }
             std::thread::sleep(RETRY_DELAY);
         }
+    }
+    record_failure(byte_count);
+    std::ptr::null_mut()
+}
+
+fn may_wait(byte_count: usize) -> bool {
+    RESIDENT_MEMORY.get().is_some() && byte_count >= EXEMPT_BYTES.get()
+}
+
+/// Records that the calling thread did not get `byte_count` bytes. In a worker, it first waits for the restart.
+pub fn record_failure(byte_count: usize) {
+    if may_wait(byte_count) {
         IS_EXHAUSTED.store(true, Relaxed);
         EXHAUSTION.notify_one();
         // The event loop would wait for itself. The report of the failure must not wait again.
@@ -128,7 +140,6 @@ fn retry_allocation(byte_count: usize, allocate: &dyn Fn() -> *mut u8) -> *mut u
         }
     }
     HAS_FAILED.set(true);
-    std::ptr::null_mut()
 }
 
 pub struct LimitedAllocator;

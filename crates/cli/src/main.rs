@@ -66,6 +66,10 @@ fn main() -> ExitCode {
     };
     let output = Output { is_json: cli.json, is_quiet: cli.quiet };
     out_of_memory::install_handler(output);
+    // A coordinator restarts after a panic.
+    if !matches!(cli.command, Command::Coordinator(_)) {
+        out_of_memory::install_panic_hook();
+    }
     let is_node = matches!(cli.command, Command::Coordinator(_) | Command::Worker(_));
     let error_format = if is_node { cli.log_format } else { LogFormat::Text };
     run_process(cli, is_node, output)

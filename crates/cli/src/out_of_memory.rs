@@ -23,6 +23,8 @@ use crate::{
 
 const MESSAGE: &str =
     "out of memory; raise `ulimit -v` and `ulimit -d`, or use fewer threads or a larger machine";
+/// Twice the largest stack of a thread, since other threads can free memory between a failure and the probe.
+const STACK_PROBE_BYTES: usize = 32 << 20;
 
 struct Response {
     restart: Option<Restart>,
@@ -48,6 +50,32 @@ pub fn install_handler(output: Output) {
         SigAction::new(SigHandler::Handler(handle_abort), SaFlags::SA_NODEFER, SigSet::empty());
     // SAFETY: The handler acts only on a thread that aborts by itself, and then makes only system calls.
     _ = unsafe { sigaction(Signal::SIGABRT, &action) };
+}
+
+/// The standard library maps the stacks of a thread without the allocator, and a failure ends in a panic. This
+/// makes a panic without room for a stack count as a failed allocation.
+pub fn install_panic_hook() {
+    let previous_hook = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |info| {
+        if !can_map_stack() {
+            allocator::record_failure(STACK_PROBE_BYTES);
+            std::process::abort();
+        }
+        previous_hook(info);
+    }));
+}
+
+fn can_map_stack() -> bool {
+    use nix::libc::{MAP_ANONYMOUS, MAP_FAILED, MAP_PRIVATE, PROT_READ, PROT_WRITE, mmap, munmap};
+    let (protection, flags) = (PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
+    // SAFETY: The kernel selects an unused address, and nothing refers to the mapping.
+    unsafe {
+        let address = mmap(std::ptr::null_mut(), STACK_PROBE_BYTES, protection, flags, -1, 0);
+        if address != MAP_FAILED {
+            munmap(address, STACK_PROBE_BYTES);
+        }
+        address != MAP_FAILED
+    }
 }
 
 pub fn prepare_error(Output { is_json, .. }: Output, hint: Option<&str>) {
