@@ -371,7 +371,8 @@ impl MpsParser {
         Ok(is_first)
     }
 
-    /// SCIP omits each constraint that MPS cannot state. It counts an indicator constraint and its row separately.
+    /// SCIP omits each constraint that MPS cannot state, and writes the same file for a row without a finite side.
+    /// It counts an indicator constraint and its row separately.
     fn check_stated_constraint_count(&self) -> ParseResult {
         let ModelDraft { logic, free_rows, .. } = &self.draft;
         let count = self.rows.len()
@@ -381,8 +382,9 @@ impl MpsParser {
         match self.stated_constraint_count {
             Some((stated_count, line_number)) if stated_count > count => {
                 let message = format!(
-                    "SCIP's header states {stated_count} constraints, but the file has {count}; SCIP omits those that \
-                     MPS cannot state, so state them by linear rows, or remove this line to solve without them"
+                    "SCIP's header states {stated_count} constraints, but the file has {count}; SCIP omits rows \
+                     without a finite side, which have no effect, and constraints that MPS cannot state, such as xor; \
+                     write LP, which shows the difference, or remove this line to solve without them"
                 );
                 Err(ParseError::new(message).with_line_number(line_number))
             }
