@@ -18,9 +18,10 @@ When that exceeds the memory guard or its 100 s, the plan becomes a pending star
 The guard also counts [the memory of other requests](upload_during_upgrade_withdraws_proof.md). `check_stored_solution` keeps such a plan for `--replace`, but the restart does not use it.
 
 **Fix.** If the check of any level's plan stops for memory or time, the leader commits `JobUpgrade::Stop` instead of the restart. The job is retired as `cancelled`, keeps its plan, and can be resumed.
+A restart that stopped for memory is first repeated under a reservation of the whole pool. Without that, a concurrent submit retired an ordinary job.
 
 **Rejected.** Keeping the plan as the incumbent of the restart: if it gains from a violation, the job would prove a wrong optimum. Repeating the restart: a check that can never finish would leave the job waiting for ever.
 
-**Cost.** Such a job needs a `resume`. That also holds if only the memory of another request has stopped the check of its restart.
+**Cost.** Such a job needs a `resume`.
 
-**Test.** The test of this name has the first trigger.
+**Test.** The test of this name has the first trigger, and `test_upload_during_restart_stops_job` the last one. No test waits for the 100 s.

@@ -75,6 +75,13 @@ impl Service {
         problem: &Problem,
     ) -> impl Fn() -> bool + Send + Sync + use<> {
         let memory = Reservation::new(self, Default::default());
-        create_memory_guard(Some(memory), estimate_solver_bytes(problem))
+        let room_bytes = self.completion_room_bytes;
+        let try_hold = move |bytes| match room_bytes {
+            Some(room_bytes) => bytes <= room_bytes,
+            None => memory.try_hold_extra_bytes(bytes),
+        };
+        let base_bytes =
+            measure_resident_bytes().map(|bytes| bytes + estimate_solver_bytes(problem));
+        create_growth_guard(base_bytes, try_hold)
     }
 }

@@ -23,6 +23,7 @@ use super::{
 use crate::http::memory::{Demand, Reservation};
 
 const SOLUTION_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+const WHOLE_POOL: Demand = Demand { required_bytes: 0, peak_bytes: usize::MAX };
 
 /// The end of the warning that 0.3.0 gave each successor.
 const EARLIER_SUCCESSOR_WARNING: &str = "whose results of an earlier version may be wrong";
@@ -182,8 +183,28 @@ impl Service {
             return Ok(());
         }
         let demand = self.estimate_demand(record, JobPart::DerivedModel).await;
-        let _memory = self.reserve_task_memory(demand).await?;
-        self.propose_upgrade(record.id, self.prepare_restart(record).await?).await
+        let mut memory = self.reserve_task_memory(demand).await?;
+        let mut restart = self.prepare_restart(record).await?;
+        // The memory of another request may have stopped the check.
+        if restart.as_ref().is_err_and(|reason| reason == CHECK_MEMORY_MESSAGE) {
+            drop(memory);
+            memory = self.reserve_task_memory(WHOLE_POOL).await?;
+            let completion_room_bytes = Some(memory.compute_room_bytes(demand.peak_bytes));
+            restart =
+                Self { completion_room_bytes, ..self.clone() }.prepare_restart(record).await?;
+        }
+        let upgrade = match restart {
+            Ok(restart) => JobUpgrade::Restart(Box::new(restart)),
+            Err(reason) => {
+                tracing::warn!(
+                    job = record.id.0,
+                    reason,
+                    "cannot confirm a plan; retiring its job"
+                );
+                JobUpgrade::Stop
+            }
+        };
+        self.propose_upgrade(record.id, upgrade).await
     }
 
     async fn propose_upgrade(&self, id: JobId, upgrade: JobUpgrade) -> Result<(), ApiError> {
@@ -210,8 +231,7 @@ impl Service {
         }
         drop(memory);
         let model_bytes = self.estimate_demand(record, JobPart::Names).await.required_bytes;
-        let whole_pool = Demand { required_bytes: 0, peak_bytes: usize::MAX };
-        let memory = self.reserve_task_memory(whole_pool).await?;
+        let memory = self.reserve_task_memory(WHOLE_POOL).await?;
         Ok(self.judge_upgrade(record, Some(memory.compute_room_bytes(model_bytes))).await?.upgrade)
     }
 
@@ -235,8 +255,11 @@ impl Service {
     }
 
     /// The incumbent of an earlier level sets that level's limit, so that no tolerance is added twice.
-    /// Returns [`JobUpgrade::Stop`] if the check of an incumbent has no result: as it is, it could prove a wrong optimum.
-    async fn prepare_restart(&self, record: &JobRecord) -> Result<JobUpgrade, ApiError> {
+    /// The inner error says why the check of an incumbent has stopped. Unchecked, it could prove a wrong optimum.
+    async fn prepare_restart(
+        &self,
+        record: &JobRecord,
+    ) -> Result<Result<SearchRestart, String>, ApiError> {
         let spec = build_level_spec(&record.spec, record.spec.model, record.levels.is_empty());
         let incumbents = record.list_levels().into_iter().flat_map(|level| level.incumbent);
         let mut incumbents = Vec::from_iter(incumbents.chain(record.get_best_solution().cloned()));
@@ -248,13 +271,7 @@ impl Service {
             let prepare = move |_: &_| prepare_start(&model, &model.name_solution(&values));
             let checked = self.check_start(&spec, run_preparation(prepare).await).await?;
             if [CHECK_MEMORY_MESSAGE, CHECK_TIMEOUT_MESSAGE].contains(&&*checked.start.message) {
-                let reason = checked.start.message;
-                tracing::warn!(
-                    job = record.id.0,
-                    reason,
-                    "cannot confirm a plan; retiring its job"
-                );
-                return Ok(JobUpgrade::Stop);
+                return Ok(Err(checked.start.message));
             }
             starts.push(checked);
         }
@@ -268,7 +285,7 @@ impl Service {
         let predict_record =
             |switches| record.predict_restart(SearchRestart { switches, ..restart.clone() });
         let switches = self.prepare_level_switches(record, &restart.starts, predict_record).await?;
-        Ok(JobUpgrade::Restart(Box::new(SearchRestart { switches, ..restart })))
+        Ok(Ok(SearchRestart { switches, ..restart }))
     }
 }
 

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from support.base import require_programs, rerun_in_network_namespace
 from support.commands import require_success
+from support.level_jobs import wait_for_status
 from support.models import format_terms
 from support.stored_cluster import StoredCluster
 
@@ -41,3 +42,23 @@ def test_upload_during_upgrade_withdraws_proof(request, directory, is_control):
         cluster.submit_job(model)
         job = require_success(cluster.run_command("status", 1))
         assert (job["status"], job.get("earlier_result")) == ("optimal", None)
+
+
+def test_upload_during_restart_stops_job(request, directory):
+    """Job 1 of this archive of 0.3.0 is running, and has `--relax-rows` and 1,300 random equations."""
+    require_programs("prlimit")
+    if rerun_in_network_namespace(request):
+        return
+    archive_path = ARCHIVE_PATH.with_name("upload_during_restart_stops_job.tar.xz")
+    with StoredCluster(directory, archive_path) as cluster:
+        model = cluster.write_file("model.lp", format_large_model())
+        (directory / "0.3.0").rename(cluster.get_data_directory(1))
+        cluster.start_coordinator(1, prefix=["prlimit", "--core=0", f"--data={DATA_LIMIT_BYTES}"])
+        cluster.wait_until_healthy()
+        cluster.submit_job(model)
+
+        def is_upgraded(job):
+            return job.get("earlier_result") or any("restarted" in text for text in job["warnings"])
+
+        job = wait_for_status(cluster, 1, is_upgraded, "the upgrade of the job", 300)
+        assert (job["status"], job["levels"][0]["objective"]) == ("running", 1)
