@@ -158,6 +158,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The tree-size estimate, restarts, and probing on many machines](tree-size.md)
 - [Where the time of a tree goes](tree-time.md)
 - [Jobs of 0.3.0: keep, restart or retire](upgraded-jobs.md)
+- [Where the time of the weekly job goes](where-the-time-goes.md)
 - [Workers that live for 30 to 60 s](worker-churn.md)
 - [Failures count against the worker first](worker-failures.md)
 - [The memory of a worker](worker-memory.md)
@@ -165,14 +166,16 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 ## Bugs
 
 - [After a submit without a job, a model that fitted was refused as too large](abandoned_submit_causes_false_space_refusal.md)
-- [Abandoned submits keep their upload permits, and block every submit (open)](abandoned_submits_keep_upload_permits.md)
+- [Abandoned submits keep their upload permits, and block every submit](abandoned_submits_keep_upload_permits.md)
 - [A delayed cancel of `--absolute-gap` stops a resumed job](absolute_gap_cancel_applies_twice.md)
 - [A cheaper start that tied the first level was not kept](accepted_start_is_not_kept_before_its_level.md)
 - [A scenario lost its start on nearly full disks](after_drops_start_on_full_disks.md)
 - [`--after` kept an earlier plan of a job with levels](after_keeps_stale_start_of_job_with_levels.md)
 - [Three disks that fill together](all_disks_full_prevent_delete.md)
 - [`solve` refused rounded capacities, and `check` accepted what `solve` refused](amplification_rule_disagrees_with_check.md)
+- [The audit checker passes a false count](audit_accepts_false_count.md)
 - [The audit checker passed false results of a job with levels](audit_accepts_false_result_with_levels.md)
+- [The audit checker passes a false `infeasible` of a job with a cutoff](audit_accepts_infeasible_beyond_cutoff.md)
 - [The audit checker accepted `optimal` without a proof](audit_accepts_unproven_optimum.md)
 - [The audit archives of an earlier level were deleted](audit_archives_of_earlier_levels.md)
 - [The audit checker excused a false proof as a rounding error](audit_excuses_false_proof_as_rounding.md)
@@ -181,8 +184,10 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [`--audit` grew the coordinator's memory with the running time](audit_grows_coordinator_memory.md)
 - [With `--audit`, an early clause proof was dropped, and the job never ended](audit_loses_first_clause_proof.md)
 - [The audit checker refuted models with very small or large coefficients](audit_refutes_extreme_coefficients.md)
+- [The audit checker refutes true results with `AbsTol=1e30` or coefficients of 1e-13](audit_refutes_extreme_numbers.md)
 - [The audit checker refuted jobs with a large presolved constant](audit_refutes_large_change_penalty.md)
 - [The audit checker's lattice arithmetic merged or skipped points](audit_refutes_large_decimal_objective.md)
+- [The audit checker refutes a leaf that was closed on the original model (open)](audit_refutes_leaf_closed_without_presolve.md)
 - [A level that its lattice proved had no proof in its tree](audit_refutes_level_proven_by_lattice.md)
 - [The audit checker refuted an optimum with Unix timestamps](audit_refutes_optimum_with_epoch_times.md)
 - [audit_refutes_optimum_with_lowered_offset, audit_lattice_offset_hides_wrong_optimum](audit_refutes_optimum_with_lowered_offset.md)
@@ -191,9 +196,11 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The export of a retired job of 0.2.0 had the wrong format version](audit_refutes_retired_job.md)
 - [The audit checker misread a decimal range row](audit_refutes_solution_at_side_of_range_row.md)
 - [The audit checker refuted a feasible solution with large row terms](audit_refutes_solution_with_large_row.md)
+- [The audit refuted a job of 0.3.0 that stopped at a proven level](audit_refutes_stopped_level_proven_by_lattice.md)
 - [The cluster's CA can sign for any site](authority_enters_no_trust_store.md)
 - [The check of a backup passed an incomplete copy](backup_check_passes_incomplete_copy.md)
 - [`worker --advertise ::1` disabled transfers between workers](bare_ipv6_advertise_disables_peer_transfer.md)
+- [A big-M of 1e6 beside times in hours repeats the search without presolve, and fails the job](big_m_leaf_repeats_search.md)
 - [Big-M rows with their own slack stall](big_m_rows_with_own_slack_stall.md)
 - [One flipped bit proves a false optimum](bit_flip_proves_false_optimum.md)
 - [The transfer of one model deposed the leader](blob_on_shared_link_deposes_leader.md)
@@ -202,6 +209,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A pinned worker kept the cores that it had borrowed](borrower_keeps_cores_of_lenders.md)
 - [Reported bounds that were not the proven ones](bound_passes_feasible_point.md)
 - [A nested proof closed the root with a better objective than its solution had](bound_passes_optimum_with_cancelling_terms.md)
+- [A client reports a broken reply as a lost quorum](broken_reply_reports_lost_quorum.md)
 - [A worker evicted the model of another worker's running job](cache_evicts_running_job_of_other_process.md)
 - [A worker that was killed during a cache write left a file for ever](cache_keeps_partial_downloads.md)
 - [A job with levels cannot be resumed after a cancel in the queue](cancel_of_resumed_gap_limit_job_is_final.md)
@@ -213,6 +221,9 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [`duals` and `conflict` listed the internal rows of a change penalty](change_penalty_rows_appear_in_results.md)
 - [`replica check-stop` allows a second stop](check_stop_allows_second_stop.md)
 - [`replica check-stop` ignores a full disk](check_stop_ignores_full_disk.md)
+- [`replica check-stop` misses a disk that filled while its replica ran](check_stop_misses_disk_that_filled_later.md)
+- [Under churn, the replicas' write rate and the workers' caches kept growing](churn_raises_write_rate_and_caches.md)
+- [After a restore, the Python client deletes another job with the id of a compared one](client_forgets_compared_job.md)
 - [A jump of the leader's clock forgets request ids](clock_jump_forgets_request_id.md)
 - [A clock that stepped back dropped the record of a deleted job](clock_step_drops_deleted_record.md)
 - [Workers on cloned machines fetched each blob one after another](cloned_cache_serializes_transfers.md)
@@ -232,8 +243,12 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [One conflict analysis blocked a thread for minutes](conflict_analysis_blocks_workers.md)
 - [Naming a conflict delayed `infeasible`](conflict_delays_infeasible.md)
 - [A conflict of the tree search omitted the fixed variables](conflict_of_tree_search_omits_fixings.md)
+- [The shortening of one conflict kept a thread after the job's end](conflict_shortening_outlasts_job.md)
 - [A conflict of a model with logical constraints had a solution](conflict_with_logical_constraint_is_feasible.md)
+- [Rounding in presolve failed a job that connects epoch times to a hard problem](connected_epoch_leaf_repeats_search.md)
+- [Contradictions between the documents](contradictions_of_documents.md)
 - [HiGHS read a converted semi-integer column as semicontinuous](converted_semi_integer_is_continuous_in_highs.md)
+- [The factors of a start, the caches and a reformulation exceed a coordinator's memory](coordinator_memory_outside_budget.md)
 - [A task of the leader could panic without any effect on its leadership](coordinator_task_panics_silently.md)
 - [The dense engine stalled on rows with several big-M terms](core_search_delays_big_m_schedule.md)
 - [The core search held a timetable of 19 columns at the root for 43 s](core_search_delays_small_timetable.md)
@@ -247,6 +262,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [`--count` failed on a bounded polygon without column bounds](count_fails_without_upper_bounds.md)
 - [A count included a value beyond a shifted side](count_includes_value_beyond_shifted_side.md)
 - [A count passed its cutoff by the error of the objective constant](count_passes_cutoff_with_rounded_constant.md)
+- [A count includes the points just beyond its cutoff if the objective has a large constant](count_rounds_cutoff_to_large_constant.md)
 - [A count included points that only a widened row admits](count_trusts_widened_row.md)
 - [A `counted` job had no solution](counted_job_without_solution.md)
 - [A crash during a snapshot leaves no second copy](crash_in_snapshot_leaves_no_second_copy.md)
@@ -271,6 +287,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The dashboard and the report misstated jobs](dashboard_and_report_misstate_jobs.md)
 - [The dashboard followed a job id through a restore](dashboard_follows_job_id_through_restore.md)
 - [The dashboard and the report showed what a job no longer claimed](dashboard_shows_outdated_claims.md)
+- [No data directory worked without /proc](data_directory_needs_proc.md)
 - [A job with a deadline got no worker behind 64 others](deadline_job_behind_64_gets_no_worker.md)
 - [The default penalty left violations that the model can avoid](default_penalty_avoidable_violation.md)
 - [The default penalty delays a solve and its stop](default_penalty_delays_stop.md)
@@ -286,9 +303,12 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A dense column blocked the selection of a neighbourhood](dense_column_blocks_neighbourhood_selection.md)
 - [The dense engine enumerated a tie](dense_engine_stalls_inside_limits.md)
 - [Directed rounding failed a small LP](directed_rounding_fails_small_lp.md)
+- [Without its objective lattice, a model of six epoch times never ends](dropped_lattice_stalls_epoch_times.md)
+- [Without its objective lattice, a model of five wide integers never ends (open)](dropped_lattice_stalls_wide_integers.md)
 - [The dual correction stalled the conflict search of a full-size shortage](dual_correction_stalls_conflict_search.md)
 - [Drifting duals stalled the first-order bound](dual_drift_stalls_first_order_bound.md)
-- [`duals` misses a small violation in a row with epoch times (open)](duals_miss_small_violation_at_epoch_times.md)
+- [`duals` called the fixed model of an optimal job infeasible](duals_call_feasible_chain_infeasible.md)
+- [`duals` missed a small violation in a row with epoch times](duals_miss_small_violation_at_epoch_times.md)
 - [`duals` omitted the lower side of an indicator equation](duals_omit_lower_side_of_indicator_equation.md)
 - [`duals` gave 0 for a violated relaxed row of integer variables](duals_omit_penalty_of_integer_row.md)
 - [One `duals` request aborted two coordinators](duals_request_aborts_coordinators.md)
@@ -298,7 +318,9 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [One pass could take a worker's only thread without end](endless_pass_takes_only_thread.md)
 - [Branching on unbounded integers that cancel did not end](endless_search_on_integer_ray.md)
 - [One leaf with epoch times repeats the search without presolve, and fails the job](epoch_leaf_repeats_search_without_presolve.md)
+- [An error after a submit names no job](error_after_submit_names_no_job.md)
 - [A process of root voids the space reserve on ext4 (open)](ext4_root_writer_voids_space_reserve.md)
+- [After a failover, a job has more threads than `--max-threads` for a second](failover_exceeds_max_threads.md)
 - [A failover lost the conflict of an infeasible job](failover_loses_conflict_rows.md)
 - [The far side of a range gave a wrong optimum](far_side_of_range_gives_wrong_optimum.md)
 - [A node's fatal error was not JSON](fatal_error_breaks_json_log.md)
@@ -316,6 +338,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A follower times out a small submit](follower_times_out_small_submit.md)
 - [A follower turned the leader's refusal into `outcome_unknown`](follower_turns_bad_request_into_outcome_unknown.md)
 - [Forbidden deletes use up the space reserve](forbidden_deletes_exhaust_space_reserve.md)
+- [A forbidden `--replace` held back the solutions of another user](forbidden_replace_blocks_owner.md)
 - [Long polls at followers used up the leader's connections](forwarded_polls_exhaust_leader_connections.md)
 - [Free columns stalled the root in rational arithmetic](free_columns_stall_root_in_exact_certification.md)
 - [Free event times kept the bound of a large model weak](free_event_times_weaken_large_bound.md)
@@ -324,9 +347,11 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [On full disks, a later attempt of an answered submit recreated a deleted job](full_disks_forget_answered_submit.md)
 - [On full disks, a repeated submit got `no_quorum` although its job existed](full_disks_refuse_submit_whose_job_exists.md)
 - [With one replica down, a follower whose log filled its disk stopped the solve](full_follower_never_compacts_log.md)
+- [A full disk of `log_file` ends a Python solve with a plain `OSError`](full_log_disk_ends_python_solve.md)
 - [`solve > FILE` on a full disk deleted the finished solve](full_output_disk_discards_local_solve.md)
 - [`delete` could not free a replica that a full disk had stopped](full_replica_keeps_deleted_jobs.md)
 - [The greedy point was committed without a completion](greedy_point_skips_completion.md)
+- [Ctrl-C during the start of `up` gave the exit code 1](group_signal_fails_starting_up.md)
 - [A guide replaced a plan by one with a worse second level](guide_replaces_plan_with_worse_second_level.md)
 - [Two continuous columns of gurobipy with one name are merged silently (open)](gurobi_columns_without_evidence_are_merged.md)
 - [`check` refused Gurobi's solution of a model with a constant](gurobi_solution_with_constant_reported_infeasible.md)
@@ -335,18 +360,23 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A heuristic's proof omitted the margin above a cutoff](heuristic_proof_omits_margin_above_cutoff.md)
 - [The big-M of an indicator rounded its side](indicator_big_m_gains_from_rounding.md)
 - [Presolve excluded the optimum of an indicator equation](indicator_equation_gives_wrong_optimum.md)
+- [One inexact reduction left a whole count unreduced](inexact_presolve_leaves_count_unreduced.md)
 - [A start with rounded values waited for a cold LP](inexact_start_stays_pending.md)
+- [An infeasible leaf repeats the search of an independent knapsack without presolve, and fails the job](infeasible_leaf_repeats_search.md)
 - [The solve of a small infeasible model with values near 1e9 does not end](infeasible_model_near_1e9_never_ends.md)
+- [`inspect` accepted a file that `solve` refuses](inspect_accepts_refused_model.md)
 - [Small models stall if the result of an SOS must be integer](integer_results_of_sos_stall.md)
 - [A large coefficient kept tied nodes open](integer_share_quantities_never_end.md)
 - [An interrupted catch-up had removed a solution](interrupted_catch_up_removes_solution.md)
 - [Ctrl-C during a submit printed nothing, and left a running job](interrupted_submit_leaves_unreported_job.md)
 - [After a restore, `replace` stopped a job that got the id during the upload](job_identity_is_checked_before_upload.md)
+- [`jobs` is refused as `too_large` while submits are still accepted](job_list_is_too_large.md)
 - [A job's name forges rows of `shunter jobs`](job_name_forges_rows_of_job_list.md)
 - [This version certified the wrong proof of an earlier one](job_of_earlier_version_keeps_wrong_bound.md)
 - [A restored replica rejoins with other jobs under the same log ids](k16_restored_replica_diverges_after_growth.md)
 - [A solve that had lost a blob failed at every repetition](k19_lost_root_state_fails_every_resume.md)
 - [A flipped bit in a worker's best objective stopped all improvement](k1_flipped_objective_stops_improvement.md)
+- [A fault run with 36 workers did not end (K20)](k20_fault_run_with_two_groups_stalls.md)
 - [Completions stalled the core search](k21_completions_stall_core_search.md)
 - [A large system of unbounded integers need not end](k22_large_system_of_unbounded_integers.md)
 - [The tree waited for memory without a `waiting_reason`](k23_tree_waits_for_memory_without_reason.md)
@@ -362,42 +392,57 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The knapsack engine ignored `--memory-limit`](knapsack_exceeds_memory_limit.md)
 - [Rows of large amounts lost the dense engine](large_amounts_with_slack_lose_dense_engine.md)
 - [large_change_penalty_rounds_objective](large_change_penalty_rounds_objective.md)
+- [The LP reader reported the coefficient 1e20 as `inf`](large_coefficient_is_reported_as_infinite.md)
 - [An integral objective was not solved exactly from 5.1e14 on](large_integer_objective_not_exact.md)
 - [An integer row with a side above 1.5e15 ended as `failed`](large_integer_side_fails.md)
-- [A model that does not fit `ulimit -v` aborts the process (open)](large_model_aborts_under_address_limit.md)
+- [A model that did not fit `ulimit -v` aborted the process](large_model_aborts_under_address_limit.md)
 - [The bound of a large model was capped at 100 times its LP bound](large_model_bound_capped.md)
 - [The size of a model decided which points presolve kept](large_model_loses_tolerance.md)
 - [A small rounded model stalls at the penalty 1e15](large_penalty_stalls_rounded_model.md)
 - [Terms from 1e10 on made a relaxed job infeasible](large_values_make_relaxed_job_infeasible.md)
+- [A job with levels returned an integer plan beyond its cutoff as optimal](last_level_begins_beyond_cutoff.md)
 - [The violation of the plan could rise again](later_plan_never_counts_for_earlier_level.md)
+- [A second start ends the repair of the first one](later_start_ends_repair_of_earlier_start.md)
 - [A start within the cutoff was ignored after presolve](lattice_rejects_start_within_cutoff.md)
 - [A leader whose entries did not arrive kept leading](leader_that_cannot_append_keeps_leading.md)
 - [A leader with a closed port kept leading](leader_with_closed_port_keeps_leading.md)
+- [The leads of 0.3.0](leads_of_0_3_0.md)
+- [Leads on answers that were no bug of the solver](leads_of_answers.md)
+- [Leads about levels, guides, starts and the pool](leads_of_levels.md)
+- [Leads in replication, the API and the upgrade](leads_of_operations.md)
+- [Leads about the audit, errors and the status](leads_of_reports.md)
+- [Leads about upgrades and recovery](leads_of_upgrades.md)
 - [Connected lenders stayed idle while their borrower was cut off from the leader](lenders_wait_for_borrower_without_leader.md)
 - [Workers in separate containers lent their threads to one of them](lending_crosses_container_cgroups.md)
-- [Lent threads exceed the address limit of the borrower (open)](lent_threads_exceed_address_limit.md)
+- [Lent threads exceeded the address limit of the borrower](lent_threads_exceed_address_limit.md)
 - [A later level worsened a profit beyond its tolerance](level_limit_exceeds_tolerance_with_cancelling_terms.md)
 - [Coefficients with 12 digits left the next level empty](level_limit_makes_feasible_job_infeasible.md)
 - [A start that arrived during a level switch was accepted and lost](level_switch_drops_accepted_start.md)
 - [A level switch replaced a plan with continuous variables by a worse one](level_switch_replaces_plan_with_continuous_variables.md)
 - [A level switch waited for disk space without a reason](level_switch_waits_on_full_disks_without_reason.md)
 - [A level that sums to 0 put the leader into an endless loop](level_that_cancels_to_zero_hangs_leader.md)
+- [A model with several objectives aborts coordinators](levels_exceed_coordinator_memory.md)
 - [The exports of a local solve needed a writable directory](local_exports_need_writable_directory.md)
 - [A local solve that repeats its `--data-dir`](local_restart_discards_start.md)
 - [A local restart drops `--audit`, `--seed` and `--name`](local_restart_drops_audit.md)
 - [A local restart for a smaller gap forgot the value of an earlier level](local_restart_forgets_earlier_level.md)
 - [A repeated local solve ignored `--pool-size`](local_resume_ignores_pool_size.md)
 - [The kernel killed a solve in a cgroup in which one thread fits](local_solve_killed_in_cgroup.md)
+- [A local solve waits for ever for the memory of its next level](local_solve_waits_for_level_memory.md)
 - [A local solve on a full disk waited 120 s for a quorum](local_solve_waits_on_full_disk.md)
+- [The successor of a retired local solve lost `--audit`](local_successor_drops_audit.md)
+- [On several workers, the log credited the schedules of the neighbourhood search to the tree](log_credits_merged_moves_to_tree.md)
 - [The log omitted the solution that ended a job](log_omits_solution_that_ends_job.md)
 - [The log stated a guide's values as those of its level](log_shows_guide_bound_as_level_bound.md)
 - [The log printed a fractional violation 1,024 times too large](log_shows_scaled_violation.md)
 - [Long choice rows blocked the growth of a region](long_choice_rows_block_region_growth.md)
 - [A long compression window gave a misleading error](long_compression_window_refused.md)
+- [Costs of 17 digits missed their objective lattice](long_costs_miss_objective_lattice.md)
 - [A long queue made every command slow](long_queue_slows_restart.md)
 - [Explanations by a long row were quadratic](long_row_explanations_block_thread.md)
 - [Fixing all columns of a long row was quadratic](long_rows_slow_fixing_heuristics.md)
 - [Two loosened checks](loosened_count_and_reference.md)
+- [Tests that had been loosened](loosened_tests.md)
 - [The advice after a lost model could not be followed](lost_model_advice_cannot_be_followed.md)
 - [A lost `BeginTerm` hides a rollback by one command](lost_term_entry_hides_rollback.md)
 - [A rollback that loses a user's token is not noticed](lost_token_hides_rollback.md)
@@ -411,6 +456,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Hundreds of contradicting sums of unbounded integers never ended](many_contradicting_sums_never_end.md)
 - [Eight wagon types made message passing panic](many_vehicle_types_panic_message_passing.md)
 - [Many workers hid that presolve fits into none of them](many_workers_hide_memory_shortage.md)
+- [Hundreds of workers on one machine starved the coordinators](many_workers_starve_coordinators.md)
 - [The optimum of a Markov model exceeds a point that `check` accepts (open)](markov_optimum_exceeds_checked_solution.md)
 - [`--memory-limit` was exceeded without an error](memory_limit_below_minimum_gives_no_error.md)
 - [A job that waited for memory preempted the next job every minute](memory_retries_preempt_other_job_every_minute.md)
@@ -426,35 +472,44 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Negative shortages meet a budget below the least cost](negative_shortages_meet_infeasible_budget.md)
 - [network_cut_excludes_optimum, network_cut_on_generated_rail_model](network_cut_excludes_optimum.md)
 - [A new combiner took the block bound for weak](new_combiner_rates_blocks_as_weak.md)
-- [A new leader promotes the learner of a revoked token (open)](new_leader_promotes_learner_of_revoked_token.md)
+- [A new leader promotes the learner of a revoked token](new_leader_promotes_learner_of_revoked_token.md)
 - [A new start of a job with `--fix` gets 0 for an omitted constant](new_start_of_fixed_job_omits_constant.md)
 - [The rounding error of an incumbent raised the bound past the optimum](noisy_incumbent_raises_lattice_bound.md)
 - [objective_charges_violations_that_plan_lacks, tiny_violation_charged_but_not_listed](objective_charges_violations_that_plan_lacks.md)
 - [Long names of objectives aborted a coordinator](objective_names_abort_coordinator.md)
 - [A variable for the total cost left a large model without a usable bound](objective_variable_ruins_large_bound.md)
+- [One start of an old image pauses a majority with higher terms](old_image_pauses_restarted_majority.md)
 - [An omitted sum column stalled a batch model](omitted_sum_column_stalls_batch_model.md)
+- [A search exceeded a stated `--memory-limit` for seconds](one_search_thread_exceeds_memory_limit.md)
 - [One thread found no schedule of a weekly model](one_thread_finds_no_schedule.md)
 - [Two kinds of one-thread solve depended on timing](one_thread_results_depend_on_timing.md)
 - [One-thread solves differed once the tree restarted](one_thread_solve_differs_after_tree_restart.md)
 - [One-thread solves differed with a gap or a start](one_thread_solve_differs_with_gap_or_start.md)
 - [One thread idled for 5 s after its proof](one_thread_solve_idles_after_its_proof.md)
 - [The oracle of the tolerance rule ignored computed numbers](oracle_ignores_data_noise.md)
+- [An override erased the jobs of an answering replica](override_erases_diverged_log.md)
 - [An override discarded the most recent log because of one corrupt blob](override_ignores_log_with_corrupt_blob.md)
+- [The override of an old image leads beside a leader with a quorum](override_of_old_image_ignores_leader.md)
 - [A submit that fitted on no disk stopped a majority of the coordinators](oversized_submit_stops_equal_disks.md)
 - [Shunter refused its own solution file](own_solution_file_refused.md)
+- [A job's own solution cannot be fixed again if its value looks short (open)](own_solution_with_short_value_cannot_be_fixed.md)
+- [Valid gzip and bzip2 files were refused](padded_compressed_file_refused.md)
 - [pandas_series_csv_refused, highs_status_line_taken_for_column](pandas_series_csv_refused.md)
 - [Two concurrent removals passed the leadership back and forth](parallel_removals_exchange_leadership.md)
 - [During the transfer of a large model, a small one that fitted was refused](partial_transfer_causes_false_space_refusal.md)
 - [A few pauses of their machine ended the lending of threads](paused_machine_ends_thread_lending.md)
 - [A paused replica blocks all writers of the scenario `requests`](paused_replica_blocks_all_test_writers.md)
+- [A paused local solve told the user to start a worker](paused_solve_asks_for_worker.md)
 - [A stated penalty charged less than the violation](penalty_is_lowered_below_violation.md)
 - [A penalty on the last digit of a computed number stalled a job](penalty_on_data_noise_stalls_job.md)
 - [The trials of a default penalty overran `--time-limit`](penalty_trials_overrun_time_limit.md)
+- [PuLP and Pyomo lose a finished plan if the disk of `violations` is full](plugin_loses_plan_after_disk_error.md)
 - [Large constants and fixed integers cut off the optimum in PuLP and Pyomo](plugins_large_decimal_constant_cuts_off_optimum.md)
 - [The plugins passed on estimates as duals](plugins_pass_on_estimated_duals.md)
 - [`count` refused fixed continuous columns](plugins_refuse_count_of_integer_model.md)
 - [A better start removed the best solution of the search from the pool](pool_loses_incumbent_replaced_by_start.md)
 - [One `pool` request aborted two coordinators](pool_request_aborts_coordinators.md)
+- [A job with a postponed restart is shown as retired, and cannot be exported](postponed_job_is_shown_as_retired.md)
 - [A client's power loss erases its commit mark](power_loss_erases_commit_mark.md)
 - [A capacity with 11 or 12 digits failed a facility job](precise_capacity_fails_facility_job.md)
 - [Presolve underestimated the error of scaling a row](presolve_caps_scaling_error.md)
@@ -482,12 +537,15 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A Pyomo variable with the label of an SOS got no value](pyomo_sos_label_hides_variable.md)
 - [A start gave one Pyomo index the value of another](pyomo_start_guesses_shared_label.md)
 - [Pyomo's `timelimit` lost to the solver's options](pyomo_timelimit_loses_to_solver_options.md)
+- [A Pyomo variable removed the dual of a constraint](pyomo_variable_hides_dual_of_row.md)
 - [Pyomo patterns were matched against lossy labels](pyomo_wildcard_skips_rows_with_colliding_labels.md)
 - [A Python client forgot a job that it had listed or awaited](python_client_forgets_listed_or_awaited_job.md)
 - [The Python client waited for ever on a silent connection](python_client_hangs_on_silent_connection.md)
 - [A credential file that does not load ended a running Python client](python_client_raises_on_unloadable_credentials.md)
 - [A Python solve on a cluster lacked the local one's handling of files and options](python_cluster_solve_skips_path_checks.md)
 - [Python mappings that the solution reader misread](python_mapping_misread.md)
+- [The Python client kept commit marks below the working directory](python_marks_use_relative_directory.md)
+- [The Python client held a socket for each request at a paused replica](python_probes_exhaust_file_descriptors.md)
 - [Python refused a `cluster.toml` with a byte order mark](python_refuses_cluster_file_with_bom.md)
 - [A committed write was reported as `unauthorized`](python_reports_committed_write_as_unauthorized.md)
 - [Python reset the mode of a row file](python_row_file_loses_permissions.md)
@@ -503,7 +561,9 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A strict rule solved large components in rational arithmetic](rational_completion_of_large_component_stalls_job.md)
 - [A job was `queued` 4.4 s after its deadline](read_shows_job_past_its_deadline.md)
 - [`/readyz` succeeded on a replica that had missed a restore](readyz_succeeds_after_missed_restore.md)
+- [A worker that reconnected inherited the exclusion of its neighbour](reconnecting_worker_inherits_exclusion.md)
 - [After `sudo shunter recover`, the replica could not start](recover_as_root_blocks_start.md)
+- [The reduced lattice basis stalls small goal programs](reduced_basis_stalls_goal_program.md)
 - [`duals` subtracted the change penalty from a variable that had increased](reduced_cost_has_wrong_change_penalty.md)
 - [A shortage of space frees no superseded root state](refusal_keeps_superseded_blobs.md)
 - [A job stalled on disks that only their log had filled](refused_blob_never_compacts_log.md)
@@ -514,7 +574,9 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A refused resume did not say how to get the stored solution](refused_resume_omits_recover.md)
 - [A refused solve converts the directory of an earlier version](refused_solve_converts_directory.md)
 - [Refused submits use up the space reserve](refused_submits_exhaust_space_reserve.md)
+- [The solution that refuted a guide was lost](refuted_guide_loses_better_plan.md)
 - [A refuted job reported its objective as its bound](refuted_job_reports_objective_as_bound.md)
+- [The upgrade skipped a job that 0.3.0 had retired after a refuted leaf](refuted_job_skips_upgrade_check.md)
 - [A refuted leaf left the bounds of the other levels](refuted_leaf_keeps_bound_of_other_level.md)
 - [A rehearsed restore pauses the running cluster](rehearsed_restore_pauses_running_cluster.md)
 - [A pattern matched the generated number of a row](relax_rows_matches_generated_row_number.md)
@@ -531,7 +593,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A start whose repair ended the job was reported as `ignored`](repair_that_ends_its_job_is_ignored.md)
 - [A repaired start beat the optimum by using the tolerance](repaired_start_gains_from_tolerance.md)
 - [A repaired start stayed `pending`](repaired_start_stays_pending.md)
-- [A repaired start that ties the current level is not the plan (open)](repaired_start_that_ties_is_not_the_plan.md)
+- [A repaired start that ties the current level was not the plan](repaired_start_that_ties_is_not_the_plan.md)
 - [A repeated `solve` with `--fix` reported its accepted start as violated](repeated_fixed_solve_ignores_accepted_start.md)
 - [Distinct columns of a gurobipy file were merged](repeated_labels_merge_gurobi_columns.md)
 - [A one-thread solve waited for a checkpoint at each repeated optimum](repeated_optimum_waits_for_checkpoints.md)
@@ -552,6 +614,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [`--replace` started from an older plan than the replaced job's last](replacement_starts_from_outdated_plan.md)
 - [Repeated submits that were refused, or silently kept the job's limits](replanning_retry_refused_after_upgrade.md)
 - [`replica add` failed at a round trip of 0.8 s](replica_add_fails_over_slow_link.md)
+- [A replica continues without a task that has panicked](replica_ignores_task_panic.md)
 - [A replica writes into the next directory at its path](replica_writes_into_recreated_directory.md)
 - [report_after_restart_compares_with_wrong_plan](report_after_restart_compares_with_wrong_plan.md)
 - [The report compared the plan with a later start](report_compares_with_later_start.md)
@@ -566,6 +629,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A restart of an unemptied replica blocks a restore](restart_of_unemptied_replica_blocks_restore.md)
 - [Restarting followers bypassed the space check](restarting_followers_bypass_space_check.md)
 - [A restore during an election erased a running cluster](restore_during_election_erases_cluster.md)
+- [`recover --restore` failed on a full disk](restore_fails_on_full_disk.md)
 - [A restore from a damaged backup erased the intact disks](restore_of_damaged_backup_erases_intact_disks.md)
 - [A rehearsed restore erases the commit mark of the real cluster](restore_rehearsal_erases_commit_mark.md)
 - [A power loss after a restore destroys the restored cluster](restored_blobs_are_never_synced.md)
@@ -582,7 +646,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [An integer total cost, or one with a further row, left a large model without a usable bound](retained_total_cost_ruins_large_bound.md)
 - [The retry of a membership change failed, although the change took effect](retried_membership_change_fails.md)
 - [A repeated request fails after the deletion of its job](retry_after_delete_changes_outcome.md)
-- [The repeated submit of a retired job applies its relations again (open)](retry_of_retired_submit_replaces_again.md)
+- [The repeated submit of a retired job applies its relations again](retry_of_retired_submit_replaces_again.md)
 - [A reused space check let a model stop both followers](reused_space_check_stops_followers.md)
 - [A revoked token completes a membership change](revoked_token_completes_replica_add.md)
 - [A revoked token gets `no_quorum`, and its `wait` never ends](revoked_token_reports_no_quorum.md)
@@ -602,11 +666,13 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A row with many slacks made each sweep quadratic](row_with_many_slacks_blocks_message_passing.md)
 - [One name in two encodings was two columns](same_name_in_two_encodings_is_two_columns.md)
 - [A row of integer variables that a point missed by 1e-15 kept the root open](scaled_integer_row_never_closes.md)
-- [Two variables of a SCIP file with one name are merged without a warning (open)](scip_columns_with_one_name_are_merged.md)
+- [An MPS file of SCIP with a row without a finite side is refused (open)](scip_file_with_free_row_is_refused.md)
+- [A file in which SCIP had omitted a constraint was solved without it](scip_omits_constraints_silently.md)
 - [Workers and a local search aborted under `ulimit -v` or `ulimit -d`](search_aborts_under_address_limit.md)
-- [On a full disk, only the first `delete` frees space (open)](second_delete_frees_nothing_on_full_disk.md)
+- [On a full disk, only the first `delete` frees space](second_delete_frees_nothing_on_full_disk.md)
 - [When the disks filled a second time, a repeated submit was refused](second_full_disk_refuses_existing_job.md)
 - [PuLP's `sequentialSolve` ended as `infeasible`](sequential_solve_excludes_own_solution.md)
+- [An unbounded job never ended if its ray gained little](shallow_ray_never_ends.md)
 - [A worker waited for a fetch that another had dropped](shared_cache_worker_waits_for_dropped_fetch.md)
 - [Threads that shared a plugin's solver got each other's results](shared_pulp_solver_mixes_results.md)
 - [A fixed 0.5 was violated and amplified beside a long fixing](short_fixing_is_amplified.md)
@@ -628,6 +694,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A smaller gap replaced a plan of an earlier version with a worse one](smaller_gap_replaces_checked_plan_with_worse.md)
 - [A restart for a smaller gap warned about positional names](smaller_gap_warns_about_positional_names.md)
 - [A snapshot exceeds the reserve on full disks](snapshot_exceeds_reserve_on_full_disks.md)
+- [A snapshot hides that a log lacks a committed entry](snapshot_hides_diverged_disk.md)
 - [Options that a repeated local solve could not honor](solution_file_overwrites_reference_of_resume.md)
 - [A flood of solutions held the loop of a worker](solution_flood_blocks_worker_loop.md)
 - [A large coefficient turned the tolerance into a large gain](solution_gains_from_tolerance_in_cost_row.md)
@@ -656,9 +723,12 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A start improves the optimum of a model with share limits (open)](start_improves_optimum_of_share_limits.md)
 - [A start kept a gain of up to one optimality tolerance](start_keeps_small_gain.md)
 - [A start turned a violation of 1e-16 into 0](start_rounds_violation_to_zero.md)
+- [A start that committed beside a worker's solution skipped the pool](start_skips_pool_during_commit.md)
 - [A start that improved a large integral level by 1 counted as a tie](start_that_improves_large_level_counts_as_tie.md)
 - [`status` exits with 0 for a failed job](status_of_failed_job_exits_with_zero.md)
+- [The command line printed "uncovered: 0 (proven)" for a plan that leaves a train uncovered](status_text_hides_plan_value_of_level.md)
 - [A stopped replica counted as having space, so the last reserve was used up](stopped_replica_counts_as_having_space.md)
+- [A stopped `up` left `processes.json`](stopped_up_keeps_processes_file.md)
 - [The default penalty of an earlier version keeps a job above the optimum of a new one](stored_default_penalty_raises_cost.md)
 - [The stored options of jobs aborted all coordinators](stored_patterns_abort_all_coordinators.md)
 - [`stream_incumbents` omitted plans that changed no objective](stream_incumbents_omits_guide_plans.md)
@@ -669,39 +739,60 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A successor proves the wrong optimum for which its job was retired](successor_keeps_wrong_solution.md)
 - [The successor of a refuted job lost its objective levels](successor_of_refuted_job_loses_levels.md)
 - [The successor of a refuted job got allowances a second time](successor_of_refuted_job_widens_rows.md)
+- [The pool of a successor kept the wrong solutions of its retired job](successor_pool_keeps_wrong_solutions.md)
+- [A solve without `--data-dir` deleted its pool without a warning](temporary_solve_deletes_pool_silently.md)
+- [One start of an old image makes it overrule the majority](term_skip_lets_old_image_overrule_majority.md)
 - [The thread count changed the optimum of a blend](thread_count_changes_optimum_of_blend.md)
+- [A thread that does not fit `ulimit -v` still aborts a worker, or fails its job](thread_start_fails_under_address_limit.md)
 - [Root heuristics solved the same point again and again](tied_solutions_stall_root_heuristics.md)
 - [`--time-limit` did not limit the LPs of a default penalty](time_limit_does_not_interrupt_penalty_lp.md)
 - [The time limit ran while the last worker was silent](time_limit_runs_while_workers_are_cut_off.md)
+- [A violation below 1e-9 changed the optimum of a feasible model](tiny_violation_changes_optimum_of_feasible_model.md)
+- [A start with a violation of 2e-10 lowers the optimum of a feasible blend](tiny_violation_of_blend_lowers_optimum.md)
 - [A reservoir plan with integer volumes enumerated its ties](tolerance_cover_stalls_integer_volumes.md)
 - [Further forms of a total cost left a large model without a usable bound](total_cost_variants_ruin_large_bound.md)
+- [`resume` proves a wrong optimum for a job of 0.2.0 that 0.3.0 has retired](twice_upgraded_job_resumes_altered_model.md)
+- [Two tests of processor time once failed in CI](two_ci_failures_without_a_cause.md)
 - [An unbounded job with a cutoff ended undecided](unbounded_job_with_cutoff_between_lattice_points.md)
 - [Jobs with an unbounded relaxation did not end](unbounded_relaxation_never_ends.md)
 - [Six event times without an upper bound left a large model without any bound](unbounded_time_columns_leave_large_model_without_bound.md)
 - [A disk that was not emptied cancelled a restore](unemptied_disk_cancels_restore.md)
 - [A repeated solve failed if only `--fix` bounded an indicator](unfixed_check_fails_stored_job.md)
+- [`outcome_unknown` of an HTTP submit names a generated request id](unknown_submit_names_generated_id.md)
 - [An I/O error on one blob made the whole directory unreadable](unreadable_blob_hides_all_jobs.md)
+- [A level of 2e13 ended as `failed`, 10 above its bound](unreduced_search_misses_lattice_of_large_level.md)
 - [Unrelated rows delay the status `infeasible` by 10 s](unrelated_rows_delay_infeasible_status.md)
-- [A start that cannot be repaired delays each later one (open)](unrepairable_start_delays_later_start.md)
+- [A start that cannot be repaired delayed each later one](unrepairable_start_delays_later_start.md)
 - [A worker whose threads did not stop went on as healthy](unstoppable_thread_keeps_worker_core.md)
 - [Three ordinary files were refused](unused_column_named_like_keyword_refused.md)
 - [`up` on a copy announces the original cluster](up_announces_nodes_that_exit.md)
 - [`up` deleted the process ids of running nodes](up_deletes_ids_of_running_nodes.md)
+- [`up` cannot start after a submit has filled its disk](up_exits_if_replica_lacks_space.md)
 - [`up` waits silently on a full disk](up_waits_silently_on_full_disk.md)
+- [The upgrade's check of one solution blocks all jobs of earlier versions](upgrade_check_of_solution_blocks_all_jobs.md)
 - [A level switch deadlocks with the upgrade of its job](upgrade_deadlocks_level_switch.md)
+- [After the rise of the cluster version, `jobs` waited for every stored model](upgrade_delays_job_list.md)
 - [The upgrade discarded the tree of a job with a scaled row](upgrade_discards_tree_of_scaled_row.md)
 - [The upgrade of a job discarded valid results, and missed an indicator's side](upgrade_discards_valid_rounded_solution.md)
 - [A job of 0.2.0 stays `optimal` beyond an integer's bound (open)](upgrade_keeps_optimum_beyond_integer_bound.md)
 - [A job of 0.2.0 stays `optimal` although its file has allowances](upgrade_keeps_optimum_of_model_with_allowances.md)
+- [The upgrade keeps an optimum of 0.2.0 that gains from rounding errors](upgrade_keeps_optimum_that_gains_from_rounding.md)
+- [The upgrade kept an optimum of 0.2.0 beyond its cutoff](upgrade_keeps_point_beyond_cutoff.md)
 - [The upgrade keeps results that a rounded objective constant made wrong](upgrade_keeps_result_of_rounded_constant.md)
+- [After an upgrade on full disks, an active job cannot be read, cancelled or deleted](upgrade_on_full_disks_blocks_delete.md)
 - [A stored job of 0.2.0 with a change penalty refuses its own command](upgrade_refuses_solve_with_change_penalty.md)
 - [An upgrade refuses the unchanged model of a `--data-dir`](upgrade_refuses_unchanged_model.md)
-- [The upgrade replaces an acknowledged plan by that of the first level (open)](upgrade_replaces_plan_within_tolerance.md)
+- [The upgrade replaced an acknowledged plan by that of the first level](upgrade_replaces_plan_within_tolerance.md)
+- [The upgrade's restart drops a plan that it cannot confirm](upgrade_restart_drops_unconfirmed_plan.md)
+- [The upgrade's restart of a job overwrites what its release has reported](upgrade_restart_overwrites_release.md)
 - [The rule search of an upgrade ignored a stop, and fails a valid job with `--fix`](upgrade_rule_search_blocks_fixed_job.md)
 - [An upgraded job with `--fix` ended as `optimal` with a plan that `check` refused](upgraded_fixed_job_returns_point_that_check_refuses.md)
 - [A file with a further objective was taken for the model of an upgraded job](upgraded_job_ignores_added_objectives.md)
+- [A submit during the upgrade's check withdraws the proof of another job](upload_during_upgrade_withdraws_proof.md)
 - [An upload made the client's own probes fail](upload_starves_leader_probes.md)
 - [Uploads were held whole in the leader's memory](uploads_queue_in_leader_memory.md)
+- [A least violation of 3e-16 is taken as 0, and the cost level keeps its first plan (open)](violation_rounded_to_zero_empties_next_level.md)
+- [`wait --solution` took the upgrade of its job for a restore](wait_takes_upgrade_for_restore.md)
 - [`pip install --target` lost the wheel's binary](wheel_in_target_directory_loses_binary.md)
 - [A schedule of 4 jobs in whole seconds was not solved in 11 million nodes](wide_integer_slack_stalls_dense_engine.md)
 - [The violations of many rows undid a margin of 1e-5](wider_ray_undoes_strict_inequality.md)
