@@ -342,6 +342,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Long polls at followers used up the leader's connections](forwarded_polls_exhaust_leader_connections.md)
 - [Free columns stalled the root in rational arithmetic](free_columns_stall_root_in_exact_certification.md)
 - [Free event times kept the bound of a large model weak](free_event_times_weaken_large_bound.md)
+- [Under `ulimit -d`, a coordinator could not allocate a reply that fits](freed_arenas_exhaust_address_limit.md)
 - [A worker did not start on a full cache disk](full_cache_disk_stops_worker.md)
 - [`delete` could not free a disk without any free block](full_disk_prevents_release_of_deleted_jobs.md)
 - [On full disks, a later attempt of an answered submit recreated a deleted job](full_disks_forget_answered_submit.md)

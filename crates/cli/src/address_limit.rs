@@ -5,9 +5,13 @@ use std::{env, os::unix::process::CommandExt, process::Command};
 
 use rustix::process::{Resource, getrlimit};
 
-/// By default, mimalloc reserves arenas of 1 GiB, and the C library 64 MiB for each thread.
-const ALLOCATOR_SETTINGS: [(&str, &str); 2] =
-    [("MIMALLOC_ARENA_RESERVE", "32MiB"), ("MALLOC_ARENA_MAX", "1")];
+/// By default, mimalloc reserves arenas of 1 GiB, and the C library 64 MiB for each thread. An arena is never
+/// unmapped, so a large block gets a mapping of its own.
+const ALLOCATOR_SETTINGS: [(&str, &str); 3] = [
+    ("MIMALLOC_ARENA_RESERVE", "32MiB"),
+    ("MIMALLOC_ARENA_MAX_OBJECT_SIZE", "8MiB"),
+    ("MALLOC_ARENA_MAX", "1"),
+];
 /// A search thread and the helper of a parallel step have stacks of up to 16 MiB each. With this share for
 /// each thread, they take at most a quarter of the limit.
 const BYTES_PER_THREAD: u64 = 128 << 20;
