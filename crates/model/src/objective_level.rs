@@ -71,4 +71,13 @@ impl Problem {
     pub fn get_best_bound(&self, (column, cost): (usize, f64)) -> f64 {
         if cost > 0.0 { self.column_lower[column] } else { self.column_upper[column] }
     }
+
+    /// Returns whether continuous columns have a cost, and each of them is at its best bound in `values`.
+    pub fn has_costs_at_best_bounds(&self, values: &[f64]) -> bool {
+        let costs = self.objective.iter().copied().enumerate();
+        let mut entries =
+            costs.filter(|&(column, cost)| cost != 0.0 && !self.is_integer[column]).peekable();
+        entries.peek().is_some()
+            && entries.all(|entry| values[entry.0] == self.get_best_bound(entry))
+    }
 }

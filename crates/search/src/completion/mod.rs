@@ -211,8 +211,10 @@ fn complete_component(
     let is_optimized_first = is_small || !budget.covers_rounding(component, &given);
     if !is_optimized_first
         && let Some(values) = find_nearby_point()
-        && measure_violation_gain(component, &values, should_stop)
-            .is_some_and(|gain| budget.covers_gain(gain))
+        && let Some(gain) = measure_violation_gain(component, &values, should_stop)
+        && budget.covers_gain(gain)
+        // The limit of an objective level has no margin for a point at these bounds.
+        && (gain <= 0.0 || !component.has_costs_at_best_bounds(&values))
     {
         return Some(Vertex::from_values(values));
     }

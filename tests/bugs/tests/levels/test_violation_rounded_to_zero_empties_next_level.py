@@ -1,4 +1,4 @@
-"""A least violation that is within the rounding error of a plan leaves the cost level its optimum."""
+"""A least violation that is within the rounding error of a plan leaves the later levels their optima."""
 
 import pytest
 
@@ -8,19 +8,30 @@ from support.commands import require_success, run_shunter
 CHAIN_LENGTH = 2500
 
 
-@pytest.mark.xfail(
-    reason="No exact point meets the limit 0, so the cost level keeps its first plan",
-    raises=AssertionError,
-    strict=False,
-)
-def test_violation_rounded_to_zero_empties_next_level(directory):
+def solve_relaxed_model(directory, objective, further_rows=()):
     # `w0` is 3e-16, by which `lower` contradicts `upper`. Longer numbers would get an allowance.
     rows = [f"scale{i}: 10000 w{i} - w{i + 1} = 0" for i in range(4)]
     rows += [f"chain{i}: y{i} - y{i + 1} = 0" for i in range(CHAIN_LENGTH)]
     rows += ["lower: y0 + z - w0 >= 1", f"upper: y{CHAIN_LENGTH} + z <= 1"]
     rows += ["open_y: y0 - 5 b <= 0", "open_z: z - 5 c <= 0"]
-    lines = ["Minimize", "10 b + 3 c + y0 + 2 z", "Subject To", *rows]
+    lines = [objective, "Subject To", *rows, *further_rows]
     path = directory / "model.lp"
     path.write_text("\n".join([*lines, "Bounds", "w4 = 3", "Binary", "b c", "End", ""]))
-    result = require_success(run_shunter("solve", path, "--relax-rows", "*"))
+    return require_success(run_shunter("solve", path, "--relax-rows", "*"))
+
+
+def test_violation_rounded_to_zero_empties_next_level(directory):
+    result = solve_relaxed_model(directory, "Minimize\n10 b + 3 c + y0 + 2 z")
     assert result["objective"] == pytest.approx(5, abs=1e-6)
+
+
+def test_violation_of_guided_plan_empties_next_level(directory):
+    # With 50,000 nonzeros, the violation has a guide. That takes the costs of `second`.
+    rows = [" + ".join(f"p{i}_{j}" for j in range(100)) + " >= 1" for i in range(500)]
+    objective = (
+        "Minimize multi-objectives\n first: Priority=2\n 10 b + 3 c\n"
+        " second: Priority=1\n - 10 b - 3 c + y0 + 2 z"
+    )
+    result = solve_relaxed_model(directory, objective, rows)
+    objectives = [level["objective"] for level in result["levels"]]
+    assert objectives == pytest.approx([0, 3, -1], abs=1e-6)

@@ -13,7 +13,7 @@ use shunter_ledger::{
 };
 use shunter_model::{Array, Problem, decode_row_blocks, decode_solution, encode_solution};
 use shunter_reformulate::{JobModel, LevelSolution};
-use shunter_search::{complete_start, has_exact_completion};
+use shunter_search::{CompletedStart, complete_start, has_exact_completion};
 use shunter_transport::run_blocking;
 
 use crate::service::{Service, error::convert_error, start_checks::run_with_timeout};
@@ -133,8 +133,11 @@ impl Service {
         let plan_blob = OptionFuture::from(plan_blob).await.transpose()?;
         let objective = incumbent.as_ref().filter(|_| !is_guide).map(|solution| solution.objective);
         let literal_sides = self.load_model(record).await?.literal_sides.clone();
-        let derive_model = move |model: &JobModel| match objective.zip(values.as_deref()) {
-            Some((objective, values)) => {
+        let limiting = (objective.zip(values))
+            .map(|plan| self.select_limiting_solution(record, base_model, plan));
+        let limiting = OptionFuture::from(limiting).await.transpose()?;
+        let derive_model = move |model: &JobModel| match limiting {
+            Some((objective, ref values)) => {
                 let literal_sides = &literal_sides;
                 let solution =
                     LevelSolution { objective, values, literal_sides, has_exact_completion };
@@ -173,6 +176,24 @@ impl Service {
             previous_limit,
             candidate_key: record.has_plan_order().then(|| record.get_candidate_key()),
         }))
+    }
+
+    /// Returns the objective and the values that set the limit of the level of `model`. At the best bounds that
+    /// limit has no margin, and `plan` may have been completed only for a guide or another level.
+    async fn select_limiting_solution(
+        &self,
+        record: &JobRecord,
+        model: BlobHash,
+        plan: (f64, Vec<f64>),
+    ) -> Result<(f64, Vec<f64>), ApiError> {
+        let problem = self.load_model_blob(model).await?.linear.problem.clone();
+        if !problem.has_costs_at_best_bounds(&plan.1) {
+            return Ok(plan);
+        }
+        let timeout = self.compute_completion_timeout(record);
+        let completed = self.complete_values(problem, plan.1.clone(), None, timeout).await;
+        let worse = completed.filter(|completed| completed.objective > plan.0);
+        Ok(worse.map_or(plan, |completed| (completed.objective, completed.values)))
     }
 
     async fn store_derived_model(
@@ -278,13 +299,26 @@ impl Service {
         values: Vec<f64>,
     ) -> Result<Option<Incumbent>, ApiError> {
         let (problem, limit) = (search.problem.clone(), search.objective_limit);
-        let is_out_of_memory = self.create_completion_guard(&problem);
-        let check = move |stop: &AtomicBool| {
-            complete_start(&problem, values, limit, &|| stop.load(Relaxed) || is_out_of_memory())
-        };
-        let Some(start) = run_with_timeout(search.completion_timeout, check).await else {
+        let Some(start) =
+            self.complete_values(problem, values, limit, search.completion_timeout).await
+        else {
             return Ok(None);
         };
         self.verify_plan(search, Some(start.objective), start.values).await
+    }
+
+    async fn complete_values(
+        &self,
+        problem: Problem,
+        values: Vec<f64>,
+        objective_limit: Option<f64>,
+        timeout: Duration,
+    ) -> Option<CompletedStart> {
+        let is_out_of_memory = self.create_completion_guard(&problem);
+        let check = move |stop: &AtomicBool| {
+            let should_stop = || stop.load(Relaxed) || is_out_of_memory();
+            complete_start(&problem, values, objective_limit, &should_stop)
+        };
+        run_with_timeout(timeout, check).await
     }
 }
