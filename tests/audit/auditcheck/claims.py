@@ -2,15 +2,18 @@
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from .counting import count_points
-from .export import SATURATED_COUNT, AuditError, Export, require
+from .exact_search import ExactSearch
+from .export import SATURATED_COUNT, AuditError, DisputedClaimError, Export, require
 from .model import Model, Tolerance
 from .replay import Claim, create_box
 
 #: Bounds refer to exactly feasible points. This covers the error of HiGHS's continuous values.
-COUNTEREXAMPLE_TOLERANCE = Tolerance(1e-9, is_scaled=True)
+#: It applies only after a timeout of the exact search.
+COUNTEREXAMPLE_TOLERANCE = Tolerance(1e-9)
+SCALED_COUNTEREXAMPLE_TOLERANCE = replace(COUNTEREXAMPLE_TOLERANCE, is_scaled=True)
 #: Converts the time limit into a deterministic limit for the counter.
 COUNTING_STEPS_PER_SECOND = 1_000_000
 
@@ -39,25 +42,36 @@ def check_empty_region(
     time_limit: float,
     estimate_error: Callable[[float], float] | None = None,
 ) -> bool:
-    """Checks with HiGHS that the region has no point below the threshold.
+    """Checks that the region has no point below the threshold.
 
+    An exact search decides if HiGHS finds such a point, or drops coefficients.
     The constant of `model` may be too low by `estimate_error(time_limit)`. A point within that
     error decides nothing.
     """
     if (cutoff := compute_cutoff(export, claim)) == -math.inf:
         return True
-    result = model.solve_box(create_box(model.box, claim.region), cutoff, time_limit)
-    if result.values is not None:
-        objective = model.compute_objective(result.values)
-        is_feasible = model.find_violation(result.values, COUNTEREXAMPLE_TOLERANCE) is None
-        if is_feasible and objective < cutoff:
-            if estimate_error and objective >= cutoff - estimate_error(time_limit):
-                return False
-            raise AuditError(
-                f"{claim.description} claims no point below {claim.threshold}, "
-                f"but HiGHS found one with the objective {objective}"
-            )
-    return result.bound >= cutoff
+    box = create_box(model.box, claim.region)
+    result = model.solve_box(box, cutoff, time_limit)
+    objective = math.inf if result.values is None else model.compute_objective(result.values)
+    if objective >= cutoff and not result.has_dropped_terms:
+        return result.bound >= cutoff
+    refuting_cutoff = cutoff - (estimate_error(time_limit) if estimate_error else 0.0)
+    statement = f"{claim.description} claims no point below {claim.threshold}"
+    search = ExactSearch(model, result.values, time_limit)
+    try:
+        if (exact := search.find_objective(box, refuting_cutoff)) is not None:
+            solver = "HiGHS" if exact == objective else "an exact search"
+            raise AuditError(f"{statement}, but {solver} found one with the objective {exact}")
+        return refuting_cutoff == cutoff or search.find_objective(box, cutoff) is None
+    except TimeoutError:
+        if result.values is None or objective >= refuting_cutoff:
+            return False
+    if model.find_violation(result.values, COUNTEREXAMPLE_TOLERANCE):
+        return False
+    message = f"{statement}, but HiGHS found one with the objective {objective}"
+    if violation := model.find_violation(result.values, SCALED_COUNTEREXAMPLE_TOLERANCE):
+        raise DisputedClaimError(f"{message}, whose {violation}; raise --time-limit")
+    raise AuditError(message)
 
 
 def check_counted_region(export: Export, model: Model, claim: Claim, time_limit: float) -> bool:

@@ -23,6 +23,10 @@ class AuditError(Exception):
     """The export does not prove what it reports."""
 
 
+class DisputedClaimError(AuditError):
+    """A claim has a possible counterexample, so no other proof may confirm the result."""
+
+
 def require(condition: bool, message: str) -> None:
     if not condition:
         raise AuditError(message)

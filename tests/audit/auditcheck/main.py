@@ -19,6 +19,7 @@ from .dual_certificate import DualCertificate
 from .export import (
     MAX_EXACT_INTEGER,
     AuditError,
+    DisputedClaimError,
     Export,
     Lattice,
     get_optimality_tolerance,
@@ -260,9 +261,13 @@ def main() -> int:
     for path in arguments.exports:
         try:
             for export in list_level_exports(read_sections(path)):
-                export_counts = check_export(export, options)
+                try:
+                    export_counts = check_export(export, options)
+                    message = describe_unconfirmed_result(export, export_counts)
+                except DisputedClaimError as error:
+                    export_counts, message = Counter({"disputed claims undecided": 1}), str(error)
                 counts += export_counts
-                if message := describe_unconfirmed_result(export, export_counts):
+                if message:
                     print(f"{path}: unconfirmed: {message}", file=sys.stderr)
                     exit_code = exit_code or UNCONFIRMED_EXIT_CODE
         except AuditError as error:

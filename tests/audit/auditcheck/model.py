@@ -47,6 +47,8 @@ class SolveResult:
     bound: float
     values: list[float] | None
     is_unbounded: bool = False
+    #: The coefficients that HiGHS drops can matter, so `bound` is infinite.
+    has_dropped_terms: bool = False
 
 
 @dataclass(frozen=True)
@@ -339,7 +341,7 @@ class Model:
             for column, _, coefficient in self._dropped_entries
         )
         if dropped_activity > HIGHS_TOLERANCE:
-            return SolveResult(-math.inf, values)
+            return SolveResult(-math.inf, values, has_dropped_terms=True)
         if status == highspy.HighsModelStatus.kOptimal:
             return SolveResult(min(cutoff, info.objective_function_value), values)
         if status in (

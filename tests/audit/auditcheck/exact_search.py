@@ -1,0 +1,109 @@
+"""Branch and bound in rational arithmetic, with the shortest decimal of each number."""
+
+import math
+import time
+from fractions import Fraction
+
+from .model import Box, Model
+
+#: A float is infinite.
+Limit = Fraction | float
+#: The lower and the upper limit of each variable.
+Limits = list[tuple[Limit, Limit]]
+
+
+def convert_limits(box: Box) -> Limits:
+    def convert_limit(value: float) -> Limit:
+        return Fraction(str(value)) if math.isfinite(value) else value
+
+    return list(zip(map(convert_limit, box.lower), map(convert_limit, box.upper), strict=True))
+
+
+class ExactSearch:
+    """A simplex tableau over the columns of a model, its row activities and its objective."""
+
+    def __init__(self, model: Model, hint: list[float] | None, time_limit_seconds: float) -> None:
+        """The search begins at the point `hint`, and with its integer values."""
+        self._model, self._deadline = model, time.process_time() + time_limit_seconds
+        self._values = [Fraction(str(value)) for value in hint or [0.0] * len(model.names)]
+        self._hint = {j: value for j, value in enumerate(self._values) if model.is_integer[j]}
+        #: The nonbasic terms of each basic variable.
+        self._tableau: dict[int, dict[int, Fraction]] = {}
+        for entries in [*(row.entries for row in model.list_rows()), dict(enumerate(model.costs))]:
+            terms = {column: Fraction(str(value)) for column, value in entries.items() if value}
+            activity = sum(value * self._values[column] for column, value in terms.items())
+            self._tableau[len(self._values)] = terms
+            self._values.append(Fraction(activity))
+
+    def find_objective(self, box: Box, cutoff: float) -> float | None:
+        """Returns the objective of a point of `box` below `cutoff`. None proves that it has none.
+
+        Raises TimeoutError.
+        """
+        if cutoff == -math.inf:
+            return None
+        offset = Fraction(str(self._model.offset))
+        upper: Limit = math.inf
+        if math.isfinite(cutoff):
+            upper = Fraction(math.nextafter(cutoff, -math.inf)) - offset
+        root = [*convert_limits(box), *convert_limits(self._model.row_box), (-math.inf, upper)]
+        pending = [root, narrow_limits(root, {j: (x, x) for j, x in self._hint.items()})]
+        while pending:
+            if not self._solve_relaxation(limits := pending.pop()):
+                continue
+            column = next((j for j in self._hint if self._values[j].denominator != 1), None)
+            if column is None:
+                return float(self._values[-1] + offset)
+            floor = Fraction(math.floor(self._values[column]))
+            sides: Limits = [(floor + 1, math.inf), (-math.inf, floor)]
+            pending += [narrow_limits(limits, {column: side}) for side in sides]
+        return None
+
+    def _solve_relaxation(self, limits: Limits) -> bool:
+        """Returns whether values within `limits` exist. Bland's rule prevents cycles."""
+        values = self._values
+
+        def compute_step(index: int) -> Fraction:
+            lower, upper = limits[index]
+            return Fraction(min(max(values[index], lower), upper)) - values[index]
+
+        if any(lower > upper for lower, upper in limits):
+            return False
+        for index in range(len(values)):
+            if index not in self._tableau and (step := compute_step(index)):
+                self._shift_nonbasic(index, step)
+        while (leaving := min(filter(compute_step, self._tableau), default=None)) is not None:
+            terms, step = self._tableau[leaving], compute_step(leaving)
+            movable = [j for j, value in terms.items() if values[j] != limits[j][value * step > 0]]
+            if not movable:
+                return False
+            entering = min(movable)
+            self._shift_nonbasic(entering, step / terms[entering])
+            self._exchange_basis(leaving, entering)
+        return True
+
+    def _shift_nonbasic(self, index: int, step: Fraction) -> None:
+        if time.process_time() > self._deadline:
+            raise TimeoutError
+        self._values[index] += step
+        for basic, terms in self._tableau.items():
+            if index in terms:
+                self._values[basic] += terms[index] * step
+
+    def _exchange_basis(self, leaving: int, entering: int) -> None:
+        terms = self._tableau.pop(leaving)
+        pivot = terms.pop(entering)
+        definition = {j: -value / pivot for j, value in terms.items()} | {leaving: 1 / pivot}
+        for target in self._tableau.values():
+            if factor := target.pop(entering, 0):
+                for j, value in definition.items():
+                    if total := target.pop(j, 0) + factor * value:
+                        target[j] = total
+        self._tableau[entering] = definition
+
+
+def narrow_limits(limits: Limits, changes: dict[int, tuple[Limit, Limit]]) -> Limits:
+    narrowed = list(limits)
+    for index, (lower, upper) in changes.items():
+        narrowed[index] = max(limits[index][0], lower), min(limits[index][1], upper)
+    return narrowed

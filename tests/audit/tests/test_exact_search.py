@@ -1,0 +1,88 @@
+"""The exact search decides the claims that the tolerances of HiGHS cannot."""
+
+import math
+
+import pytest
+from random_models import create_job
+from test_tampering import Proof, create_closed
+
+from auditcheck import main
+from auditcheck.exact_search import ExactSearch
+from auditcheck.export import AuditError, read_export
+from auditcheck.model import read_model
+
+#: Minimizes -c0 up to 10. The row `limit` restricts it to `side / coefficient`.
+MPS = """NAME example
+ROWS
+ N obj
+ L limit
+COLUMNS
+ c0 obj -1
+ c0 limit {coefficient}
+ c1 limit 1
+RHS
+ rhs limit {side}
+BOUNDS
+ UP bound c0 10
+ENDATA
+"""
+
+
+def create_proof(exponent, optimum, reported):
+    proof, text = (
+        Proof("optimal"),
+        MPS.format(coefficient=f"1e{exponent}", side=f"{optimum}e{exponent}"),
+    )
+    proof.set_fields(original_mps=text, presolved_mps=text, lattice=None, version=3)
+    proof.set_fields(objective=-reported, bound=-reported, solution=f"c0 {reported}\n")
+    proof.refinements = [{"leaf_id": "root", "cutoff": -reported, "nodes": [create_closed()]}]
+    return proof
+
+
+@pytest.mark.parametrize("exponent", [-7, -10, -11, -13, -15])
+def test_tiny_coefficient_is_decided(tmp_path, exponent):
+    def check_proof(reported):
+        path = create_proof(exponent, 4, reported).write(tmp_path / "audit.jsonl")
+        return main.check_export(read_export(path), main.Options(time_limit_seconds=300))
+
+    counts = check_proof(4)
+    assert counts["closed regions confirmed"] == counts["original models confirmed"] == 1
+    with pytest.raises(AuditError, match=r"claims no point below -3\b"):
+        check_proof(3)
+
+
+def raise_timeout(*arguments):
+    raise TimeoutError
+
+
+@pytest.mark.parametrize("exponent, timeout_exit_code", [(0, 1), (-13, main.UNCONFIRMED_EXIT_CODE)])
+def test_confirmed_tree_passes_no_false_presolve(
+    tmp_path, monkeypatch, exponent, timeout_exit_code
+):
+    proof = create_proof(exponent, 4, 3)
+    proof.presolved_mps = MPS.format(coefficient=1, side=3)
+    monkeypatch.setattr("sys.argv", ["check_audit.py", str(proof.write(tmp_path / "audit.jsonl"))])
+    assert main.main() == 1
+    monkeypatch.setattr(ExactSearch, "find_objective", raise_timeout)
+    assert main.main() == timeout_exit_code
+
+
+def test_search_has_a_time_limit():
+    model = read_model(MPS.format(coefficient=1, side=4))
+    with pytest.raises(TimeoutError):
+        ExactSearch(model, None, -1).find_objective(model.box, -3)
+
+
+def test_optimum_equals_that_of_highs():
+    models = [
+        read_model(create_job(seed)[0].replace("RANGES\nBOUNDS", "BOUNDS")) for seed in range(200)
+    ]
+    optimum_count = 0
+    for model in (model for model in models if len(model.names) <= 12):
+        result, search = model.solve_box(model.box, math.inf, 300), ExactSearch(model, None, 300)
+        assert search.find_objective(model.box, result.bound - 1e-5) is None
+        if math.isfinite(result.bound):
+            objective = search.find_objective(model.box, result.bound + 1e-5)
+            assert objective == pytest.approx(result.bound, abs=2e-5)
+            optimum_count += 1
+    assert optimum_count > 50
