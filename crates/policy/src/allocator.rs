@@ -200,6 +200,8 @@ impl ThreadAllocator {
             };
             let priority = state.get_deficit() + state.credit / CREDIT_SECONDS;
             let rank = (
+                // A first task that came later would preempt the reserved one.
+                !state.has_run && state.target.reserved == 0.0,
                 state.count_urgent_threads() > 0,
                 state.is_slice_due(self.now),
                 state.yields_until.is_none(),

@@ -7,15 +7,16 @@ use crate::ByKind;
 /// About the work that a lost combiner has not published, and the start of its successor.
 const HANDOVER_COST: Duration = Duration::from_secs(10);
 const MAX_LOSS_COUNT: usize = 32;
-/// Fewer losses say nothing about the stages that fit into a lifetime.
+/// Fewer losses with an unfinished stage say nothing about the stages that fit into a lifetime.
 const MIN_LOSS_COUNT: usize = 3;
-/// A stage is too long if half of the lost processes had claimed threads for it during this share of their lives.
+/// A stage is unfinished if the lost process had claimed threads for it during this share of its life.
 const UNFINISHED_LIFE_SHARE: f64 = 0.7;
 
 struct Loss {
     lifetime: Duration,
     /// How long each claim had lasted.
     claim_durations: ByKind<Duration>,
+    has_finished_stage: ByKind<bool>,
 }
 
 #[derive(Default)]
@@ -25,9 +26,14 @@ pub(crate) struct Lifetimes {
 }
 
 impl Lifetimes {
-    pub fn record_loss(&mut self, lifetime: Duration, claim_durations: ByKind<Duration>) {
+    pub fn record_loss(
+        &mut self,
+        lifetime: Duration,
+        claim_durations: ByKind<Duration>,
+        has_finished_stage: ByKind<bool>,
+    ) {
         self.losses.truncate(MAX_LOSS_COUNT - 1);
-        self.losses.push_front(Loss { lifetime, claim_durations });
+        self.losses.push_front(Loss { lifetime, claim_durations, has_finished_stage });
     }
 
     /// Returns the share of its time in a new role that a process of `age` is expected to spend on new work.
@@ -43,18 +49,20 @@ impl Lifetimes {
     }
 
     /// Returns for each kind whether a process of `age` is likely to be lost before the end of its claimed stage.
-    /// Only the losses of processes that lived at least half as long as the longest count.
+    /// Only the losses of processes that lived at least half as long as the longest count. Nor does a process that had
+    /// other work than the stage.
     pub fn find_long_stages(&self, age: Duration) -> ByKind<bool> {
         let longest = self.get_longest_lifetime().unwrap_or_default();
         let losses = self.losses.iter().filter(|loss| 2 * loss.lifetime >= longest);
-        let loss_count = losses.clone().count();
         ByKind::from_fn(|kind| {
             let is_unfinished = |loss: &&Loss| {
                 loss.claim_durations[kind] >= loss.lifetime.mul_f64(UNFINISHED_LIFE_SHARE)
             };
+            let finished_count =
+                losses.clone().filter(|loss| loss.has_finished_stage[kind]).count();
             age < longest
-                && loss_count >= MIN_LOSS_COUNT
-                && 2 * losses.clone().filter(is_unfinished).count() >= loss_count
+                && losses.clone().filter(is_unfinished).count()
+                    >= finished_count.max(MIN_LOSS_COUNT)
         })
     }
 

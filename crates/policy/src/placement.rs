@@ -54,6 +54,9 @@ const MIN_RELAX_FACTOR: f32 = 0.4;
 const EARLY_RELAX_SHARE: f32 = 0.45;
 /// The claim of the neighbourhood search. Its first seconds on a new schedule have the best rate of any kind.
 const IMPROVEMENT_SHARE: f32 = 0.25;
+/// Its claim ahead of the dives that a process would not finish. Each of its gains is committed, and outlasts the process.
+const DIVE_SUBSTITUTE_SHARE: f32 = 0.7;
+const DIVE_SUBSTITUTE_RANK: u8 = 3;
 /// From this size on, a process finds its first schedule little sooner with all its threads than with a third. So the
 /// relaxation, message passing and the repair run beside that search (`journal/dedicated-divers.md`).
 const MIN_WIDE_THREAD_COUNT: usize = 16;
@@ -80,8 +83,9 @@ pub(crate) struct ClusterShares {
     pub is_relaxation_leading: bool,
     pub has_solution: bool,
     pub schedule: Schedule,
-    /// Whether the neighbourhood search still gains, on a schedule that no running dive is likely to replace.
-    pub is_improvement_due: bool,
+    pub is_improvement_gaining: bool,
+    /// Whether some process claims threads for message passing, which is likely to replace a poor schedule.
+    pub is_diving: bool,
     /// From 0, if only the heuristics gain, to 1, if the rounds of cuts gain a considerable part as much.
     pub relax_factor: f32,
     /// The share of the threads of a process without a dive that the regions of a round preempt.
@@ -97,7 +101,8 @@ impl ClusterShares {
             is_relaxation_leading: true,
             has_solution: false,
             schedule: Schedule::MissingOrTrivial,
-            is_improvement_due: false,
+            is_improvement_gaining: false,
+            is_diving: false,
             relax_factor: 1.0,
             separation_share: 0.0,
         }
@@ -125,7 +130,7 @@ impl ClusterShares {
                 ..shares[Relax]
             };
         }
-        if self.is_improvement_due {
+        if self.is_improvement_gaining && (self.schedule == Schedule::Good || !self.is_diving) {
             shares[Improve].claim = IMPROVEMENT_SHARE;
         }
         shares
@@ -143,6 +148,16 @@ impl ClusterShares {
         if self.schedule == Schedule::Good {
             for kind in [Construct, PassMessages] {
                 shares[kind].is_claim_allowed = !is_too_long[kind];
+            }
+        }
+        if self.has_solution && (is_too_long[Construct] || is_too_long[PassMessages]) {
+            let is_good = self.schedule == Schedule::Good;
+            // A stall must not leave a poor schedule to the dives alone, which may never end.
+            if self.is_improvement_gaining || (!is_good && assignment.is_combiner[Improve]) {
+                shares[Improve].claim = DIVE_SUBSTITUTE_SHARE;
+            }
+            if !is_good {
+                shares[Improve].claim_rank = DIVE_SUBSTITUTE_RANK;
             }
         }
         if self.schedule == Schedule::MissingOrTrivial && thread_count >= MIN_WIDE_THREAD_COUNT {

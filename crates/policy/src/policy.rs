@@ -7,7 +7,7 @@ use crate::{
     divers::elect_divers,
     gains::GainTracker,
     get_report_interval,
-    placement::{ClusterShares, Schedule},
+    placement::ClusterShares,
     roles::{Member, Roles},
 };
 
@@ -71,7 +71,8 @@ impl<Id: Copy + Ord> Policy<Id> {
                 self.roles.combiners[kind].get_or_insert(id);
             }
         }
-        self.members[index].record_report(report, now);
+        let has_peers = self.members.len() > 1;
+        self.members[index].record_report(report, has_peers, now);
         self.gains.record_report(report);
         if report.has_tree {
             self.record_tree();
@@ -122,7 +123,6 @@ impl<Id: Copy + Ord> Policy<Id> {
         let cluster_thread_count = self.members.iter().map(|member| member.thread_count).sum();
         self.gains.cluster_thread_count = cluster_thread_count;
         let relax_index = self.get_combiner(TaskKind::Relax).and_then(|id| self.indices.get(&id));
-        let schedule = self.gains.rate_schedule();
         let is_diving =
             self.members.iter().any(|member| member.claims[TaskKind::PassMessages] > 0.0);
         let is_first_dive_running = self
@@ -135,9 +135,9 @@ impl<Id: Copy + Ord> Policy<Id> {
                 .map_or(0.0, |&index| self.members[index].claims[TaskKind::Relax]),
             is_relaxation_leading: self.gains.is_relaxation_leading(),
             has_solution: objective.is_some(),
-            schedule,
-            is_improvement_due: self.gains.is_improvement_gaining()
-                && (schedule == Schedule::Good || !is_diving),
+            schedule: self.gains.rate_schedule(),
+            is_improvement_gaining: self.gains.is_improvement_gaining(),
+            is_diving,
             relax_factor: self.gains.rate_rounds(f64::from(is_first_dive_running) * FIRST_DIVE_GAIN)
                 as f32,
             separation_share: self.gains.compute_separation_share() as f32,

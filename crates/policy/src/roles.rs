@@ -26,6 +26,8 @@ pub(crate) struct Member<Id> {
     pub diver: Option<Diver>,
     /// When each current claim began.
     claimed_at: ByKind<Option<Duration>>,
+    /// Whether a claim has ended.
+    has_finished_stage: ByKind<bool>,
     joined_at: Duration,
     reported_at: Duration,
     cpu_seconds: f64,
@@ -42,6 +44,7 @@ impl<Id> Member<Id> {
             claims: ByKind::default(),
             diver: None,
             claimed_at: ByKind::default(),
+            has_finished_stage: ByKind::default(),
             joined_at: now,
             reported_at: now,
             cpu_seconds,
@@ -50,7 +53,7 @@ impl<Id> Member<Id> {
         }
     }
 
-    pub fn record_report(&mut self, report: &Report, now: Duration) {
+    pub fn record_report(&mut self, report: &Report, has_peers: bool, now: Duration) {
         let thread_seconds: f32 = report.usage.values().map(|usage| usage.thread_seconds).sum();
         let thread_seconds =
             thread_seconds - MAX_RELAX_IDLE_SHARE * report.usage[TaskKind::Relax].thread_seconds;
@@ -59,8 +62,15 @@ impl<Id> Member<Id> {
         self.thread_seconds = SPEED_DECAY * self.thread_seconds + f64::from(thread_seconds);
         let speed = compute_speed(report.cpu_seconds.into(), thread_seconds.into());
         self.long_term_speed = speed + LONG_TERM_SPEED_DECAY * (self.long_term_speed - speed);
-        self.claimed_at = (self.claimed_at)
-            .map(|kind, time| (report.claims[kind] > 0.0).then(|| time.unwrap_or(now)));
+        // The combiner of the relaxation suspends its dives.
+        let is_suspended = has_peers && report.is_combiner[TaskKind::Relax];
+        for (kind, claimed_at) in &mut self.claimed_at {
+            if report.claims[kind] > 0.0 {
+                claimed_at.get_or_insert(now);
+            } else if !is_suspended {
+                self.has_finished_stage[kind] |= claimed_at.take().is_some();
+            }
+        }
         (self.thread_count, self.claims, self.reported_at) =
             (report.thread_count, report.claims, now);
     }
@@ -110,7 +120,7 @@ impl<Id: Copy + Eq> Roles<Id> {
 
     pub fn remove_member(&mut self, member: &Member<Id>, now: Duration) {
         let claim_durations = member.claimed_at.map(|_, time| now - time.unwrap_or(now));
-        self.lifetimes.record_loss(member.get_age(now), claim_durations);
+        self.lifetimes.record_loss(member.get_age(now), claim_durations, member.has_finished_stage);
         let id = member.id;
         let roles = self.combiners.values_mut().filter_map(|role| role.take_if(|held| *held == id));
         if roles.count() > 0 {
