@@ -9,7 +9,7 @@
 | 3 | Which bounds are confirmed | Everywhere: those with a certificate |
 | 4 | A job of an earlier version reports no doubtful bound | The upgrade checks for each known bug that a stored job can show. A misread file or a faulty worker leaves no trace there, which Guarantees says. One moved bound is a [known issue](upgrade_keeps_optimum_beyond_integer_bound.md) |
 | 5 | `uncertified_bound_count` and `resume` | Such a job is retired, and needs a successor |
-| 6 | `recover --force` loses data | An assumption of Guarantees and a [known issue](unemptied_disk_cancels_restore.md). Backup and restore says when `--force` continues from the backup |
+| 6 | `recover --force` loses data | An assumption of Guarantees. Backup and restore says [when `--force` continues from the backup](unemptied_disk_cancels_restore.md) |
 | 7 | One status for a file | True within the tolerances of results, which both sentences now say. The stronger form needs solutions in rational numbers, and a solution file has binary64 values |
 | 8 | Reproducibility | Guarantees lists the limits. `--help` now names the levels |
 | 9 | The position of `--replace` | That of the old job. `--help` still said "first" |

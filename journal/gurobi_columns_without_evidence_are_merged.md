@@ -18,4 +18,8 @@ there is no checksum. So any reader that solves the first model gives a wrong op
 **Rejected.** Refusing or warning about each such column in two rows. The hidden variable can also share the name of one that has a cost or a bound, so that would apply to nearly every file of Gurobi.
 Gurobi warns about the names when it writes the file, and its MPS export is right.
 
+**The second reader's verdict.** The argument holds, but the known issue understated the bug, which needs only one of the two variables to lack a cost and a bound. With gurobipy 14.0, the first `overtime` got a cost, an upper bound
+or the type integer, with distinct and with repeated labels. In all six cases the files of one and of two variables were equal, and the job was `optimal` at the first one's optimum, without a warning.
+The text and the test now include them. The warning for repeated labels stays limited to columns that only rows list: for the others it would name nearly every variable of those rows, and fix nothing.
+
 **Test.** `test_gurobi_columns_without_evidence_are_merged`, which is expected to fail.

@@ -26,6 +26,25 @@ than that tolerance. So the allowance table, that bound on a limit, and the ties
 | With the coefficient 1/3 | Those in which light units are exchanged against a row that keeps the file's numbers |
 | From the file's side for all rows, once any is violated | None in the file's numbers, but a shortage elsewhere then excludes every plan that needs an allowance |
 
+**The second reader's verdict.** That counterexample needs a continuous variable in a relaxed row, and the failing test has only integers. For those, a row could be charged by the fractions p/q of which its numbers are the rounding, if the same points satisfy it.
+
+**Three attempts failed.** The first two rewrote the model file before an unchanged solve, with q up to 100, and the third was enumerated. The table counts the plans that cost more than the optimum in the numbers of the file, among 1,500 random models
+with two or three trains, a light class of 1/3, 2/3 or 1/6 with 6 places, and up to 12 light units. In parentheses are those that also cost more than with the present charge.
+
+| Charge | 468 with only such rows | 519 with an independent, satisfiable relaxed row of a continuous variable | 513 with one row whose heavy class is no such fraction |
+|---|---|---|---|
+| The present one | 58 | 65 | 20 |
+| Fractions, if all relaxed rows qualify | 28 | 65 | 17 |
+| Fractions, for each row that qualifies | 33 (14) | 43 (16) | 56 (50) |
+| From the file's side, with a binary for each violated row | 0 | 0 | 5 (5) |
+
+- Fractions for all rows pass the test, but not with `light <= 6`: six light units miss the side by 2e-6, and meet it as thirds, so the row does not qualify. They also let an independent row change the answer, which the guarantees exclude.
+- Fractions for single rows lose about as many ties as they keep.
+- The binaries keep the most ties, and a tie matters: with 20 trains and overlapping fleet limits, the cost fell from 90,800 to 73,700. But written into the model, they raised that solve from 577 nodes to 123,395.
+  With 40 and 100 trains, the violation was proven within the limit of 20 s in none of four models, against three now; one of those jobs ends after 133 nodes now. Without a limit, such a job runs until that proof, and the stall is the worse bug.
+
+The bound of 6 is now a variant of the test.
+
 **Cost.** The objective of a job with penalties rises by the penalty times the allowance for each violated row of integer variables. The submit enumerates up to 1,000 sums for each distinct coefficient of such a row.
 
 **Test.** The case of this name, and `relaxed_continuous_rows_prefer_more_violations`, in `tests/numerics/cases/levels.toml`. `rounded_classes_prefer_more_violated_rows` has the excluded point.

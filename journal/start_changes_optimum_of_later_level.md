@@ -22,4 +22,18 @@
 So a limit is independent of the start only if its level is proven exactly. Certified bounds in binary64 cannot do that for a level with continuous variables.
 Both answers are optimal under their stored limits, which is what [objectives.md](../docs/objectives.md#method) promises.
 
-**Test.** The case of this name, and `start_changes_limit_of_rounded_level`, in `tests/numerics/cases/levels.toml`. `start_changes_limit_of_large_level` is expected to fail.
+**The second reader's verdict.** The induction needs arbitrarily small steps, while the test has steps of 4.99e-7, and the weight of 8 tightens only the absolute tolerance. So a tighter relative one might be a fix.
+
+**That attempt failed.** A prototype divided `relative_gap`, also that of sub-MIPs, and the relative tie of two plans. These are the costs of the crew model without a start, and then with three starts:
+
+| Crews, hours of a duty, cost of an hour | Level | Unchanged | Divided by 8 | Divided by 1e6 |
+|---|---|---|---|---|
+| 4, 150.416667, 1 (the test) | 602 | 1,100; **400** to 1,100 | 1,100 | 1,100 |
+| 12, 150.416667, 1 | 1,805 | 26,400; **15,900** to 26,400 | 26,400 | 26,400 |
+| 12, 450.416667, 1 | 5,405 | 1,900; **1,200** to 1,900 | 1,900; **1,200** to 1,900 | 1,900 |
+| 12, 7.416667, 0.2 | 18 | 1,900; **1,200** to 1,900 | The same | The same |
+
+The divisor 8 passes the test, and moves the threshold from 500 to 4,000. The last line fails with any divisor: a step is the allowance times a cost of the level, so steps are arbitrarily small, as the induction assumes.
+Of 1,973 models of the level fuzzer, from seed 4,100,000, a start changed 4 without the divisor 8, and 5 with it. The prototype was undone.
+
+**Test.** The case of this name, and `start_changes_limit_of_rounded_level`, in `tests/numerics/cases/levels.toml`. `start_changes_limit_of_large_level` and `start_changes_limit_of_level_with_small_costs`, which is that last line, are expected to fail.

@@ -19,6 +19,12 @@ The successor that `resume` gave such a job is checked too. Tests: `test_file_re
 | Retire each job whose solution has an integer at a bound, and each count | Complete, but no weekly job or count keeps its proof or its tree |
 | The same, except for the bounds 0 and 1 | Incomplete, and it still retires the weekly job: a plan of `generate rail --variables 2500 --seed 6` has 33 variables at their bound of 2 |
 
+**The second reader's verdict.** A fix exists: such a job could stay `unverified` until its submit is repeated, instead of losing its tree.
+
+**Rejected after a count.** Of 177 public models with integer variables (MIPLIB 3, MIPLIB 2017 and the real ones, up to 3 MB compressed), 169 have an integer with at most two values, so each of their solutions is at a bound. None has a bound
+between 4.99e-7 and 1e-6 from an integer. The rule would therefore withdraw at least 95% of their optima to correct none, and for good if the file is gone, although stored data has to open whole.
+The repeated submit that it asks for already corrects the wrong jobs.
+
 The stored model is a relaxation of the canonical one, so the bound of such a job, and the status `infeasible`, are right. Only its solution or its count can be wrong.
 
 **Test.** `test_upgrade_keeps_optimum_beyond_integer_bound`, which is expected to fail.
