@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shunter_ledger::BlobHash;
+use shunter_ledger::{BlobHash, JobId};
 use shunter_tree::{CutoffRule, Leaf, LeafId, Subtree};
 
 use crate::{RunId, SharingUpdate};
@@ -66,6 +66,8 @@ pub enum ToWorker {
     LeaveJob,
     /// Asks a worker outside a job to confirm a bound of it, since no further worker of that job can.
     EvaluateAsGuest(Box<GuestEvaluation>),
+    /// Ends that evaluation of a certificate. The worker's own job can have an equal one.
+    ReleaseGuest(JobId, BlobHash),
 }
 
 /// The worker fetches all three blobs from the leader.
@@ -121,7 +123,7 @@ impl ToWorker {
     /// Returns the protocol version that this message needs, unless every peer has it.
     pub fn get_min_protocol_version(&self) -> Option<u32> {
         match self {
-            Self::Sharing(SharingUpdate::RetainRefutation(_)) => Some(5),
+            Self::Sharing(SharingUpdate::RetainRefutation(_)) | Self::ReleaseGuest(..) => Some(5),
             _ => None,
         }
     }

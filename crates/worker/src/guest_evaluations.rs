@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use shunter_ledger::BlobHash;
+use shunter_ledger::{BlobHash, JobId};
 use shunter_model::{Array, expand_blob, read_compression_header};
 use shunter_protocol::{CertificateBound, GuestEvaluation, SharingReport, ToCoordinator};
 use shunter_transport::run_blocking;
@@ -32,8 +32,8 @@ type LoadedJob = OnceCell<Option<GuestEvaluator>>;
 pub(crate) struct GuestEvaluations {
     /// By the hashes of the model and of the presolved model.
     jobs: BTreeMap<[BlobHash; 2], Weak<LoadedJob>>,
-    /// By the hash of the certificate.
-    tasks: BTreeMap<BlobHash, AbortOnDropHandle<()>>,
+    /// By the job and the hash of the certificate.
+    tasks: BTreeMap<(JobId, BlobHash), AbortOnDropHandle<()>>,
 }
 
 impl GuestEvaluations {
@@ -77,12 +77,12 @@ impl GuestEvaluations {
             });
         };
         self.tasks
-            .entry(request.certificate_blob)
+            .entry((request.run_id.job_id, request.certificate_blob))
             .or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(evaluation)));
     }
 
-    pub fn release_certificate(&mut self, blob: BlobHash) {
-        self.tasks.remove(&blob);
+    pub fn release_certificate(&mut self, job_id: JobId, blob: BlobHash) {
+        self.tasks.remove(&(job_id, blob));
     }
 }
 

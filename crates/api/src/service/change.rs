@@ -114,7 +114,11 @@ impl Service {
         loop {
             let (mut changed_id, mut findings) = (id, None);
             let prepare_operation = async {
-                let mut record = self.read_job(id, |job| job.record.clone()).await?;
+                // The restart by an upgrade keeps the limits, but replaces the bound and the plans.
+                let mut record = match (kind, change.gap, &start_file) {
+                    (ChangeKind::Update, None, None) => self.read_shown_record(id).await?,
+                    _ => self.read_job(id, |job| job.record.clone()).await?,
+                };
                 if kind == ChangeKind::Resume && record.get_retirement().is_some() {
                     record = self.follow_successors(record).await?;
                     changed_id = record.id;

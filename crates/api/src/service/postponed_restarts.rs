@@ -93,3 +93,43 @@ impl Service {
         Ok(parts.map(|(record, part)| (withdraw_claims(record), part)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shunter_client::{JobOptions, JobState, JobUpdate};
+    use shunter_ledger::Action;
+    use shunter_model::parse_model;
+
+    use super::*;
+    use crate::service::{Submission, tests::start_coordinator};
+
+    const TIMEOUT: Duration = Duration::from_secs(60);
+
+    #[tokio::test]
+    async fn no_cancel_or_change_of_limits_waits_for_a_restart() {
+        let (coordinator, members, _directory) = start_coordinator(4..=4).await;
+        let service = Service::new(coordinator, members);
+        for _ in 0..2 {
+            let text = "Minimize\n x\nSubject To\n x >= 1\nEnd\n";
+            let model = parse_model(text.as_bytes(), "model.lp", None).unwrap();
+            let options = JobOptions { relax_rows: vec!["*".into()], ..JobOptions::default() };
+            let (start, fix, decomposition, variable_keys) = Default::default();
+            let submission =
+                Submission { model, options, start, fix, decomposition, variable_keys };
+            service.submit_job(submission, None).await.unwrap();
+        }
+        // The lock stands for the restart of a large model.
+        let guard = service.restart_lock.lock().await;
+        service.coordinator.propose(Action::AdoptRules(Rules::LATEST)).await.unwrap();
+        let cancelled = timeout(TIMEOUT, service.cancel_job("2", None)).await.unwrap().unwrap();
+        assert_eq!(cancelled.status, JobState::Cancelled);
+        let update = JobUpdate { priority: Some(7), ..JobUpdate::default() };
+        let reply = timeout(TIMEOUT, service.update_job("1", update, None)).await;
+        assert_eq!(reply.expect("the update waits").unwrap().options.priority, 7);
+
+        drop(guard);
+        let record = service.read_job(JobId(1), |job| job.record.clone()).await.unwrap();
+        assert!(record.status.is_active() && record.get_rules() == Rules::LATEST);
+        assert_eq!(record.spec.options.priority, 7);
+    }
+}

@@ -84,7 +84,7 @@ impl Service {
         id: JobId,
     ) -> Result<(JobRecord, JobStatus), ApiError> {
         let read_status = async {
-            let record = self.read_record(id).await?;
+            let record = self.read_shown_record(id).await?;
             self.build_status(&record).await.map(|job| (record, job))
         };
         match read_status.await {

@@ -145,16 +145,15 @@ impl JobScheduler {
     pub fn move_outputs(&mut self, target: &mut Outbox) {
         while let Some(output) = self.outbox.pop_output() {
             match output {
-                // These name their blobs, and can go to a guest.
-                Output::Send(
-                    _,
-                    ToWorker::EvaluateAsGuest(_)
-                    | ToWorker::Sharing(SharingUpdate::ReleaseCertificate(_)),
-                ) => {}
-                // A worker that has left would apply the message to its next job.
-                Output::Send(connection, _)
+                Output::Send(_, ToWorker::EvaluateAsGuest(_)) => {}
+                // A guest, or a worker that has left, would apply the message to its own job.
+                Output::Send(connection, ref message)
                     if self.members.get_member_thread_count(connection).is_none() =>
                 {
+                    if let ToWorker::Sharing(SharingUpdate::ReleaseCertificate(blob)) = *message {
+                        let release = ToWorker::ReleaseGuest(self.get_run_id().job_id, blob);
+                        target.push_output(Output::Send(connection, release));
+                    }
                     continue;
                 }
                 Output::Propose(..) | Output::Refine(..) => self.propose_log(target),

@@ -253,3 +253,17 @@ fn author_of_a_refused_bound_gets_a_new_run() {
         |message: &ToWorker| matches!(message, ToWorker::SetJob(Some(job)) if job.run_id != RUN);
     assert!(fixture.inboxes[&0].iter().any(is_new_run));
 }
+
+/// The job of the guest can have the same model, and so an offer with the same certificate.
+#[test]
+fn release_of_a_guest_ends_no_offer_of_its_own_job() {
+    let mut fixture = Fixture::create_team_with_guests(3);
+    fixture.claim_bound(5.0);
+    let slow_guest = fixture.take_guest();
+    fixture.advance_time(2, &[0, 1, 2]);
+    let guest = fixture.take_guest();
+    assert_eq!(fixture.send_evaluation(guest, 5.0), 5.0);
+    assert_eq!(fixture.take_recipients(SharingUpdate::ReleaseCertificate), [0]);
+    let expected = ToWorker::ReleaseGuest(RUN.job_id, get_certificate_hash());
+    assert!(fixture.inboxes[&slow_guest].contains(&expected));
+}

@@ -67,8 +67,8 @@ impl<B: SearchBackend> Shell<B> {
                     borrowed_limit.or(self.config.memory_limit_bytes),
                 );
             }
-            (ToWorker::Sharing(SharingUpdate::ReleaseCertificate(blob)), _) => {
-                self.guest_evaluations.release_certificate(*blob)
+            (&ToWorker::ReleaseGuest(job_id, blob), _) => {
+                return self.guest_evaluations.release_certificate(job_id, blob);
             }
             (ToWorker::SetObjective(objective), Some(job)) => {
                 job.description.objective = Some(*objective)
