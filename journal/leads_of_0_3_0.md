@@ -32,7 +32,7 @@ Those about [levels, guides, starts and the pool](leads_of_levels.md) have their
 | A flipped bit in the threshold that engines read prunes too much | Read: it can, until the next change of the pool. That is a faulty worker closing its own leaf, which the [assumptions](../docs/guarantees.md#assumptions) exclude. Not changed. |
 | Closed leaves of a window tree were never checked one by one | Not examined here |
 | A valid clause proof fails its check at a full trail, or at another fixpoint | Read: the lower of the two values commits, so no bound is false. The author can be excluded for a while. |
-| `ReleaseCertificate` names no job | Read: it ends an evaluation or an offer, and commits nothing. Two jobs with equal certificates can delay each other's bound. Not changed. |
+| `ReleaseCertificate` names no job | [Confirmed and fixed](release_of_guest_ends_offer_of_other_job.md) |
 | The conflict of a full-size model is not verified | Refuted: HiGHS finds the conflicts of a rail model with 400,000 variables infeasible, two of about 100,000 rows and one of 33 |
 | A semicontinuous variable has no reduced cost, and an indicator's includes the big-M | Fixed by 8503a415. A variable at its threshold has its cost as its reduced cost (one model). |
 | `compare` of a count of 0, and of Pyomo's labels | Fixed: [count](compare_calls_empty_count_unproven.md), [labels](compare_ignores_variable_keys.md) |

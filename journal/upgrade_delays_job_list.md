@@ -19,7 +19,7 @@ It waits 1 s for restarts, and then shows those jobs without a bound, as on full
 
 **Rejected.** Showing every unchecked job without its claims: a proof that the job keeps would vanish and return. Using the copy for writes too: `resume` would take a restarting job for a retired one.
 
-**Limit.** Any other request for a job that restarts, such as `update`, waits for that restart and for those that have begun before it. A single replica raises the version at its first request, so it has no verdicts yet.
+**Limit.** An update [with a gap or a start](update_waits_for_upgrade_restart.md) of a job that restarts waits for that restart and for those that have begun before it. A single replica raises the version at its first request, so it has no verdicts yet.
 
 **Cost.** The rules of 0.3.0 apply until the leader has judged all jobs: 8 s instead of 4 s after the last replacement here.
 
