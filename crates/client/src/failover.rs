@@ -22,11 +22,12 @@ use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use reqwest::{Body, Method, RequestBuilder, header::HeaderMap};
 use shunter_transport::{ClusterConfig, Credentials, Member, Reloading, run_blocking};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     ApiError, COMMIT_MARK_HEADER, ErrorCode, MEMBERS_HEADER, NO_FORWARD_HEADER, USER_TOKEN_PREFIX,
     commit_marks::MarkStore,
+    deadline::Deadline,
     format_error_chain, send_with_timeout,
     timeouts::{MAX_SHORT_BODY_BYTES, report_progress},
 };
@@ -238,7 +239,7 @@ impl LeaderRouter {
         complete_request: impl Fn(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, ApiError> {
         let is_write = method != Method::GET;
-        let mut deadline = Instant::now() + QUORUM_TIMEOUT;
+        let deadline = Deadline::new(QUORUM_TIMEOUT);
         let mut has_unknown_attempt = false;
         // A write goes only to a leader that was just confirmed. Sent to a paused or cut-off one,
         // it would turn a certain `no_quorum` into `outcome_unknown`.
@@ -247,10 +248,10 @@ impl LeaderRouter {
         let mut failure = "quorum was lost after the change was proposed".to_owned();
         let error = loop {
             let has_used_attempts = attempt_count > MAX_EXTENDING_ATTEMPT_COUNT
-                && Instant::now() + MIN_SEARCH_DURATION > deadline;
+                && deadline.read_remaining_time() < MIN_SEARCH_DURATION;
             let leader_url = match known_url.take() {
                 Some(url) => url,
-                None => match self.find_leader(deadline).await {
+                None => match self.find_leader(&deadline).await {
                     Ok(url) => url,
                     Err(error) => match first_error {
                         Some(cause) if has_used_attempts && error.is_transient() => {
@@ -270,7 +271,7 @@ impl LeaderRouter {
             let attempt = complete_request(request);
             let has_reply = AtomicBool::new(false);
             let exchange = (attempt, &has_reply);
-            match self.send_while_leader(exchange, &leader_url, &mut deadline, may_extend).await {
+            match self.send_while_leader(exchange, &leader_url, &deadline, may_extend).await {
                 Err(error) if error.is_out_of_space => break error,
                 Err(error) if error.is_transient() => {
                     has_unknown_attempt |= is_write && error.code == ErrorCode::OutcomeUnknown;
@@ -311,21 +312,20 @@ impl LeaderRouter {
         &self,
         (request, has_reply): (RequestBuilder, &AtomicBool),
         leader_url: &str,
-        deadline: &mut Instant,
+        deadline: &Deadline,
         may_extend_deadline: bool,
     ) -> Result<Bytes, ApiError> {
-        let shared_deadline = Mutex::new(*deadline);
-        let upload_deadline = Arc::new(Mutex::new(Instant::now()));
+        let upload_deadline = Arc::new(Deadline::new(Duration::ZERO));
         let request = self.transport.watch_upload(request, {
             let upload_deadline = upload_deadline.clone();
-            move || *upload_deadline.lock() = Instant::now() + QUORUM_TIMEOUT
+            move || upload_deadline.reset_timeout(QUORUM_TIMEOUT)
         })?;
         let leader_loss = async {
             loop {
                 sleep(LIVENESS_INTERVAL).await;
                 let Some(confirmed_url) = self.confirm_leader(leader_url).await else { break };
                 if may_extend_deadline {
-                    *shared_deadline.lock() = Instant::now() + QUORUM_TIMEOUT;
+                    deadline.reset_timeout(QUORUM_TIMEOUT);
                 }
                 if confirmed_url != leader_url {
                     break;
@@ -333,18 +333,20 @@ impl LeaderRouter {
             }
         };
         let expiry = async {
-            while Instant::now() < (*shared_deadline.lock()).max(*upload_deadline.lock()) {
+            while !deadline
+                .read_remaining_time()
+                .max(upload_deadline.read_remaining_time())
+                .is_zero()
+            {
                 sleep(PROBE_RETRY_INTERVAL).await;
             }
         };
         let abandoned = || Err(ApiError::new(ErrorCode::OutcomeUnknown, "the leader was lost"));
-        let result = tokio::select! {
+        tokio::select! {
             result = self.exchange_headers(request, has_reply) => result,
             () = leader_loss => abandoned(),
             () = expiry => abandoned(),
-        };
-        *deadline = *shared_deadline.lock();
-        result
+        }
     }
 
     /// Sends `request` with the commit marks, and keeps the members and the mark of its response.
@@ -382,9 +384,10 @@ impl LeaderRouter {
         if let Ok(result) = timeout(SILENT_PROBE_DELAY, &mut probe).await {
             return result.ok().map(|_| leader_url.to_owned());
         }
+        let deadline = Deadline::new(REQUEST_TIMEOUT);
         tokio::select! {
             Ok(_) = probe => Some(leader_url.to_owned()),
-            result = self.find_leader(Instant::now() + REQUEST_TIMEOUT) => result.ok(),
+            result = self.find_leader(&deadline) => result.ok(),
         }
     }
 
@@ -408,7 +411,7 @@ impl LeaderRouter {
     }
 
     /// Probes all replicas concurrently, so that an unresponsive one delays nothing.
-    async fn find_leader(&self, deadline: Instant) -> Result<String, ApiError> {
+    async fn find_leader(&self, deadline: &Deadline) -> Result<String, ApiError> {
         let probe_after = async |url: String, delay: Duration| {
             if !delay.is_zero() {
                 sleep(delay).await;
@@ -423,8 +426,8 @@ impl LeaderRouter {
             base_urls.into_iter().map(|url| probe_after(url, Duration::ZERO)).collect();
         let mut refusal_count = 0;
         let mut reload_at = Some(Instant::now() + RELOAD_DELAY);
-        while Instant::now() < deadline
-            && let Ok(Some((url, result))) = timeout_at(deadline, probes.next()).await
+        while !deadline.has_expired()
+            && let Some(Some((url, result))) = deadline.run_future(probes.next()).await
         {
             let error = match result {
                 Ok(()) => return Ok(url),
@@ -448,7 +451,7 @@ impl LeaderRouter {
             };
             error.leader_url.into_iter().for_each(|url| self.add_base_url(url));
             if reload_at.take_if(|time| Instant::now() >= *time).is_some() {
-                _ = timeout_at(deadline, self.reload_replicas()).await;
+                deadline.run_future(self.reload_replicas()).await;
             }
             for new_url in self.base_urls.lock().iter() {
                 causes.entry(new_url.clone()).or_insert_with(|| {

@@ -10,6 +10,7 @@ mod client;
 mod cluster;
 mod commit_marks;
 mod comparison;
+mod deadline;
 mod duals;
 mod error;
 mod events;

@@ -7,6 +7,7 @@ import contextlib
 import dataclasses
 import http.client
 import json
+import math
 import queue
 import re
 import ssl
@@ -21,6 +22,7 @@ from typing import Any, TypeVar
 
 from .commit_marks import MarkStore
 from .connection import ReplicaConnection
+from .deadline import MAX_STEP_SECONDS, Deadline
 from .errors import NoQuorumError, OutcomeUnknownError, ShunterError, create_error
 from .types import read_file
 
@@ -153,14 +155,14 @@ class LeaderRouter:
         if request.request_id is not None and not request.request_id.isprintable():
             message = f"request_id {request.request_id!r} has a character that is not printable"
             raise ShunterError("bad_input", message)
-        deadline = time.monotonic() + QUORUM_TIMEOUT_SECONDS
+        deadline = Deadline(QUORUM_TIMEOUT_SECONDS)
         has_unknown_attempt = False
         attempt_count = 0
         first_error: Exception | None = None
         failure = "quorum was lost after the change was proposed"
         while True:
             has_used_attempts = attempt_count > MAX_EXTENDING_ATTEMPT_COUNT
-            has_used_attempts &= time.monotonic() + MIN_SEARCH_SECONDS > deadline
+            has_used_attempts &= deadline.read_remaining_seconds() < MIN_SEARCH_SECONDS
             try:
                 leader = self._find_leader(deadline)
             except ShunterError as error:
@@ -175,9 +177,7 @@ class LeaderRouter:
             attempt_count += 1
             token = self._token
             may_extend = attempt_count <= MAX_EXTENDING_ATTEMPT_COUNT
-            reply, deadline = self._send_while_leader(
-                leader, request, timeout, deadline, may_extend
-            )
+            reply = self._send_while_leader(leader, request, timeout, deadline, may_extend)
             try:
                 return reply.result(timeout=0)
             except (OutcomeUnknownError, TimeoutError) as error:
@@ -211,10 +211,10 @@ class LeaderRouter:
         leader: ReplicaConnection,
         request: Request,
         timeout: float,
-        deadline: float,
+        deadline: Deadline,
         may_extend_deadline: bool,
-    ) -> tuple[Future[bytes], float]:
-        """Return the reply, which is pending if the request was abandoned, and the new deadline.
+    ) -> Future[bytes]:
+        """Return the reply, which is pending if the request was abandoned.
 
         The probes use the open connection `leader`, since an upload delays each round trip.
         """
@@ -226,7 +226,7 @@ class LeaderRouter:
 
         def get_remaining_seconds() -> float:
             upload_deadline = connection.progress_time + QUORUM_TIMEOUT_SECONDS
-            return max(deadline, upload_deadline) - time.monotonic()
+            return max(deadline.read_remaining_seconds(), upload_deadline - time.monotonic())
 
         reply = run_in_background(send_and_close)
         try:
@@ -235,14 +235,14 @@ class LeaderRouter:
                     break
                 leader = confirmed
                 if may_extend_deadline:
-                    deadline = time.monotonic() + QUORUM_TIMEOUT_SECONDS
+                    deadline.reset_timeout(QUORUM_TIMEOUT_SECONDS)
                 if leader.address != connection.address:
                     break
         finally:
             connection.abort()
             leader.abort()
             leader.close()
-        return reply, deadline
+        return reply
 
     def _confirm_leader(
         self,
@@ -260,9 +260,7 @@ class LeaderRouter:
         while not wait(futures, min(delay_seconds, get_remaining_seconds()), FIRST_COMPLETED).done:
             if (search_seconds := min(PROBE_TIMEOUT_SECONDS, get_remaining_seconds())) <= 0:
                 return None
-            search = run_in_background(
-                partial(self._find_leader, time.monotonic() + search_seconds)
-            )
+            search = run_in_background(partial(self._find_leader, Deadline(search_seconds)))
             wait([*futures, search], return_when=FIRST_COMPLETED)
             if search.done() and not search.exception():
                 leader.abort()
@@ -270,7 +268,7 @@ class LeaderRouter:
             delay_seconds = PROBE_RETRY_SECONDS
         return leader if probe.done() and not probe.exception() else None
 
-    def _find_leader(self, deadline: float) -> ReplicaConnection:
+    def _find_leader(self, deadline: Deadline) -> ReplicaConnection:
         is_finished = threading.Event()
         try:
             leader = self._probe_replicas(deadline, is_finished)
@@ -279,7 +277,7 @@ class LeaderRouter:
         self._leader_address = leader.address
         return leader
 
-    def _probe_replicas(self, deadline: float, is_finished: threading.Event) -> ReplicaConnection:
+    def _probe_replicas(self, deadline: Deadline, is_finished: threading.Event) -> ReplicaConnection:
         """Probe all replicas concurrently, so that no probe waits for an unresponsive one."""
         completed: queue.SimpleQueue[tuple[str, Future[ReplicaConnection]]] = queue.SimpleQueue()
         causes: dict[str, str] = {}
@@ -296,9 +294,9 @@ class LeaderRouter:
             probe.add_done_callback(lambda probe: completed.put((address, probe)))
 
         reload_time = time.monotonic() + RELOAD_DELAY_SECONDS
-        while (remaining_seconds := deadline - time.monotonic()) > 0:
+        while (remaining_seconds := deadline.read_remaining_seconds()) > 0:
             if time.monotonic() >= reload_time:
-                reload_time = deadline
+                reload_time = math.inf
                 self._add_addresses(self._member_addresses)
                 # A file that has become unreadable adds no replica.
                 with contextlib.suppress(ShunterError):
@@ -308,10 +306,10 @@ class LeaderRouter:
                 is_first = self._leader_address in (None, address)
                 start_probe(address, 0 if is_first else OTHER_PROBE_DELAY_SECONDS)
             try:
-                address, probe = completed.get(timeout=remaining_seconds)
+                address, probe = completed.get(timeout=min(remaining_seconds, MAX_STEP_SECONDS))
                 return probe.result()
             except queue.Empty:
-                break
+                continue
             except (NoQuorumError, OutcomeUnknownError) as error:
                 causes[address] = error.message
                 start_probe(address, PROBE_RETRY_SECONDS)
