@@ -12,7 +12,7 @@ mod pages;
 mod service;
 mod sized_buffer;
 
-pub use http::{ApiServer, FREE_MEMORY_HOOK, find_memory_limit};
+pub use http::{ApiServer, FREE_MEMORY_HOOK, find_memory_limit, get_process_limit_bytes};
 pub use pages::render_report;
 pub use service::{
     Service, Submission, compute_gap, describe_job, format_solution, judge_converted_job,

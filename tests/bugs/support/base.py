@@ -91,6 +91,7 @@ def fill_disk(path):
 
 def rerun_with_unshare(request, flags):
     command = ["unshare", flags, sys.executable, "-m", "pytest", "-q", "-n0", "--runxfail"]
+    command += ["--control"] if request.config.getoption("--control") else []
     # Concurrent pytest runs can remove each other's numbered default directories.
     base_directory = request.getfixturevalue("tmp_path_factory").mktemp("namespace")
     result = subprocess.run(

@@ -7,7 +7,7 @@
 use std::{
     io::{BufRead, BufReader, Read},
     sync::{
-        Arc, LazyLock, OnceLock,
+        Arc, LazyLock, OnceLock, Weak,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
@@ -19,6 +19,7 @@ use rustix::process::{Resource, getrlimit};
 use shunter_client::{ApiError, ErrorCode};
 use shunter_transport::run_blocking;
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+use tokio_util::sync::CancellationToken;
 
 use super::memory_budget::{Allocation, Pool, RequestKind};
 use crate::Service;
@@ -46,6 +47,9 @@ static PROCESS_LIMIT_BYTES: LazyLock<usize> = LazyLock::new(|| {
     limit.map_or(usize::MAX, |bytes| bytes as usize)
 });
 
+/// The queries in progress, each with the token that closes its connection.
+static QUERIES: Mutex<Vec<(Weak<ReservationState>, CancellationToken)>> = Mutex::new(Vec::new());
+
 /// While its latest argument is true, the allocator returns each freed block to the system at once.
 pub static FREE_MEMORY_HOOK: OnceLock<fn(bool)> = OnceLock::new();
 
@@ -69,6 +73,11 @@ pub fn measure_resident_bytes() -> Option<usize> {
     let details = ProcessRefreshKind::nothing().without_tasks().with_memory();
     system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, details);
     Some(system.process(pid)?.memory() as usize)
+}
+
+/// Returns the memory that a coordinator in this process can use.
+pub fn get_process_limit_bytes() -> usize {
+    *PROCESS_LIMIT_BYTES
 }
 
 fn get_request_limit() -> usize {
@@ -129,6 +138,35 @@ impl Reservation {
         let mut state = ReservationState::default();
         (state.service, state.allocation) = (service, allocation);
         Self(Arc::new(state))
+    }
+
+    /// Lets [`Self::evict_queries`] end this query by cancelling `connection`.
+    pub fn register_query(&self, connection: CancellationToken) {
+        let mut queries = QUERIES.lock();
+        queries.retain(|(query, _)| query.strong_count() > 0);
+        queries.push((Arc::downgrade(&self.0), connection));
+    }
+
+    /// Ends the queries that hold the large pool, if the added demands fit without them. Returns whether they do.
+    pub fn evict_queries(&self) -> bool {
+        let queries = QUERIES.lock().clone();
+        let holders = Vec::from_iter(queries.into_iter().filter_map(|(query, connection)| {
+            let byte_count = query.upgrade()?.allocation.get_large_bytes();
+            (byte_count > 0).then_some((byte_count, connection))
+        }));
+        let query_bytes = holders.iter().map(|(byte_count, _)| byte_count).sum();
+        let other_bytes = self.0.allocation.get_other_large_bytes().saturating_sub(query_bytes);
+        if other_bytes + self.get_peak_bytes().min(self.get_limit()) > self.get_limit() {
+            return false;
+        }
+        for (byte_count, connection) in holders.iter().filter(|(_, token)| !token.is_cancelled()) {
+            tracing::warn!(
+                byte_count,
+                "closing the connection of a query whose memory a job needs"
+            );
+            connection.cancel();
+        }
+        true
     }
 
     /// Limits the total time that further demands wait for memory to `timeout`.
@@ -211,6 +249,11 @@ impl Reservation {
         let total_bytes = self.0.peak_bytes.load(Relaxed) + byte_count;
         self.try_small_pool(total_bytes, false)
             || self.0.allocation.try_resize(Pool::Large, total_bytes, self.get_limit())
+    }
+
+    /// Returns the sum of the added demands.
+    pub fn get_peak_bytes(&self) -> usize {
+        self.0.peak_bytes.load(Relaxed)
     }
 
     /// Releases all but the buffer of a finished reply with `byte_count`.

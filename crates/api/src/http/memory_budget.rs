@@ -45,7 +45,17 @@ impl Allocation {
     }
 
     pub fn is_large(&self) -> bool {
-        self.byte_counts.lock()[Pool::Large as usize] > 0
+        self.get_large_bytes() > 0
+    }
+
+    pub fn get_large_bytes(&self) -> usize {
+        self.byte_counts.lock()[Pool::Large as usize]
+    }
+
+    /// Returns what the other requests hold of the large pool.
+    pub fn get_other_large_bytes(&self) -> usize {
+        let totals = TOTALS.lock();
+        totals[Pool::Large as usize] - self.get_large_bytes()
     }
 
     /// Holds `byte_count` of `pool` in place of the present bytes, if that pool then has at most `capacity`.

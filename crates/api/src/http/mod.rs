@@ -23,7 +23,7 @@ use axum::{
     response::{Html, IntoResponse, Response},
     routing::get,
 };
-pub use memory::{FREE_MEMORY_HOOK, find_memory_limit};
+pub use memory::{FREE_MEMORY_HOOK, find_memory_limit, get_process_limit_bytes};
 pub use server::ApiServer;
 use shunter_client::{
     ApiError, COMMIT_MARK_HEADER, ErrorCode, HttpTransport, JOB_IDENTITY_HEADER, MAX_JSON_BYTES,

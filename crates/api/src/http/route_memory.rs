@@ -10,6 +10,7 @@ use axum::{
 };
 use bytes::Bytes;
 use shunter_client::ApiError;
+use tokio_util::sync::CancellationToken;
 
 use super::{ErrorResponse, memory::Reservation, memory_budget::RequestKind};
 use crate::{Service, service::JobPart};
@@ -63,6 +64,11 @@ pub async fn reserve_memory(
 ) -> Result<Response, ErrorResponse> {
     let kind = if request.method().is_safe() { RequestKind::Query } else { RequestKind::Upload };
     let memory = Reservation::new(&service, kind);
+    if kind == RequestKind::Query
+        && let Some(connection) = request.extensions().get::<CancellationToken>()
+    {
+        memory.register_query(connection.clone());
+    }
     let service = service.with_reservation(memory.clone());
     if let Some(MemoryUse::Job(part)) = find_memory_use(request.method(), request.uri().path())
         && let Ok(Path(job_id)) = request.extract_parts::<Path<String>>().await

@@ -15,6 +15,7 @@ use shunter_client::{ApiError, BODY_STALL_TIMEOUT, HttpTransport};
 use shunter_transport::{ApiClient, Credentials, Endpoint, Reloading};
 use tokio::sync::{OnceCell, Semaphore, mpsc};
 use tokio_io_timeout::TimeoutWriter;
+use tokio_util::sync::CancellationToken;
 
 use super::middleware::FORWARDED_HEADER;
 use crate::Service;
@@ -63,13 +64,14 @@ impl ApiServer {
         {
             let mut stream = Box::pin(TimeoutWriter::new(stream));
             stream.as_mut().set_timeout_pinned(Some(BODY_STALL_TIMEOUT));
-            let router = limit_clients(router.clone(), client_permits.clone());
+            let closure = CancellationToken::new();
+            let router = limit_clients(router.clone(), client_permits.clone(), closure.clone());
             let connection = hyper::server::conn::http1::Builder::new()
                 .timer(TokioTimer::new())
                 .header_read_timeout(HEADER_TIMEOUT)
                 .serve_connection(TokioIo::new(stream), router);
             tokio::spawn(async move {
-                if let Err(error) = connection.await {
+                if let Some(Err(error)) = closure.run_until_cancelled(connection).await {
                     tracing::debug!(peer_address, %error, "API connection failed");
                 }
                 drop(permit);
@@ -79,10 +81,11 @@ impl ApiServer {
 }
 
 /// Returns the service of one connection. Its first request of a client waits for one of `permits`,
-/// which the connection then keeps.
+/// which the connection then keeps. Each request gets `closure`, which closes the connection, as an extension.
 fn limit_clients(
     router: Router,
     permits: Arc<Semaphore>,
+    closure: CancellationToken,
 ) -> impl hyper::service::Service<
     Request<Incoming>,
     Response = Response,
@@ -90,7 +93,8 @@ fn limit_clients(
     Future: Send,
 > + Send {
     let (router, permit) = (TowerToHyperService::new(router), Arc::new(OnceCell::new()));
-    service_fn(move |request: Request<Incoming>| {
+    service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(closure.clone());
         let (router, permits, permit) = (router.clone(), permits.clone(), permit.clone());
         async move {
             if request.uri().path() != "/v1/leader"

@@ -6,6 +6,7 @@ use std::{collections::HashMap, time::Duration};
 use shunter_client::{ApiError, ErrorCode};
 use shunter_ledger::{BlobHash, HistoryPoint, Job, JobRecord, LogLine, Rules};
 use shunter_model::{Array, read_compression_header};
+use tokio::time::{Instant, sleep};
 
 use super::{Service, parse_job_id, status::JobMetadata};
 use crate::http::memory::{Demand, LedgerSize, Reservation};
@@ -22,6 +23,9 @@ const STORED_NONZERO_BYTES: usize = 24;
 const MAX_CACHED_SIZE_COUNT: usize = 1024;
 /// A request that waits for a task may hold the memory that the task needs. Both then fail, and are repeated.
 const TASK_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// After that time, a task that only queries block ends them. Their threads get this long to stop.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(30);
+const EVICTION_INTERVAL: Duration = Duration::from_millis(100);
 /// The base of a new model, its matrix in growing arrays, and its encoding. A submit has admitted more than this.
 const LEVEL_MODEL_COUNT: usize = 4;
 /// With the problem that verifies its solutions, and the compressed blobs.
@@ -60,6 +64,25 @@ fn estimate_record_bytes(job: &Job) -> usize {
         + solutions.map(|solution| solution.difference.len()).sum::<usize>()
 }
 
+async fn extend_reservation(memory: Reservation, demand: Demand) -> Result<Reservation, ApiError> {
+    let evict_queries = async {
+        sleep(TASK_WAIT_TIMEOUT).await;
+        let deadline = Instant::now() + EVICTION_TIMEOUT;
+        while Instant::now() < deadline && memory.evict_queries() {
+            sleep(EVICTION_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = memory.add_last_demand(demand) => result?,
+        () = evict_queries => {
+            let message = "other requests hold the leader's memory; try again";
+            return Err(ApiError::new(ErrorCode::NoQuorum, message));
+        }
+    }
+    Ok(memory)
+}
+
 impl Service {
     /// The operations of the result take their memory from `memory`. Those of a local solve have no limit.
     pub(crate) fn with_reservation(self, memory: Reservation) -> Self {
@@ -85,11 +108,18 @@ impl Service {
         if self.is_local {
             return Ok(Reservation::default());
         }
-        let memory = Reservation::new(self, Default::default());
-        let result = tokio::time::timeout(TASK_WAIT_TIMEOUT, memory.add_last_demand(demand)).await;
-        let message = "other requests hold the leader's memory; try again";
-        result.map_err(|_| ApiError::new(ErrorCode::NoQuorum, message))??;
-        Ok(memory)
+        extend_reservation(Reservation::new(self, Default::default()), demand).await
+    }
+
+    /// As [`Self::reserve_task_memory`], for a request that has added its last demand already.
+    pub(super) async fn extend_request_memory(
+        &self,
+        demand: Demand,
+    ) -> Result<Reservation, ApiError> {
+        match self.memory.clone() {
+            Some(memory) => extend_reservation(memory, demand).await,
+            None => self.reserve_task_memory(demand).await,
+        }
     }
 
     pub(super) async fn reserve_statuses(&self, records: &[JobRecord]) -> Result<(), ApiError> {

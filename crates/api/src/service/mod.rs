@@ -84,8 +84,7 @@ pub struct Service {
     unknown_ids: Arc<[JobId]>,
     /// That of the HTTP request, if this clone serves one.
     memory: Option<Reservation>,
-    /// What a completion may add to its estimate, if this clone serves a task that has reserved the whole pool.
-    completion_room_bytes: Option<usize>,
+    completion_memory: solver_memory::CompletionMemory,
     /// Set in a local solve, whose tasks reserve no memory: it has no other job to protect.
     is_local: bool,
     /// The replicas that a bootstrap starts the cluster with.
@@ -133,7 +132,7 @@ impl Service {
             initial_members: initial_members.into(),
             cached_model: Arc::default(),
             memory: None,
-            completion_room_bytes: None,
+            completion_memory: Default::default(),
             is_local,
             blob_sizes: Arc::default(),
             cached_plans: Arc::default(),

@@ -1,12 +1,6 @@
 //! A job's best solution, with the names of its model.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use shunter_acceptance::accept_solution;
 use shunter_client::{ApiError, ErrorCode, JobHistory, JobSolution, JobStatus};
@@ -24,6 +18,7 @@ use super::{
     error::convert_error,
     parse_job_id,
     start::PreparedStart,
+    start_checks::CheckStop,
     status::{
         CHECK_MEMORY_MESSAGE, CHECK_TIMEOUT_MESSAGE, JobMetadata, convert_state, describe_history,
     },
@@ -144,24 +139,19 @@ impl Service {
             |message: &str| Ok(CheckedStart::create_pending(blob, message.to_owned()));
         let Some(values) = feasible_values else { return create_pending("") };
         let guard = self.create_completion_guard(&problem);
-        let is_out_of_memory = Arc::new(AtomicBool::new(false));
-        let flag = is_out_of_memory.clone();
-        let check = move |stop: &AtomicBool| {
-            let should_stop = || {
-                if guard() {
-                    flag.store(true, Relaxed);
-                    stop.store(true, Relaxed);
-                }
-                stop.load(Relaxed)
-            };
+        let check = move |should_stop: &dyn Fn() -> bool| {
             complete_start(&problem, values, limit, &should_stop)
         };
         let key = (spec.model, blob, START_CHECK_TIMEOUT, limit.map(f64::to_bits));
-        match self.start_checks.run_check(key, check).await {
-            None if is_out_of_memory.load(Relaxed) => create_pending(CHECK_MEMORY_MESSAGE),
-            None => create_pending(CHECK_TIMEOUT_MESSAGE),
-            Some(None) => create_pending(INACCURATE_START_MESSAGE),
-            Some(Some(completed)) => self.accept_start(spec, blob, completed).await,
+        match self.start_checks.run_check(key, guard, check).await {
+            Err(CheckStop::OutOfMemory) => {
+                // The check may be that of an earlier attempt, with another guard.
+                self.completion_memory.record_exhaustion();
+                create_pending(CHECK_MEMORY_MESSAGE)
+            }
+            Err(CheckStop::Timeout) => create_pending(CHECK_TIMEOUT_MESSAGE),
+            Ok(None) => create_pending(INACCURATE_START_MESSAGE),
+            Ok(Some(completed)) => self.accept_start(spec, blob, completed).await,
         }
     }
 

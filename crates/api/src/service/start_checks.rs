@@ -1,6 +1,7 @@
 //! The running checks of starts. A check can outlast an attempt of its request, so the next attempt joins it.
 
 use std::{
+    cell::Cell,
     collections::VecDeque,
     sync::{
         Arc,
@@ -23,7 +24,15 @@ const MAX_RETAINED_CHECK_COUNT: usize = 2;
 
 /// The model, the start, the timeout and the bits of the objective limit.
 type CheckKey = (BlobHash, BlobHash, Duration, Option<u64>);
-type Check = Shared<BoxFuture<'static, Option<Option<CompletedStart>>>>;
+type CheckResult = Result<Option<CompletedStart>, CheckStop>;
+type Check = Shared<BoxFuture<'static, CheckResult>>;
+
+/// Why a check has no result.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum CheckStop {
+    Timeout,
+    OutOfMemory,
+}
 
 /// Runs `work` on a blocking thread. Its argument is set after `timeout`, or when the future is dropped.
 pub(super) async fn run_with_timeout<T: Send + 'static>(
@@ -46,14 +55,24 @@ pub(super) async fn run_with_timeout<T: Send + 'static>(
 pub(super) struct StartChecks(Mutex<VecDeque<(CheckKey, Check)>>);
 
 impl StartChecks {
-    /// Returns `None` if the timeout of `key` interrupts `complete_start` through its argument.
+    /// The timeout of `key` and `is_out_of_memory` interrupt `complete_start` through its argument.
     pub async fn run_check(
         &self,
         key: CheckKey,
-        complete_start: impl FnOnce(&AtomicBool) -> Option<CompletedStart> + Send + 'static,
-    ) -> Option<Option<CompletedStart>> {
-        let check = run_with_timeout(key.2, |stop| {
-            Some(complete_start(stop)).filter(|_| !stop.load(Relaxed))
+        is_out_of_memory: impl Fn() -> bool + Send + 'static,
+        complete_start: impl FnOnce(&dyn Fn() -> bool) -> Option<CompletedStart> + Send + 'static,
+    ) -> CheckResult {
+        let check = run_with_timeout(key.2, move |stop| {
+            let is_exhausted = Cell::new(false);
+            let completed = complete_start(&|| {
+                is_exhausted.set(is_exhausted.get() || is_out_of_memory());
+                is_exhausted.get() || stop.load(Relaxed)
+            });
+            match () {
+                () if is_exhausted.get() => Err(CheckStop::OutOfMemory),
+                () if stop.load(Relaxed) => Err(CheckStop::Timeout),
+                () => Ok(completed),
+            }
         });
         let result = self.find_or_insert_check(key, check.boxed().shared()).await;
         self.0.lock().retain(|(other_key, _)| *other_key != key);
@@ -87,21 +106,34 @@ mod tests {
     async fn next_attempt_joins_the_check_of_an_abandoned_one() {
         let (checks, key) = (StartChecks::default(), (BLOB, BLOB, Duration::MAX, None));
         let (sender, results) = std::sync::mpsc::channel();
-        assert_eq!(checks.run_check(key, move |_| results.recv().unwrap()).now_or_never(), None);
+        let abandoned = checks.run_check(key, || false, move |_| results.recv().unwrap());
+        assert_eq!(abandoned.now_or_never(), None);
         sender.send(Some(SOLUTION)).unwrap();
-        let result = checks.run_check(key, |_| None).await;
-        assert_eq!(result, Some(Some(SOLUTION)));
+        let result = checks.run_check(key, || false, |_| None).await;
+        assert_eq!(result, Ok(Some(SOLUTION)));
+    }
+
+    fn wait_for_stop(should_stop: &dyn Fn() -> bool) -> Option<CompletedStart> {
+        while !should_stop() {
+            std::thread::yield_now();
+        }
+        None
     }
 
     #[tokio::test]
     async fn timeout_interrupts_a_check() {
-        let wait_for_stop = |stop: &AtomicBool| {
-            while !stop.load(Relaxed) {
-                std::thread::yield_now();
-            }
-            None
-        };
         let key = (BLOB, BLOB, Duration::ZERO, None);
-        assert_eq!(StartChecks::default().run_check(key, wait_for_stop).await, None);
+        let result = StartChecks::default().run_check(key, || false, wait_for_stop).await;
+        assert_eq!(result, Err(CheckStop::Timeout));
+    }
+
+    #[tokio::test]
+    async fn joined_check_reports_its_lack_of_memory() {
+        let (checks, key) = (StartChecks::default(), (BLOB, BLOB, Duration::MAX, None));
+        let (sender, verdicts) = std::sync::mpsc::channel();
+        let abandoned = checks.run_check(key, move || verdicts.recv().unwrap(), wait_for_stop);
+        assert_eq!(abandoned.now_or_never(), None);
+        sender.send(true).unwrap();
+        assert_eq!(checks.run_check(key, || false, |_| None).await, Err(CheckStop::OutOfMemory));
     }
 }

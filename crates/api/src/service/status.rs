@@ -30,7 +30,7 @@ pub const CHECK_TIMEOUT_MESSAGE: &str =
 pub const CHECK_MEMORY_MESSAGE: &str = "its check needs more memory than the coordinator has, and is left to a worker of the running job";
 
 /// What the API stores with a job, as JSON, and the ledger does not interpret.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct JobMetadata {
     pub model: ModelSummary,
     /// The options as submitted. The ledger has the current limits.

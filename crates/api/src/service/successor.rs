@@ -17,7 +17,7 @@ use super::{
     error::convert_error,
     levels::build_level_spec,
     options::merge_options,
-    solver_memory::create_check_guard,
+    solver_memory::WHOLE_POOL,
     start::{parse_upload, prepare_start, run_preparation},
     status::JobMetadata,
     submit::{build_new_job, build_spec},
@@ -87,9 +87,9 @@ impl Service {
     pub(super) async fn prepare_submitted_successor(
         &self,
         retired: &JobRecord,
-        mut job: NewJob,
+        job: NewJob,
     ) -> Result<Operation, ApiError> {
-        let mut metadata: JobMetadata =
+        let metadata: JobMetadata =
             serde_json::from_slice(&job.spec.metadata).map_err(ApiError::failed)?;
         if get_identity(&metadata) != get_identity(&JobMetadata::decode(retired)?) {
             let (request_id, job) = (job.spec.request_id, retired.id);
@@ -98,8 +98,7 @@ impl Service {
                 job,
             })));
         }
-        self.complete_successor(retired, &mut metadata, &mut job).await?;
-        Ok(Operation::Submit(job))
+        self.complete_successor(retired, &metadata, &job).await.map(Operation::Submit)
     }
 
     /// Builds the successor from the stored model and the current options of `retired`, with `change` applied.
@@ -151,21 +150,34 @@ impl Service {
             let spec = build_level_spec(&job.spec, job.spec.model, metadata.levels.is_empty());
             job.starts.push(self.check_start(&spec, start).await?);
         }
-        self.complete_successor(retired, &mut metadata, &mut job).await?;
-        Ok(job)
+        self.complete_successor(retired, &metadata, &job).await
     }
 
-    /// Gives `job` the solution and the pool of `retired`, and stores `metadata` in it.
+    /// Returns `job` with `metadata`, and with the solution and the pool of `retired`.
     async fn complete_successor(
         &self,
         retired: &JobRecord,
-        metadata: &mut JobMetadata,
-        job: &mut NewJob,
-    ) -> Result<(), ApiError> {
+        metadata: &JobMetadata,
+        job: &NewJob,
+    ) -> Result<NewJob, ApiError> {
+        let inherit = |service: Self| async move {
+            service.inherit_solutions(retired, metadata.clone(), job.clone()).await
+        };
+        let used_bytes = self.get_reservation().get_peak_bytes();
+        let reserve_pool = self.extend_request_memory(WHOLE_POOL);
+        Ok(self.run_stored_solution_check(used_bytes, reserve_pool, inherit).await?.0)
+    }
+
+    async fn inherit_solutions(
+        &self,
+        retired: &JobRecord,
+        mut metadata: JobMetadata,
+        mut job: NewJob,
+    ) -> Result<NewJob, ApiError> {
         if let Some(values) = self.load_values(retired).await? {
             let retired_model = self.load_model(retired).await?;
             let model = self.load_model_blob(job.spec.model).await?;
-            let record = retired.clone();
+            let (record, memory) = (retired.clone(), self.completion_memory.clone());
             // A solution that may be the reason for the retirement needs its completion.
             let is_exact = !has_literal_model(retired)
                 && job.spec.model == retired.spec.model
@@ -177,7 +189,7 @@ impl Service {
                         &record,
                         &retired_model,
                         Some(&values),
-                        &create_check_guard(None),
+                        &memory.create_check_guard(),
                     );
                 (prepare_start(&model, &retired_model.name_solution(&values)), is_exact)
             };
@@ -201,8 +213,9 @@ impl Service {
         metadata
             .warnings
             .push(format!("{}, whose bound may be wrong", format_successor_note(retired.id)));
-        job.spec = build_spec(job.spec.model, metadata)?;
-        self.restore_levels(retired, job).await
+        job.spec = build_spec(job.spec.model, &metadata)?;
+        self.restore_levels(retired, &mut job).await?;
+        Ok(job)
     }
 
     pub(super) async fn follow_successors(&self, record: JobRecord) -> Result<JobRecord, ApiError> {
@@ -216,7 +229,7 @@ impl Service {
         let outdated = JobUpgrade::Retire { is_model_reusable: false };
         if !retired.is_resumable()
             || retired.needs_upgrade(Rules::LATEST)
-                && self.judge_upgrade(retired, None).await?.upgrade == outdated
+                && self.judge_upgrade(retired).await? == outdated
         {
             let message = format!(
                 "the stored model of job {0} may differ from that of its files, because an earlier \

@@ -15,7 +15,7 @@ use super::{
     JobPart, Service,
     error::convert_error,
     levels::build_level_spec,
-    solver_memory::create_check_guard,
+    solver_memory::{CompletionMemory, WHOLE_POOL},
     start::{prepare_start, run_preparation},
     status::{CHECK_MEMORY_MESSAGE, CHECK_TIMEOUT_MESSAGE, JobMetadata},
     successor::has_literal_model,
@@ -23,7 +23,7 @@ use super::{
 use crate::http::memory::{Demand, Reservation};
 
 const SOLUTION_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
-const WHOLE_POOL: Demand = Demand { required_bytes: 0, peak_bytes: usize::MAX };
+const OUTDATED: JobUpgrade = JobUpgrade::Retire { is_model_reusable: false };
 
 /// The end of the warning that 0.3.0 gave each successor.
 const EARLIER_SUCCESSOR_WARNING: &str = "whose results of an earlier version may be wrong";
@@ -112,28 +112,16 @@ pub fn judge_upgraded_job(
     model_blob: Array<u8>,
     values: Option<Vec<f64>>,
 ) -> Result<JobUpgrade, ApiError> {
-    Ok(judge_within_memory(record, has_submission_hash, model_blob, values, None)?.upgrade)
+    judge_within_memory(record, has_submission_hash, model_blob, values, &Default::default())
 }
 
-pub(super) struct Judgement {
-    pub upgrade: JobUpgrade,
-    /// Whether `upgrade` may rest on a stop by the memory guard.
-    is_out_of_memory: bool,
-}
-
-impl Judgement {
-    const OUTDATED: Self =
-        Self { upgrade: JobUpgrade::Retire { is_model_reusable: false }, is_out_of_memory: false };
-}
-
-/// See [`create_check_guard`] for `room_bytes`.
 fn judge_within_memory(
     record: &JobRecord,
     has_submission_hash: bool,
     model_blob: Array<u8>,
     values: Option<Vec<f64>>,
-    room_bytes: Option<usize>,
-) -> Result<Judgement, ApiError> {
+    memory: &CompletionMemory,
+) -> Result<JobUpgrade, ApiError> {
     let model = JobModel::decode_blob(model_blob).map_err(ApiError::failed)?;
     let (problem, values) = (&model.linear.problem, values.as_deref());
     let metadata = JobMetadata::decode(record)?;
@@ -143,13 +131,12 @@ fn judge_within_memory(
         || model.may_discount_violation(has_fixings)
         || may_have_rounded_penalty(record, &model, values)
     {
-        return Ok(Judgement::OUTDATED);
+        return Ok(OUTDATED);
     }
-    let guard = create_check_guard(room_bytes);
-    let is_affected = may_have_wrong_result(record, &model, values, &guard);
-    let upgrade =
-        if is_affected { JobUpgrade::Retire { is_model_reusable: true } } else { JobUpgrade::Keep };
-    Ok(Judgement { upgrade, is_out_of_memory: is_affected && guard() })
+    Ok(match may_have_wrong_result(record, &model, values, &memory.create_check_guard()) {
+        true => JobUpgrade::Retire { is_model_reusable: true },
+        false => JobUpgrade::Keep,
+    })
 }
 
 impl Service {
@@ -183,16 +170,13 @@ impl Service {
             return Ok(());
         }
         let demand = self.estimate_demand(record, JobPart::DerivedModel).await;
-        let mut memory = self.reserve_task_memory(demand).await?;
-        let mut restart = self.prepare_restart(record).await?;
-        // The memory of another request may have stopped the check.
-        if restart.as_ref().is_err_and(|reason| reason == CHECK_MEMORY_MESSAGE) {
-            drop(memory);
-            memory = self.reserve_task_memory(WHOLE_POOL).await?;
-            let completion_room_bytes = Some(memory.compute_room_bytes(demand.peak_bytes));
-            restart =
-                Self { completion_room_bytes, ..self.clone() }.prepare_restart(record).await?;
-        }
+        let reserve_pool = self.exchange_for_pool(self.reserve_task_memory(demand).await?);
+        let prepare = |service: Self| async move { service.prepare_restart(record).await };
+        let restart =
+            match self.run_stored_solution_check(demand.peak_bytes, reserve_pool, prepare).await? {
+                (_, true) => Err(CHECK_MEMORY_MESSAGE.to_owned()),
+                (restart, false) => restart,
+            };
         let upgrade = match restart {
             Ok(restart) => JobUpgrade::Restart(Box::new(restart)),
             Err(reason) => {
@@ -221,37 +205,32 @@ impl Service {
         self.reserve_task_memory(Demand { required_bytes: 0, ..demand }).await
     }
 
-    /// Returns a verdict that does not depend on other requests. Their memory can stop a check, so such a check
-    /// is repeated under a reservation of the whole pool.
-    pub(super) async fn decide_upgrade(&self, record: &JobRecord) -> Result<JobUpgrade, ApiError> {
-        let memory = self.reserve_check_memory(record).await?;
-        let judgement = self.judge_upgrade(record, None).await?;
-        if !judgement.is_out_of_memory {
-            return Ok(judgement.upgrade);
-        }
+    /// Holds `memory` until it is first polled.
+    async fn exchange_for_pool(&self, memory: Reservation) -> Result<Reservation, ApiError> {
         drop(memory);
-        let model_bytes = self.estimate_demand(record, JobPart::Names).await.required_bytes;
-        let memory = self.reserve_task_memory(WHOLE_POOL).await?;
-        Ok(self.judge_upgrade(record, Some(memory.compute_room_bytes(model_bytes))).await?.upgrade)
+        self.reserve_task_memory(WHOLE_POOL).await
     }
 
-    /// See [`create_check_guard`] for `room_bytes`.
-    pub(super) async fn judge_upgrade(
-        &self,
-        record: &JobRecord,
-        room_bytes: Option<usize>,
-    ) -> Result<Judgement, ApiError> {
+    /// Returns a verdict that does not depend on other requests.
+    pub(super) async fn decide_upgrade(&self, record: &JobRecord) -> Result<JobUpgrade, ApiError> {
+        let reserve_pool = self.exchange_for_pool(self.reserve_check_memory(record).await?);
+        let model_bytes = self.estimate_demand(record, JobPart::Names).await.required_bytes;
+        let judge = |service: Self| async move { service.judge_upgrade(record).await };
+        Ok(self.run_stored_solution_check(model_bytes, reserve_pool, judge).await?.0)
+    }
+
+    pub(super) async fn judge_upgrade(&self, record: &JobRecord) -> Result<JobUpgrade, ApiError> {
         let Some((model_blob, values)) = self.load_judged_data(record).await? else {
-            return Ok(Judgement::OUTDATED);
+            return Ok(OUTDATED);
         };
         let has_hash = self.coordinator.get_replica().with_state(|state| {
             state.0.get_job(record.id).is_ok_and(|job| job.submission_hash.is_some())
         });
-        let record = record.clone();
+        let (record, memory) = (record.clone(), self.completion_memory.clone());
         let result = run_blocking(move || {
-            judge_within_memory(&record, has_hash, model_blob, values, room_bytes)
+            judge_within_memory(&record, has_hash, model_blob, values, &memory)
         });
-        Ok(result.await.unwrap_or(Judgement::OUTDATED))
+        Ok(result.await.unwrap_or(OUTDATED))
     }
 
     /// The incumbent of an earlier level sets that level's limit, so that no tolerance is added twice.

@@ -23,7 +23,7 @@ use super::{
 };
 
 /// What the metadata of a job stores for a level.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct LevelSummary {
     pub name: String,
     /// See [`ObjectiveLevel::scale`].
