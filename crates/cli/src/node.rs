@@ -73,6 +73,7 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
     })?);
     let coordinator = Coordinator::start(CoordinatorConfig {
         mark_key: Some(derive_mark_key(&config)?),
+        memory_limit_bytes: shunter_api::get_process_limit_bytes(),
         ..CoordinatorConfig::new(replica)
     });
     let coordinator = coordinator.await.map_err(explain_startup_error)?;

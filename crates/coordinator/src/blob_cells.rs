@@ -6,32 +6,42 @@ use parking_lot::Mutex;
 use shunter_ledger::BlobHash;
 use tokio::sync::OnceCell;
 
-/// Most recently used first.
-pub(crate) struct BlobCells<Value, const CAPACITY: usize>(
-    Mutex<VecDeque<(BlobHash, Arc<OnceCell<Value>>)>>,
-);
+struct Entry<Value> {
+    hash: BlobHash,
+    byte_count: usize,
+    cell: Arc<OnceCell<Value>>,
+}
 
-impl<Value, const CAPACITY: usize> Default for BlobCells<Value, CAPACITY> {
-    fn default() -> Self {
-        Self(Mutex::default())
-    }
+pub(crate) struct BlobCells<Value, const CAPACITY: usize> {
+    /// Most recently used first.
+    entries: Mutex<VecDeque<Entry<Value>>>,
+    /// Applies to all entries but the first.
+    max_bytes: usize,
 }
 
 impl<Value, const CAPACITY: usize> BlobCells<Value, CAPACITY> {
-    pub fn get_cell(&self, hash: BlobHash) -> Arc<OnceCell<Value>> {
-        let mut cells = self.0.lock();
-        let index = cells.iter().position(|(other, _)| *other == hash);
-        let entry = index.and_then(|index| cells.remove(index));
-        cells.push_front(entry.unwrap_or_else(|| (hash, Arc::default())));
-        cells.truncate(CAPACITY);
-        cells[0].1.clone()
+    pub fn new(max_bytes: usize) -> Self {
+        Self { entries: Mutex::default(), max_bytes }
+    }
+
+    /// `byte_count` bounds the size of the value.
+    pub fn get_cell(&self, hash: BlobHash, byte_count: usize) -> Arc<OnceCell<Value>> {
+        let (mut entries, mut room_bytes) = (self.entries.lock(), self.max_bytes);
+        let index = entries.iter().position(|entry| entry.hash == hash);
+        let entry = index.and_then(|index| entries.remove(index));
+        entries.retain(|other| {
+            room_bytes.checked_sub(other.byte_count).map(|rest| room_bytes = rest).is_some()
+        });
+        entries.push_front(entry.unwrap_or(Entry { hash, byte_count, cell: Arc::default() }));
+        entries.truncate(CAPACITY);
+        entries[0].cell.clone()
     }
 
     pub fn clear_cells(&self) {
-        self.0.lock().clear();
+        self.entries.lock().clear();
     }
 
     pub fn contains_value(&self, hash: BlobHash) -> bool {
-        self.0.lock().iter().any(|(other, cell)| *other == hash && cell.initialized())
+        self.entries.lock().iter().any(|entry| entry.hash == hash && entry.cell.initialized())
     }
 }

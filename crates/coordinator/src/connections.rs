@@ -11,7 +11,7 @@ use futures::future::OptionFuture;
 use shunter_ledger::{Action, BlobHash, Ledger, Preparation, Reply, RootPart, RunId};
 use shunter_protocol::{
     Admission, AssumedState, BlobSource, LeaderIdentity, Pacing, Registration, Request,
-    ToCoordinator, ToWorker, receive_blob,
+    ToCoordinator, ToWorker,
 };
 use shunter_scheduler::{Departure, find_state_mismatch};
 use shunter_transport::{Connection, Input};
@@ -103,9 +103,11 @@ async fn serve_connection(coordinator: Coordinator, mut connection: Connection) 
         }
         Request::FetchBlob(hash) => coordinator.serve_blob(hash, &mut connection.writer).await,
         Request::CommitRoot { run_id, kind, version, bound, .. } => {
-            let (packed, blob) = receive_blob(&mut connection.reader).await?;
+            let served_blobs = &coordinator.shared.served_blobs;
+            let (packed, blob, permit) = served_blobs.receive_blob(&mut connection.reader).await?;
             let blob = coordinator.put_blob(blob).await.map_err(io::Error::other)?;
-            coordinator.shared.served_blobs.insert_blob(packed);
+            served_blobs.insert_blob(packed);
+            drop(permit);
             // A later run of the job can have another presolved model.
             let get_epoch =
                 |ledger: &Ledger| Some(ledger.get_job(run_id.job_id).ok()?.record.epoch);
@@ -120,7 +122,10 @@ async fn serve_connection(coordinator: Coordinator, mut connection: Connection) 
             connection.writer.send(&is_taken).await
         }
         Request::SubmitPresolve { run_id, lattice, .. } => {
-            let (_, blob) = receive_blob(&mut connection.reader).await?;
+            let served_blobs = &coordinator.shared.served_blobs;
+            let (_, blob, permit) = served_blobs.receive_blob(&mut connection.reader).await?;
+            let blob = coordinator.put_blob(blob).await.map_err(io::Error::other)?;
+            drop(permit);
             commit_presolve(&coordinator, run_id, lattice, blob).await.map_err(io::Error::other)?;
             connection.writer.send(&()).await
         }
@@ -171,9 +176,9 @@ async fn commit_presolve(
     coordinator: &Coordinator,
     run_id: RunId,
     lattice: Option<ObjectiveLattice>,
-    blob: bytes::Bytes,
+    blob: BlobHash,
 ) -> Result<(), CoordinatorError> {
-    let (bytes, blob) = (blob.len(), coordinator.put_blob(blob).await?);
+    let bytes = coordinator.get_blob_size(blob);
     coordinator.try_trivial_solution(run_id.job_id).await;
     match coordinator
         .propose_in_run(
@@ -320,10 +325,12 @@ async fn answer_locally(
     message: ToCoordinator,
 ) -> Result<ToWorker, ToCoordinator> {
     let get_small_blob = async |hash: BlobHash| {
-        if coordinator.shared.served_blobs.contains_blob(hash) {
+        if coordinator.shared.served_blobs.contains_blob(hash)
+            || coordinator.get_blob_size(hash) > MAX_INLINE_BLOB_BYTES
+        {
             return None;
         }
-        coordinator.get_blob(hash).await.ok().filter(|blob| blob.len() <= MAX_INLINE_BLOB_BYTES)
+        coordinator.get_blob(hash).await.ok()
     };
     if let ToCoordinator::LocateBlob(hash) = message
         && let Some(blob) = Box::pin(get_small_blob(hash)).await

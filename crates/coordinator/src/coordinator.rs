@@ -26,12 +26,17 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    LedgerMachine, LedgerReplica, MarkKey, audit_archives, blob_cells::BlobCells, cluster_version,
-    connections, lost_blobs, problem_cache::ProblemCache, served_blobs::ServedBlobs, term,
+    LedgerMachine, LedgerReplica, MarkKey, audit_archives, blob_cells::BlobCells,
+    byte_budget::ByteBudget, cluster_version, connections, lost_blobs, problem_cache::ProblemCache,
+    served_blobs::ServedBlobs, term,
 };
 
 /// The model, the presolved model, a solution base and a starting solution.
 const CACHED_BLOB_COUNT: usize = 4;
+/// Each of the three caches keeps this fraction of the memory limit beside its latest entry.
+const CACHE_DIVISOR: usize = 16;
+/// The transfers of blobs have this fraction of the memory limit, and so have the trivial solutions.
+const BUDGET_DIVISOR: usize = 4;
 /// A reading that is older belongs to a leader that was paused.
 const MAX_CLOCK_AGE: Duration = Duration::from_secs(1);
 /// The time that the workers have for their last checkpoint before a read enforces a deadline.
@@ -46,6 +51,8 @@ pub struct CoordinatorConfig {
     pub wall_clock: WallClock,
     /// Signs the commit marks. Without it, the coordinator issues and checks none.
     pub mark_key: Option<MarkKey>,
+    /// The memory of this process, to which the caches and the transfers of blobs are fitted.
+    pub memory_limit_bytes: usize,
 }
 
 impl CoordinatorConfig {
@@ -57,6 +64,7 @@ impl CoordinatorConfig {
             scheduler: SchedulerConfig::default(),
             wall_clock: Arc::new(read_clock),
             mark_key: None,
+            memory_limit_bytes: usize::MAX,
         }
     }
 }
@@ -104,6 +112,7 @@ pub(crate) struct Shared {
     pub memory_waits: Mutex<BTreeSet<JobId>>,
     pub problems: ProblemCache,
     pub served_blobs: ServedBlobs,
+    pub trivial_solution_budget: ByteBudget,
     solution_locks: Mutex<FxHashMap<JobId, Weak<RwLock<()>>>>,
     /// Thousands of workers ask for the same blob at once.
     blobs: BlobCells<Bytes, CACHED_BLOB_COUNT>,
@@ -133,6 +142,8 @@ impl Coordinator {
         let boot_id = config.replica.seed;
         let endpoint = config.replica.endpoint.clone();
         let replica = Replica::start(config.replica, LedgerMachine::default()).await?;
+        let [cache_bytes, budget_bytes] =
+            [CACHE_DIVISOR, BUDGET_DIVISOR].map(|divisor| config.memory_limit_bytes / divisor);
         let shared = Shared {
             boot_id,
             endpoint,
@@ -145,10 +156,11 @@ impl Coordinator {
             summary: Mutex::default(),
             job_clocks: Mutex::default(),
             memory_waits: Mutex::default(),
-            problems: ProblemCache::default(),
-            served_blobs: ServedBlobs::default(),
+            problems: ProblemCache::new(cache_bytes),
+            served_blobs: ServedBlobs::new(cache_bytes, budget_bytes),
+            trivial_solution_budget: ByteBudget::new(budget_bytes),
             solution_locks: Mutex::default(),
-            blobs: BlobCells::default(),
+            blobs: BlobCells::new(cache_bytes),
             changes: watch::Sender::new(0),
             stop: CancellationToken::new(),
         };
@@ -238,8 +250,13 @@ impl Coordinator {
     }
 
     pub async fn get_blob(&self, hash: BlobHash) -> Result<Bytes, CoordinatorError> {
-        let cell = self.shared.blobs.get_cell(hash);
+        let cell = self.shared.blobs.get_cell(hash, self.get_blob_size(hash));
         Ok(cell.get_or_try_init(|| self.replica.get_blob(hash.0)).await?.clone())
+    }
+
+    /// Returns 0 for a blob that this replica lacks.
+    pub(crate) fn get_blob_size(&self, hash: BlobHash) -> usize {
+        self.replica.get_blob_size(&hash.0).unwrap_or(0) as usize
     }
 
     /// Drops the cached blobs. They are read from the disk again when they are needed.

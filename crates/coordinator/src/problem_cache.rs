@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 use crate::{Coordinator, CoordinatorError};
 
 /// About six full-size problems. Each further one is decoded again for a solution.
-const BUDGET_BYTES: usize = 512 << 20;
+const MAX_BUDGET_BYTES: usize = 512 << 20;
 const MAX_DECODING_COUNT: usize = 2;
 
 /// What the evaluation of a solution needs beside the problem.
@@ -26,12 +26,7 @@ pub(crate) struct ProblemCache {
     /// Most recently used first.
     entries: Mutex<VecDeque<(BlobHash, (Problem, ObjectiveParts))>>,
     decoding_permits: Semaphore,
-}
-
-impl Default for ProblemCache {
-    fn default() -> Self {
-        Self { entries: Mutex::default(), decoding_permits: Semaphore::new(MAX_DECODING_COUNT) }
-    }
+    budget_bytes: usize,
 }
 
 /// Counts both orientations of the matrix, and the names in the blob that the problem borrows.
@@ -40,6 +35,14 @@ fn estimate_bytes(problem: &Problem) -> usize {
 }
 
 impl ProblemCache {
+    pub fn new(budget_bytes: usize) -> Self {
+        Self {
+            entries: Mutex::default(),
+            decoding_permits: Semaphore::new(MAX_DECODING_COUNT),
+            budget_bytes: budget_bytes.min(MAX_BUDGET_BYTES),
+        }
+    }
+
     pub fn clear_entries(&self) {
         self.entries.lock().clear();
     }
@@ -62,7 +65,7 @@ impl ProblemCache {
         entries.retain(|(other, _)| *other != hash && used_hashes.contains(other));
         entries.retain(|(_, (other, _))| {
             byte_count += estimate_bytes(other);
-            byte_count <= BUDGET_BYTES
+            byte_count <= self.budget_bytes
         });
         entries.push_front((hash, problem));
     }

@@ -1,4 +1,4 @@
-//! The blobs that this replica sends to workers, in the form in which they travel.
+//! The blobs that this replica exchanges with workers, in the form in which they travel.
 
 use std::{
     io,
@@ -9,13 +9,21 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use shunter_ledger::BlobHash;
-use shunter_protocol::{PackedBlob, receive_blob, send_blob};
-use shunter_transport::{Connection, FrameWriter};
-use tokio::time::timeout;
+use shunter_protocol::{BlobHeader, CHUNK_TIMEOUT, PackedBlob, send_blob};
+use shunter_transport::{Connection, FrameReader, FrameWriter};
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, timeout, timeout_at},
+};
 
-use crate::{Coordinator, blob_cells::BlobCells};
+use crate::{
+    Coordinator,
+    blob_cells::BlobCells,
+    byte_budget::{ByteBudget, BytePermit},
+};
 
 /// The model, the presolved model, a starting solution, and the latest root states.
 const RETAINED_BLOB_COUNT: usize = 6;
@@ -23,20 +31,58 @@ const RETAINED_BLOB_COUNT: usize = 6;
 const MIN_WORKER_COUNT_TO_COMPRESS: usize = 4;
 /// Replicas keep a blob that no entry names for longer than this. Its sender then repeats the upload.
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(120);
+/// A worker repeats a transfer that has been silent for [`CHUNK_TIMEOUT`], so a longer wait for memory is useless.
+const BUDGET_TIMEOUT: Duration = CHUNK_TIMEOUT.saturating_sub(Duration::from_secs(2));
 
-#[derive(Default)]
+/// The concurrent downloads of one blob share this.
+type Download = OnceCell<(PackedBlob, BytePermit)>;
+/// The hash, and whether the blob is compressed.
+type DownloadKey = (BlobHash, bool);
+
 pub(crate) struct ServedBlobs {
     blobs: BlobCells<PackedBlob, RETAINED_BLOB_COUNT>,
     /// See [`Coordinator::hold_blob`].
     held_blobs: Mutex<Vec<Weak<PackedBlob>>>,
+    downloads: Mutex<Vec<(DownloadKey, Weak<Download>)>>,
+    transfer_budget: ByteBudget,
     sent_byte_count: AtomicU64,
 }
 
 impl ServedBlobs {
+    pub fn new(cache_bytes: usize, transfer_bytes: usize) -> Self {
+        let (held_blobs, downloads, sent_byte_count) = Default::default();
+        let (blobs, transfer_budget) =
+            (BlobCells::new(cache_bytes), ByteBudget::new(transfer_bytes));
+        Self { blobs, held_blobs, downloads, transfer_budget, sent_byte_count }
+    }
+
+    /// Receives the blob of a worker. The permit accounts for its memory.
+    pub async fn receive_blob(
+        &self,
+        reader: &mut FrameReader,
+    ) -> io::Result<(PackedBlob, Bytes, BytePermit)> {
+        let header = BlobHeader::receive_header(reader).await?;
+        let permit = self.transfer_budget.acquire_bytes(header.estimate_memory_bytes());
+        let permit = timeout(BUDGET_TIMEOUT, permit).await?;
+        let (packed, blob) = header.receive_contents(reader).await?;
+        Ok((packed, blob, permit))
+    }
+
+    fn join_download(&self, key: DownloadKey) -> Arc<Download> {
+        let mut downloads = self.downloads.lock();
+        downloads.retain(|(_, download)| download.strong_count() > 0);
+        let existing = downloads.iter().find(|(other_key, _)| *other_key == key);
+        existing.and_then(|(_, download)| download.upgrade()).unwrap_or_else(|| {
+            let download = Arc::default();
+            downloads.push((key, Arc::downgrade(&download)));
+            download
+        })
+    }
+
     /// Saves compressing `blob` again.
     pub fn insert_blob(&self, blob: PackedBlob) {
         // An occupied cell holds the same blob.
-        _ = self.blobs.get_cell(blob.hash).set(blob);
+        _ = self.blobs.get_cell(blob.hash, blob.payload_length()).set(blob);
     }
 
     pub fn clear_blobs(&self) {
@@ -60,10 +106,13 @@ impl Coordinator {
         mut connection: Connection,
         is_durable: bool,
     ) -> io::Result<()> {
-        let (packed, blob) = receive_blob(&mut connection.reader).await?;
+        let (packed, blob, permit) =
+            self.shared.served_blobs.receive_blob(&mut connection.reader).await?;
         if let Some(blob) = is_durable.then_some(blob) {
             self.put_blob(blob).await.map_err(io::Error::other)?;
         }
+        // The workers that confirm this blob need the budget for their downloads.
+        drop(permit);
         let (packed, held_blobs) = (Arc::new(packed), &self.shared.served_blobs.held_blobs);
         held_blobs.lock().retain(|blob| blob.strong_count() > 0);
         held_blobs.lock().push(Arc::downgrade(&packed));
@@ -86,15 +135,27 @@ impl Coordinator {
             .iter()
             .filter_map(Weak::upgrade)
             .find(|blob| blob.hash == hash);
-        let blob = if let Some(blob) = held {
-            Arc::unwrap_or_clone(blob)
-        } else if is_shared || served.contains_blob(hash) {
+        let is_compressed = is_shared || served.contains_blob(hash);
+        let (byte_count, deadline) = (self.get_blob_size(hash), Instant::now() + BUDGET_TIMEOUT);
+        let prepare_download = async || {
+            if let Some(blob) = held {
+                return Ok((Arc::unwrap_or_clone(blob), None));
+            }
+            let copy_count = 1 + usize::from(is_compressed);
+            let permit = served.transfer_budget.acquire_bytes(copy_count * byte_count);
+            let permit = timeout_at(deadline, permit).await?;
             let compress = async || PackedBlob::compress_blob(hash, load_blob().await?).await;
-            served.blobs.get_cell(hash).get_or_try_init(compress).await?.clone()
-        } else {
-            PackedBlob::from_plain(hash, load_blob().await?)
+            let blob = match is_compressed {
+                true => {
+                    served.blobs.get_cell(hash, byte_count).get_or_try_init(compress).await?.clone()
+                }
+                false => PackedBlob::from_plain(hash, load_blob().await?),
+            };
+            io::Result::Ok((blob, permit))
         };
-        send_blob(writer, &blob).await?;
+        let download = served.join_download((hash, is_compressed));
+        let (blob, _) = download.get_or_try_init(prepare_download).await?;
+        send_blob(writer, blob).await?;
         served.sent_byte_count.fetch_add(blob.payload_length() as u64, Relaxed);
         tracing::info!(%hash, bytes = blob.payload_length(), "sent a blob");
         Ok(())

@@ -18,6 +18,8 @@ use crate::Coordinator;
 pub const MIN_TRIVIAL_NONZERO_COUNT: usize = 1_000_000;
 /// The commit of the presolve waits for the completion, and the search finds a solution without it.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(5);
+/// The memory of a problem and its completion, as a multiple of its blob, which may be compressed.
+const BLOB_EXPANSION_FACTOR: usize = 8;
 
 /// Returns true once a completion exceeds the memory budget of this process.
 pub type MemoryGuard = Box<dyn Fn() -> bool>;
@@ -51,6 +53,9 @@ impl Coordinator {
                 && options.objective_limit.is_none())
             .then_some((record.get_run_id(), record.spec.model))
         };
+        let Some((_, model)) = self.read_local(find_model) else { return };
+        let byte_count = BLOB_EXPANSION_FACTOR * self.get_blob_size(model);
+        let _permit = self.shared.trivial_solution_budget.acquire_bytes(byte_count).await;
         if let Some((run_id, model)) = self.read_local(find_model)
             && let Ok((problem, _)) = self.load_problem(model).await
             && problem.nonzero_count() >= MIN_TRIVIAL_NONZERO_COUNT

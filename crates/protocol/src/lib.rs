@@ -37,5 +37,7 @@ pub use to_worker::{
     BlobSource, GuestEvaluation, Heaviness, JobDescription, LeafSet, Pacing, SingleThreadRun,
     ToWorker,
 };
-pub use transfer::{PackedBlob, receive_blob, receive_blob_if, send_blob};
+pub use transfer::{
+    BlobHeader, CHUNK_TIMEOUT, PackedBlob, receive_blob, receive_blob_if, send_blob,
+};
 pub use vector_history::VectorHistory;

@@ -11,16 +11,53 @@ use tokio::time::timeout;
 const CHUNK_BYTES: usize = 256 << 10;
 const MAX_BLOB_BYTES: u64 = 16 << 30;
 /// A paused peer must not hold a transfer slot for long.
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
+pub const CHUNK_TIMEOUT: Duration = Duration::from_secs(10);
 /// It shrinks a model to about a sixth, faster than a gigabit link would send the rest.
 const COMPRESSION_LEVEL: i32 = 1;
 
 #[derive(Serialize, Deserialize)]
-struct Header {
+pub struct BlobHeader {
     hash: BlobHash,
     payload_length: u64,
     /// The length of the blob, if the payload is compressed.
     unpacked_length: Option<u64>,
+}
+
+impl BlobHeader {
+    pub async fn receive_header(reader: &mut FrameReader) -> io::Result<Self> {
+        let header: Self = timeout(CHUNK_TIMEOUT, reader.receive()).await??;
+        let length = header.get_max_length();
+        if length > MAX_BLOB_BYTES {
+            let message =
+                format!("blob of {length} bytes exceeds the limit of {MAX_BLOB_BYTES} bytes");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(header)
+    }
+
+    fn get_max_length(&self) -> u64 {
+        self.payload_length.max(self.unpacked_length.unwrap_or(0))
+    }
+
+    /// Returns the memory of [`Self::receive_contents`], whose buffer grows by doubling.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        (2 * self.payload_length + self.unpacked_length.unwrap_or(0)) as usize
+    }
+
+    /// Returns the blob that follows this header as it arrived, and its verified contents.
+    pub async fn receive_contents(
+        self,
+        reader: &mut FrameReader,
+    ) -> io::Result<(PackedBlob, Bytes)> {
+        let Self { hash, payload_length, unpacked_length } = self;
+        let mut payload = Vec::new();
+        while (payload.len() as u64) < payload_length {
+            payload.extend_from_slice(&timeout(CHUNK_TIMEOUT, reader.receive_payload()).await??);
+        }
+        let packed = PackedBlob { hash, payload: payload.into(), unpacked_length };
+        let blob = packed.unpack_blob().await?;
+        Ok((packed, blob))
+    }
 }
 
 /// A blob as it travels. A receiver can pass it on without compressing it again.
@@ -72,7 +109,7 @@ impl PackedBlob {
 
 pub async fn send_blob(writer: &mut FrameWriter, blob: &PackedBlob) -> io::Result<()> {
     let PackedBlob { hash, ref payload, unpacked_length } = *blob;
-    writer.enqueue(&Header { hash, payload_length: payload.len() as u64, unpacked_length })?;
+    writer.enqueue(&BlobHeader { hash, payload_length: payload.len() as u64, unpacked_length })?;
     for chunk in payload.chunks(CHUNK_BYTES) {
         writer.enqueue_payload(chunk)?;
         timeout(CHUNK_TIMEOUT, writer.flush()).await??;
@@ -90,22 +127,11 @@ pub async fn receive_blob_if(
     reader: &mut FrameReader,
     accepts_length: impl FnOnce(u64) -> bool,
 ) -> io::Result<(PackedBlob, Bytes)> {
-    let Header { hash, payload_length, unpacked_length } =
-        timeout(CHUNK_TIMEOUT, reader.receive()).await??;
-    let length = payload_length.max(unpacked_length.unwrap_or(0));
-    if length > MAX_BLOB_BYTES {
-        let message = format!("blob of {length} bytes exceeds the limit of {MAX_BLOB_BYTES} bytes");
-        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-    } else if !accepts_length(length) {
+    let header = BlobHeader::receive_header(reader).await?;
+    if !accepts_length(header.get_max_length()) {
         return Err(io::ErrorKind::OutOfMemory.into());
     }
-    let mut payload = Vec::new();
-    while (payload.len() as u64) < payload_length {
-        payload.extend_from_slice(&timeout(CHUNK_TIMEOUT, reader.receive_payload()).await??);
-    }
-    let packed = PackedBlob { hash, payload: payload.into(), unpacked_length };
-    let blob = packed.unpack_blob().await?;
-    Ok((packed, blob))
+    header.receive_contents(reader).await
 }
 
 #[cfg(test)]

@@ -46,6 +46,7 @@ impl BlobReference {
 }
 
 struct StoredBlob {
+    byte_count: u64,
     pin: Arc<()>,
     /// The blob stays until then without a pin, so that its writer can propose it.
     retained_until: Instant,
@@ -56,8 +57,9 @@ struct StoredBlob {
 }
 
 impl StoredBlob {
-    fn new() -> Self {
+    fn new(byte_count: u64) -> Self {
         Self {
+            byte_count,
             pin: Arc::default(),
             retained_until: Instant::now(),
             is_awaited: false,
@@ -125,11 +127,12 @@ impl BlobStore {
                 }
                 result => result?,
             };
+            let byte_count = data.len() as u64;
             if snapshot_id == Some(id) {
-                disk.set_snapshot_bytes(data.len() as u64);
+                disk.set_snapshot_bytes(byte_count);
             }
             if compute_hash(data).await == id {
-                index.insert(id, StoredBlob::new());
+                index.insert(id, StoredBlob::new(byte_count));
             } else {
                 tracing::warn!(name, "ignoring a blob whose contents do not match its hash");
             }
@@ -146,7 +149,8 @@ impl BlobStore {
         }
         let damaged_snapshot_id =
             snapshot_id.filter(|id| snapshot_copy_id == Some(*id) && !index.contains_key(id));
-        index.extend(damaged_snapshot_id.map(|id| (id, StoredBlob::new())));
+        let damaged_snapshot = snapshot_copy.filter(|_| damaged_snapshot_id.is_some());
+        index.extend(damaged_snapshot.map(|(id, byte_count)| (id, StoredBlob::new(byte_count))));
         Ok(Self {
             disk,
             stop_signal,
@@ -203,6 +207,10 @@ impl BlobStore {
 
     pub fn contains_blob(&self, id: &BlobId) -> bool {
         self.index.lock().contains_key(id)
+    }
+
+    pub fn get_blob_size(&self, id: &BlobId) -> Option<u64> {
+        self.index.lock().get(id).map(|blob| blob.byte_count)
     }
 
     /// Returns how many of the `byte_count` bytes of the blob `id` are not yet on the disk.
@@ -368,7 +376,8 @@ impl BlobWriter {
         let renamed = store.disk.rename_file(&self.name, &get_file_name(&id)).await;
         store.stop_signal.stop_on_error(renamed)?;
         self.has_file = false;
-        let pin = store.index.lock().entry(id).or_insert_with(StoredBlob::new).pin.clone();
+        let byte_count = store.partial_blobs.lock()[&self.name].1;
+        let pin = store.index.lock().entry(id).or_insert(StoredBlob::new(byte_count)).pin.clone();
         Ok(BlobReference { id, pin: Some(pin) })
     }
 

@@ -315,6 +315,11 @@ impl<M: StateMachine> Replica<M> {
         self.node.storage.blobs.contains_blob(id)
     }
 
+    /// Returns the length of a blob of this replica in bytes, without reading it.
+    pub fn get_blob_size(&self, id: &BlobId) -> Option<u64> {
+        self.node.storage.blobs.get_blob_size(id)
+    }
+
     /// Returns a blob of this replica. Each call verifies the hash.
     pub async fn get_blob(&self, id: BlobId) -> Result<Bytes, ReplicaError> {
         self.node

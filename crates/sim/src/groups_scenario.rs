@@ -54,6 +54,7 @@ impl Workload {
             scheduler: Default::default(),
             wall_clock: Arc::new(move || start.elapsed().as_millis() as u64),
             mark_key: None,
+            memory_limit_bytes: usize::MAX,
         };
         let coordinator = Coordinator::start(config).await.expect("the disk has no fault");
         tokio::spawn(self.clone().run_client(coordinator.clone()));

@@ -209,6 +209,7 @@ impl SolveWorkload {
             scheduler: self.scheduler_config.clone(),
             wall_clock: Arc::new(move || start_ms + start.elapsed().as_millis() as u64),
             mark_key: Some([7; 32]),
+            memory_limit_bytes: usize::MAX,
         };
         let coordinator = match Coordinator::start(config).await {
             Ok(coordinator) => coordinator,

@@ -101,6 +101,7 @@ impl Cluster {
                 scheduler: self.scheduler_config.clone(),
                 wall_clock: Arc::new(move || started_at.elapsed().as_millis() as u64),
                 mark_key: Some([7; 32]),
+                memory_limit_bytes: usize::MAX,
             };
             Coordinator::start(config).await.ok()
         };
