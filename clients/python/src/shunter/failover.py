@@ -277,7 +277,9 @@ class LeaderRouter:
         self._leader_address = leader.address
         return leader
 
-    def _probe_replicas(self, deadline: Deadline, is_finished: threading.Event) -> ReplicaConnection:
+    def _probe_replicas(
+        self, deadline: Deadline, is_finished: threading.Event
+    ) -> ReplicaConnection:
         """Probe all replicas concurrently, so that no probe waits for an unresponsive one."""
         completed: queue.SimpleQueue[tuple[str, Future[ReplicaConnection]]] = queue.SimpleQueue()
         causes: dict[str, str] = {}
