@@ -11,3 +11,6 @@ objective. Ten checks in a row with a lower value and no solution to commit fail
 which is rewritten at each change of the pool's state.
 
 **Test.** The test of this name. **Cost.** One access to the frontier a second.
+
+**A gap in the fix.** That test failed in 1 of 10 runs of the suite: the first flip failed the search, and the third hit the worker while it loaded the job again. The session made its second copy only
+when it began, from the value that was already wrong. The worker now makes that copy when the objective arrives. `test_objective_flipped_during_loading_stops_improvement` stops a worker at that moment.

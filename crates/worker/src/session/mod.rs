@@ -25,7 +25,7 @@ use tokio::time::Instant;
 use crate::{Search, SearchEvent};
 use demand::DemandTracker;
 use findings::Findings;
-use objective_check::ObjectiveCheck;
+pub(crate) use objective_check::ObjectiveCheck;
 use sharing::SharingState;
 
 /// Short solves get an early bound. The interval then doubles up to the leader's.
@@ -96,7 +96,7 @@ impl<S: Search> Session<S> {
     /// `loading_time` is how long the worker has known the job, and counts as waiting.
     pub fn new(
         search: S,
-        job: JobDescription,
+        (job, objective_check): (JobDescription, ObjectiveCheck),
         thread_count: usize,
         pacing: Pacing,
         seed: u64,
@@ -113,7 +113,7 @@ impl<S: Search> Session<S> {
         let checkpoint_at = now + checkpoint_interval.mul_f64(random.random_range(0.5..1.0));
         let session = Self {
             search,
-            objective_check: ObjectiveCheck::new(job.objective, now),
+            objective_check,
             job,
             worker_id: WorkerId(random.random()),
             thread_count: thread_count as u32,

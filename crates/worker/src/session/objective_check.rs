@@ -13,7 +13,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// that a pause of the process does not count.
 const MAX_FAILED_CHECK_COUNT: u32 = 10;
 
-pub(super) struct ObjectiveCheck {
+#[derive(Clone, Copy)]
+pub(crate) struct ObjectiveCheck {
     /// The inverted bits of the committed objective.
     complement: Option<u64>,
     check_at: Instant,

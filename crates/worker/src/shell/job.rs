@@ -21,7 +21,7 @@ use crate::{
     memory::{measure_memory, measure_resident_bytes},
     peers::{LinkEvent, PeerLinks},
     root_states::RootStates,
-    session::Session,
+    session::{ObjectiveCheck, Session},
 };
 
 /// An idle worker has released the memory of its last job within this time, and stops measuring.
@@ -30,6 +30,8 @@ const IDLE_MEASUREMENT_DURATION: Duration = Duration::from_secs(5);
 /// Everything that ends when the leader announces another run.
 pub(super) struct JobState<S> {
     pub description: JobDescription,
+    /// Created with each objective of `description`, so that the session detects a change during the loading.
+    objective_check: ObjectiveCheck,
     known_since: Instant,
     pub presolve_task: Option<AbortOnDropHandle<Option<ToCoordinator>>>,
     /// Its result is only for the leader that has asked.
@@ -71,7 +73,8 @@ impl<B: SearchBackend> Shell<B> {
                 return self.guest_evaluations.release_certificate(job_id, blob);
             }
             (ToWorker::SetObjective(objective), Some(job)) => {
-                job.description.objective = Some(*objective)
+                job.description.objective = Some(*objective);
+                job.objective_check = ObjectiveCheck::new(Some(*objective), Instant::now());
             }
             (ToWorker::Sharing(SharingUpdate::Topology(topology)), Some(job)) => {
                 let Some(link) = &self.link else { return };
@@ -172,6 +175,7 @@ impl<B: SearchBackend> Shell<B> {
             return;
         };
         self.idle_since = None;
+        let objective_check = ObjectiveCheck::new(description.objective, now);
         let previous = self.job.take().filter(|job| job.description.run_id == description.run_id);
         let known_since = previous.as_ref().map_or(now, |job| job.known_since);
         if let Some(mut job) = previous
@@ -180,7 +184,7 @@ impl<B: SearchBackend> Shell<B> {
             if let Some((session, objective)) = job.session.as_mut().zip(description.objective) {
                 session.set_incumbent(objective, None);
             }
-            self.job = Some(JobState { description, ..job });
+            self.job = Some(JobState { description, objective_check, ..job });
             return;
         }
         let attempt = self
@@ -214,6 +218,7 @@ impl<B: SearchBackend> Shell<B> {
             lending,
             memory_limit_bytes: None,
             description,
+            objective_check,
             known_since,
             presolve_task: None,
             repetition_task: None,
@@ -256,7 +261,7 @@ impl<B: SearchBackend> Shell<B> {
                 let loading_time = now - job.known_since;
                 let session = slot.insert(Session::new(
                     search,
-                    description,
+                    (description, job.objective_check),
                     thread_count,
                     self.pacing,
                     seed,

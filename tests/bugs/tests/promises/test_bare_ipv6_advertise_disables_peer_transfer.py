@@ -9,7 +9,8 @@ from support.commands import require_success, run_shunter
 
 def test_bare_ipv6_advertise_disables_peer_transfer(directory, is_control):
     model = directory / "model.mps"
-    require_success(run_shunter("generate", "rail", "--variables", 3000, "--output", model))
+    # The job has to outlast the start of the second worker.
+    require_success(run_shunter("generate", "rail", "--variables", 20000, "--output", model))
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()
         listen = [

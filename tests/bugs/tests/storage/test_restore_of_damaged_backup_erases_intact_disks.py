@@ -119,8 +119,11 @@ def test_backup_with_both_snapshot_copies_damaged_is_not_restored(directory):
         inode = (backup / "log").stat().st_ino
         require_success(cluster.run_command("delete", "1"))
         wait_until(lambda: (backup / "log").stat().st_ino != inode, 60, "a snapshot")
+        copy_path = backup / "snapshot-copy"
+        # The copy follows the rewrite of the log, and a stop does not wait for it.
+        wait_until(lambda: copy_path.exists() and copy_path.stat().st_size, 60, "its second copy")
         cluster.stop_node(1)
-        snapshot = (backup / "snapshot-copy").read_bytes()
+        snapshot = copy_path.read_bytes()
         copies = [path for path in backup.iterdir() if path.read_bytes() == snapshot]
         assert len(copies) == 2
         for path in copies:
