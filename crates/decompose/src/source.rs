@@ -152,7 +152,9 @@ impl DecomposeSource {
         }
         self.get_state_after(control.snapshot_version).is_some()
             || match (&control.combiner, &control.detection) {
-                (Some(combiner), _) => Instant::now() >= combiner.poll_timeout(),
+                (Some(combiner), _) => {
+                    combiner.is_state_requested() || Instant::now() >= combiner.poll_timeout()
+                }
                 (None, Detection::Pending(_)) => true,
                 (None, Detection::Found { .. }) => {
                     control.read_at.elapsed() >= RELAXATION_POLL_INTERVAL

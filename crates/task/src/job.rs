@@ -348,15 +348,18 @@ impl Job {
         self.state.lock().start_kind = kind;
     }
 
-    /// Returns the shares of the assignment, with the claims of the sources and the thread of a pending start.
+    /// Returns the shares of the assignment, with the claims of the sources and a thread for a pending start and for
+    /// each requested state.
     pub fn get_shares(&self) -> ByKind<Share> {
         let claims = self.get_claims();
         let state = self.state.lock();
         let shares = state.assignment.shares.map(|kind, share| share.apply_claim(claims[kind]));
-        match state.start_kind {
-            Some(kind) => shunter_policy::reserve_thread(shares, kind, self.thread_count),
-            None => shares,
-        }
+        let requests =
+            state.is_state_requested.into_iter().filter(|(_, is_requested)| *is_requested);
+        (state.start_kind.into_iter().chain(requests.map(|(kind, _)| kind)))
+            .fold(shares, |shares, kind| {
+                shunter_policy::reserve_thread(shares, kind, self.thread_count)
+            })
     }
 
     pub fn set_assignment(&self, assignment: Assignment) {
@@ -476,6 +479,15 @@ mod tests {
             job.publish_state(TaskKind::Relax, 0.0, Bytes::new());
             assert!(!job.has_state_request());
         }
+    }
+
+    #[test]
+    fn a_requested_state_has_a_reserved_thread() {
+        let job = Job::new(4, true, |_| {});
+        job.is_state_requested(TaskKind::Decompose);
+        assert_eq!(job.get_shares()[TaskKind::Decompose].reserved, 0.0);
+        job.request_states();
+        assert_eq!(job.get_shares()[TaskKind::Decompose].reserved, 0.25);
     }
 
     #[test]

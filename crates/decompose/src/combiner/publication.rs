@@ -69,12 +69,17 @@ impl Combiner {
         }
     }
 
+    /// See [`shunter_task::Job::is_state_requested`].
+    pub fn is_state_requested(&self) -> bool {
+        self.has_unpublished_results && self.job.is_state_requested(TaskKind::Decompose)
+    }
+
     pub(super) fn publish_state_if_due(&mut self) {
         let started_at = Instant::now();
         let is_due = self
             .next_publication_at
             .is_none_or(|due_at| self.has_unpublished_results && started_at >= due_at);
-        if !is_due {
+        if !is_due && !self.is_state_requested() {
             return;
         }
         let bundle = &self.bundle;

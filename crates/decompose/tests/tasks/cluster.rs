@@ -194,6 +194,11 @@ impl Cluster {
         }
     }
 
+    /// Does what SIGTERM does to each process.
+    pub fn request_states(&self) {
+        self.processes.iter().for_each(|process| process.job.request_states());
+    }
+
     pub fn get_demand(&self) -> usize {
         self.processes.iter().map(|process| process.source.get_demand()).sum()
     }

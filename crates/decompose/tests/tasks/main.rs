@@ -253,6 +253,19 @@ fn restart_restores_the_bound_from_the_state_and_ignores_a_corrupt_one() {
 }
 
 #[test]
+fn terminating_combiner_publishes_its_results() {
+    let (problem, partition) = generate_block_model(LINKED, 1);
+    let mut cluster = Cluster::new(&problem, partition, 1, 1);
+    cluster.run_until(|cluster| {
+        cluster.state.as_ref().is_some_and(|state| state.bound < cluster.findings.bound.get())
+    });
+    let bound = cluster.findings.bound.get();
+    cluster.request_states();
+    cluster.run_step();
+    assert!(cluster.state.unwrap().bound >= bound);
+}
+
+#[test]
 fn sample_that_cannot_reach_the_root_bound_starts_no_pass() {
     let (problem, partition) = generate_block_model(LINKED, 2);
     let mut cluster = Cluster::new(&problem, partition, 1, 2);
