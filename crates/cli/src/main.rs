@@ -131,6 +131,7 @@ async fn run_command(command: Command, output: Output) -> CommandResult {
 
 /// Returns a token that the first SIGINT or SIGTERM cancels. A second one exits at once.
 fn watch_stop_signals() -> Result<CancellationToken, ApiError> {
+    restart::record_stop_signals().map_err(ApiError::failed)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(ApiError::failed)?;
     let mut terminate = signal(SignalKind::terminate()).map_err(ApiError::failed)?;
     let token = CancellationToken::new();

@@ -4,14 +4,34 @@
 
 use std::{
     env,
-    ffi::{CString, OsString, c_char},
+    ffi::{CString, OsString, c_char, c_int},
     io,
     os::unix::ffi::OsStringExt,
     path::PathBuf,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
 };
+
+use nix::sys::signal::{SigHandler, Signal, signal};
 
 /// Passes a note to the next process only.
 const NOTE_VARIABLE: &str = "SHUNTER_RESTART_NOTE";
+const STOP_SIGNALS: [Signal; 2] = [Signal::SIGINT, Signal::SIGTERM];
+
+static IS_STOP_REQUESTED: AtomicBool = AtomicBool::new(false);
+
+/// Turns each restart after one of [`STOP_SIGNALS`] into an exit, also if the event loop has not seen the signal.
+pub fn record_stop_signals() -> io::Result<()> {
+    let record_signal = || IS_STOP_REQUESTED.store(true, SeqCst);
+    STOP_SIGNALS.into_iter().try_for_each(|stop_signal| {
+        // SAFETY: The action only stores to an atomic.
+        unsafe { signal_hook_registry::register(stop_signal as c_int, record_signal) }.map(drop)
+    })
+}
+
+extern "C" fn exit_process(_: c_int) {
+    // SAFETY: `_exit` is async-signal-safe.
+    unsafe { nix::libc::_exit(0) }
+}
 
 /// A null-terminated array of C strings.
 struct StringArray {
@@ -50,11 +70,18 @@ impl Restart {
         })
     }
 
-    /// Does not allocate, and returns only an error.
+    /// Does not allocate, and returns only an error. Exits instead if a stop signal has arrived or arrives meanwhile.
     ///
     /// `Command::exec` would first reset SIGPIPE, which then kills the process if another thread writes
     /// to a closed connection.
     pub fn execute_program(&self) -> io::Error {
+        for stop_signal in STOP_SIGNALS {
+            // SAFETY: The handler is async-signal-safe.
+            _ = unsafe { signal(stop_signal, SigHandler::Handler(exit_process)) };
+        }
+        if IS_STOP_REQUESTED.load(SeqCst) {
+            exit_process(0);
+        }
         let [arguments, variables] =
             [&self.arguments, &self.variables].map(|array| array.pointers.as_ptr());
         // SAFETY: All strings and both arrays are null-terminated, and outlive the call.

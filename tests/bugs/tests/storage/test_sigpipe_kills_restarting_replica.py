@@ -6,40 +6,18 @@ strace, which delays `execve` by 1 s to widen the race; SHUNTER_TEST_NO_DELAY=1 
 """
 
 import contextlib
-import os
 import signal
 import socket
-import subprocess
 import threading
 import time
-from pathlib import Path
 
 from support.base import describe_result, require_programs, wait_until
 from support.cluster import Cluster
 from support.commands import require_success, run_shunter
 from support.sockets import split_address
+from support.tracing import delay_exec
 
 ROUND_COUNT, CLIENT_COUNT = 15, 8
-
-
-@contextlib.contextmanager
-def delay_exec(process):
-    if "SHUNTER_TEST_NO_DELAY" in os.environ:
-        yield
-        return
-    command = ["strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=execve"]
-    tracer = subprocess.Popen([*command, "-e", "inject=execve:delay_enter=1s", f"-p{process.pid}"])
-
-    def is_traced():
-        paths = Path(f"/proc/{process.pid}/task").glob("*/status")
-        return all(f"TracerPid:\t{tracer.pid}\n" in path.read_text() for path in paths)
-
-    try:
-        wait_until(is_traced, 10, "strace")
-        yield
-    finally:
-        tracer.kill()
-        tracer.wait()
 
 
 def abandon_connections(cluster, replica_id, stop):
