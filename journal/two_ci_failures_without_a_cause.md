@@ -10,7 +10,7 @@ fixed work limit of the root's search for a feasible point. So a faster tree rai
 | 75% | 22.4, 23.5 and 26.7 s | 37.7, 41.5 and 44.8 s |
 | 60%, as before commit dafcf7d7 | 21.4 and 22.9 s | 38.8 and 44.9 s |
 
-Equal work varies by 20% in processor time, and the ratio is 1.4 to 2.1. A load that begins between the two solves is the likely cause, but was not shown to reach 2.5.
+Equal work varies by 20% in processor time, and the ratio is 1.4 to 2.1. A load that begins between the two solves is the likely cause, but was not shown to reach 2.5. [A fix](binary_model_with_ray_is_undecided.md) has since lowered the ratio to 0.5.
 
 **Wrong guess.** Commit dafcf7d7 looked like the fix. Undoing it changes nothing beyond that spread.
 

@@ -33,6 +33,8 @@ pub(crate) struct SubMipSearch<'a> {
     pub sub_mip: SubMip<'a>,
     /// Uses the general engine only, with full strong branching.
     pub is_general_proof: bool,
+    /// Whether a general proof may select a special engine nevertheless.
+    pub allows_special_engines: bool,
     /// Whether its solutions are completed like those of the job. A general proof implies that.
     pub is_exact: bool,
     /// Whether it searches without presolve.
@@ -68,6 +70,7 @@ impl<'a> From<SubMip<'a>> for SubMipSearch<'a> {
         Self {
             sub_mip,
             is_general_proof: false,
+            allows_special_engines: false,
             is_exact: false,
             keeps_every_point: false,
             uses_reduced_basis: false,
@@ -263,7 +266,8 @@ impl<'a> SubMipSearch<'a> {
             cut_round_limit: parent_settings.cut_round_limit.min(if is_quick { 1 } else { 5 }),
             window_round_limit: 0,
             reliability: if self.is_general_proof { parent_settings.reliability } else { 1 },
-            uses_special_engines: parent_settings.uses_special_engines && !self.is_general_proof,
+            uses_special_engines: parent_settings.uses_special_engines
+                && (self.allows_special_engines || !self.is_general_proof),
             witness: None,
             is_approximate: parent_settings.is_approximate
                 || !(self.is_exact || self.is_general_proof),

@@ -116,7 +116,12 @@ fn find_feasible_point(
     let should_cancel = |_: &dyn shunter_task::TaskContext| has_solution(shared);
     let sub_mip =
         SubMip { should_cancel: Some(&should_cancel), ..SubMip::new(&problem, work_limit) };
-    let sub_mip = SubMipSearch { is_general_proof: true, ..sub_mip.into() };
+    // With general integers, a special engine can need far more nodes than the general one.
+    let allows_special_engines = (0..problem.column_count()).all(|column| {
+        !problem.is_integer[column]
+            || problem.column_upper[column] - problem.column_lower[column] <= 1.0
+    });
+    let sub_mip = SubMipSearch { is_general_proof: true, allows_special_engines, ..sub_mip.into() };
     let (sender, candidates) = mpsc::channel();
     let end = sub_mip.solve(context, move |values| _ = sender.send(values.to_vec()));
     (end, candidates.try_recv().ok())

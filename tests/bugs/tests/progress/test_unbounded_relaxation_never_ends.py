@@ -41,3 +41,17 @@ def test_unbounded_relaxation_never_ends(directory, is_control):
     status, seconds = solve_model(directory, is_control, TIME_FACTOR * reference_seconds)
     print(f"{seconds:.0f} s of processor time, and {reference_seconds:.0f} s with the bound")
     assert status["status"] in ("infeasible", "infeasible_or_unbounded")
+
+
+def test_binary_model_with_ray_is_decided(directory, is_control):
+    status, _ = solve_model(directory, is_control, REFERENCE_CPU_SECONDS)
+    assert status["status"] == "infeasible"
+
+
+def test_undecided_model_with_ray_ends(directory, is_control):
+    """A general integer rules out the dense engine, so the search for a feasible point reaches its work limit."""
+    path = directory / "model.lp"
+    text = create_model(is_control).replace("Binaries", "Generals\n buy\nBinaries")
+    path.write_text(text)
+    status, _ = solve_within_cpu_limit(directory, REFERENCE_CPU_SECONDS, path, "--threads", 1)
+    assert status["status"] in ("infeasible", "infeasible_or_unbounded")
