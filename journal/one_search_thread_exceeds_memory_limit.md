@@ -29,4 +29,5 @@ Then the worker ends its session and executes itself again, because an allocator
 **Cost.** A job whose peaks exceeded the limit only briefly used to continue, and now waits for a larger worker: the fourth row had reached a gap of 8%. A restart repeats the work since the last checkpoint.
 Without a stated limit, an allocation costs two more comparisons.
 
-**Test.** The test of this name.
+**Test.** The test of this name. It samples the peak until the worker has left the job a second time or the job has failed, and has joined again.
+The kernel's peak over all restarts, which includes each teardown, was 56.3 of 60 MiB and 95.1 of 100 MiB.

@@ -39,13 +39,21 @@ def test_one_search_thread_exceeds_memory_limit(directory, is_control, thread_co
         directory, path, thread_count=thread_count, memory_limit=f"{limit_mib}MiB"
     ) as job:
 
-        def has_left_job():
+        def get_log_after_leaving():
             # A restart resets the peak, but follows it by seconds.
             peak_mib = read_peak_memory_mib(job.worker)
             assert peak_mib <= limit_mib, (
                 f"peak of {peak_mib} MiB with --memory-limit {limit_mib}MiB"
             )
-            return "leaving the job" in job.cluster.get_log_path("worker").read_text()
+            log = job.cluster.get_log_path("worker").read_text()
+            return log.partition("leaving the job")[2]
 
-        wait_within_cpu_limit(has_left_job, [job.worker], 120)
+        def has_ended_retry():
+            log = get_log_after_leaving()
+            has_retried = "leaving the job" in log or job.get_status()["status"] == "failed"
+            return has_retried and "joined the leader" in log.rpartition("leaving the job")[2]
+
+        has_ended = wait_within_cpu_limit(has_ended_retry, [job.worker], 120)
+        assert has_ended or job.get_status()["gap"] is not None, "no shortage and no progress"
+        get_log_after_leaving()
         assert job.worker.poll() is None
