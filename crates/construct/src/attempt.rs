@@ -9,6 +9,7 @@ use shunter_task::{Job, TaskContext};
 use crate::{
     chain::{ChainStructure, RepairState},
     nearest_point::NearestPoint,
+    portfolio::QUICK_DIVE_GAP,
 };
 
 /// Until there is an incumbent, further threads run other methods.
@@ -16,7 +17,13 @@ pub const MAX_THREAD_COUNT: usize = 10;
 /// With fewer matrix entries for each thread, independent attempts gain more.
 pub const NONZEROS_PER_THREAD: usize = 150_000;
 /// Above this relative gap, an incumbent is likely a fallback, such as outsourcing every train.
-pub const TRIVIAL_GAP: f64 = 0.4;
+const TRIVIAL_GAP: f64 = 0.4;
+
+/// Returns the gap above which the time of a solution counts more than its objective. A short-lived process can
+/// finish only such a dive.
+pub fn get_urgent_gap(job: &Job) -> f64 {
+    if job.get_assignment().is_short_lived { QUICK_DIVE_GAP } else { TRIVIAL_GAP }
+}
 
 /// Returns the relative gap, which is infinite without an incumbent or a bound.
 pub fn compute_gap(job: &Job) -> f64 {
@@ -98,7 +105,7 @@ impl<'a> Attempt<'a> {
 
     /// Returns whether the job has an incumbent that is not trivial.
     pub fn has_useful_incumbent(&self) -> bool {
-        compute_gap(self.job) <= TRIVIAL_GAP
+        compute_gap(self.job) <= get_urgent_gap(self.job)
     }
 
     /// Returns whether a dive with other settings would use the threads better.

@@ -181,3 +181,35 @@ impl RepairedDive {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shunter_task::{Assignment, Solution};
+
+    use super::*;
+    use crate::{
+        dive_variants::create_dive,
+        portfolio::{Method, Plan},
+        testing::{TestContext, build_circulation_problem},
+    };
+
+    #[test]
+    fn a_short_lived_process_replaces_a_poor_incumbent_by_its_shortest_dive() {
+        let (problem, job) = (build_circulation_problem(1), Job::new(1, true, |_| {}));
+        let structure = ChainStructure::new(&problem);
+        job.record_bound(70.0);
+        let values = vec![0.0; problem.column_count()].into();
+        job.set_incumbent(Solution { objective: 100.0, values });
+        let method = Method::QuickDive;
+        let plan = Plan { method, index: 0, failed_dive_count: 0, effort: 1.0, state: None };
+        for is_short_lived in [false, true] {
+            job.set_assignment(Assignment { is_short_lived, ..job.get_assignment() });
+            let mut context = TestContext::new(&problem, &job, 1);
+            let attempt = Attempt::new(&mut context, &job, &problem, &structure);
+            let attempt = &mut Attempt { is_urgent: true, ..attempt };
+            let schedule = create_dive(attempt, &plan, 0, 1).settings.schedule;
+            assert_eq!(schedule.warm_up_epoch_count == 0, is_short_lived);
+            assert_eq!(attempt.has_useful_incumbent(), !is_short_lived);
+        }
+    }
+}

@@ -99,7 +99,9 @@ pub fn create_dive(
         Some(problem) => (problem, None),
         None => (attempt.problem, attempt.job.get_relaxation()),
     };
-    let is_first = plan.index == 0 && warm_up_factor == 1 && attempt.job.get_incumbent().is_none();
+    let is_time_short = attempt.job.get_incumbent().is_none()
+        || (attempt.is_urgent && attempt.job.get_assignment().is_short_lived);
+    let is_first = plan.index == 0 && warm_up_factor == 1 && is_time_short;
     let mut settings = match method {
         Method::CarefulDive if variant == 0 => MEDIUM_DIVE,
         Method::CarefulDive => CAREFUL_DIVE,

@@ -2,8 +2,6 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use crate::attempt::TRIVIAL_GAP;
-
 /// A quick dive is unlikely to beat an incumbent with a smaller gap, such as a repaired start.
 pub const QUICK_DIVE_GAP: f64 = 0.15;
 /// The share of the threads for the first dive of a method. Later ones get less and less.
@@ -82,6 +80,8 @@ pub struct JobStatus {
     pub has_start: bool,
     /// The relative gap, if there is an incumbent.
     pub gap: f64,
+    /// See [`crate::attempt::get_urgent_gap`].
+    pub urgent_gap: f64,
     /// The violated rows of the point that a continuation would repair.
     pub violation_count: Option<usize>,
     /// The dive that this process starts first, and that therefore gets most of its threads.
@@ -286,7 +286,7 @@ impl<State> Portfolio<State> {
     /// Beside a careful dive, a quick one would take half of the threads for a worse result.
     pub fn is_quick_dive_superseded(&self, status: JobStatus) -> bool {
         let careful = &self.records[Method::CarefulDive as usize];
-        (!status.has_incumbent || status.gap <= TRIVIAL_GAP)
+        (!status.has_incumbent || status.gap <= status.urgent_gap)
             && match careful.fewest_violations {
                 None => self.is_careful_dive_due(status) || self.last_careful_dive.is_some(),
                 Some(count) => count == 0 || (careful.finished_count == 1 && status.has_incumbent),
@@ -405,7 +405,7 @@ impl<State> Portfolio<State> {
     fn choose_improving_method(&self, status: JobStatus) -> Option<Method> {
         if status.diver_index.is_none() {
             return None;
-        } else if status.gap > TRIVIAL_GAP && self.is_continuation_due(status) {
+        } else if status.gap > status.urgent_gap && self.is_continuation_due(status) {
             return Some(Method::Continuation);
         }
         let [quick, careful] =
@@ -441,6 +441,7 @@ mod tests {
         is_dive_promising: true,
         has_start: false,
         gap: 0.05,
+        urgent_gap: 0.4,
         violation_count: None,
         first_dive: Method::QuickDive,
         lane_count: 8,

@@ -16,7 +16,7 @@ use shunter_model::Problem;
 use shunter_task::{Job, StartPlan, TaskContext, TaskKind, TaskSource};
 
 use crate::{
-    attempt::{Attempt, MAX_THREAD_COUNT, NONZEROS_PER_THREAD, TRIVIAL_GAP, compute_gap},
+    attempt::{Attempt, MAX_THREAD_COUNT, NONZEROS_PER_THREAD, compute_gap, get_urgent_gap},
     chain::{ChainStructure, RepairState},
     dive::RepairedDive,
     dive_variants::create_dive,
@@ -180,6 +180,7 @@ impl ConstructionSource {
         JobStatus {
             has_incumbent: self.job.get_incumbent().is_some(),
             gap: compute_gap(&self.job),
+            urgent_gap: get_urgent_gap(&self.job),
             are_cuts_expected: age < CUT_TIMEOUT_FACTOR * timeout,
             round_count,
             lane_count: self.count_lanes(),
@@ -267,7 +268,7 @@ impl TaskSource for ConstructionSource {
             effort,
             ends_at_incumbent,
             is_urgent: !matches!(method, Method::CarefulDive | Method::Start)
-                && status.gap > TRIVIAL_GAP,
+                && status.gap > status.urgent_gap,
             is_start_outdated: &|| {
                 (strict.is_some() && self.is_slack_used())
                     || (is_cold && has_round() && job.get_incumbent().is_some())

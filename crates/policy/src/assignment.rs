@@ -52,6 +52,9 @@ pub struct Assignment {
     pub tree_age_seconds: f32,
     /// The running time of the job in the ledger.
     pub job_age_seconds: f32,
+    /// Whether the process is expected to be lost before the end of an ordinary dive of the construction.
+    #[serde(default)]
+    pub is_short_lived: bool,
 }
 
 /// The processes of a group improve one solution of the population together.
@@ -101,6 +104,7 @@ impl Assignment {
             job_bound: f64::NEG_INFINITY,
             tree_age_seconds: 0.0,
             job_age_seconds: 0.0,
+            is_short_lived: false,
         }
     }
 }

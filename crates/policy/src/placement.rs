@@ -1,7 +1,7 @@
 //! Orders the claims, and places the stages that the whole cluster waits for: the relaxation and its regions
 //! (`journal/thread-placement.md`).
 
-use crate::{Assignment, ByKind, Diver, Share, TaskKind, TaskKind::*};
+use crate::{Assignment, ByKind, Diver, Share, TaskKind, TaskKind::*, roles::Member};
 
 /// How far the incumbent is from the bound. That tells which side of the gap has the most to gain.
 #[derive(Clone, Copy, PartialEq)]
@@ -54,7 +54,7 @@ const MIN_RELAX_FACTOR: f32 = 0.4;
 const EARLY_RELAX_SHARE: f32 = 0.45;
 /// The claim of the neighbourhood search. Its first seconds on a new schedule have the best rate of any kind.
 const IMPROVEMENT_SHARE: f32 = 0.25;
-/// Its claim ahead of the dives that a process would not finish. Each of its gains is committed, and outlasts the process.
+/// Its claim and rank ahead of the dives that a process would not finish.
 const DIVE_SUBSTITUTE_SHARE: f32 = 0.7;
 const DIVE_SUBSTITUTE_RANK: u8 = 3;
 /// From this size on, a process finds its first schedule little sooner with all its threads than with a third. So the
@@ -136,29 +136,17 @@ impl ClusterShares {
         shares
     }
 
-    /// Returns the shares of the process of `assignment`, which has `thread_count` threads and has reported `claims`. It is
-    /// expected to be lost before the end of each claimed stage that `is_too_long`.
-    pub fn place_stages(
+    /// Returns the shares of the process of `assignment`. It is expected to be lost before the end of each claimed stage
+    /// that `is_too_long`.
+    pub fn place_stages<Id>(
         &self,
         assignment: &Assignment,
-        (thread_count, claims): (usize, ByKind<f32>),
+        &Member { thread_count, claims, join_index, .. }: &Member<Id>,
         is_too_long: ByKind<bool>,
     ) -> ByKind<Share> {
         let mut shares = self.get_shares();
-        if self.schedule == Schedule::Good {
-            for kind in [Construct, PassMessages] {
-                shares[kind].is_claim_allowed = !is_too_long[kind];
-            }
-        }
         if self.has_solution && (is_too_long[Construct] || is_too_long[PassMessages]) {
-            let is_good = self.schedule == Schedule::Good;
-            // A stall must not leave a poor schedule to the dives alone, which may never end.
-            if self.is_improvement_gaining || (!is_good && assignment.is_combiner[Improve]) {
-                shares[Improve].claim = DIVE_SUBSTITUTE_SHARE;
-            }
-            if !is_good {
-                shares[Improve].claim_rank = DIVE_SUBSTITUTE_RANK;
-            }
+            self.limit_long_dives(&mut shares, join_index, is_too_long);
         }
         if self.schedule == Schedule::MissingOrTrivial && thread_count >= MIN_WIDE_THREAD_COUNT {
             let construction_rank = shares[Construct].claim_rank;
@@ -200,6 +188,29 @@ impl ClusterShares {
             shares[Separate].reserved = self.get_separation_share(assignment, bound_share);
         }
         shares
+    }
+
+    /// Gives threads from the dives that are `is_too_long` to the neighbourhood search, whose gains outlast a process.
+    fn limit_long_dives(
+        &self,
+        shares: &mut ByKind<Share>,
+        join_index: u64,
+        is_too_long: ByKind<bool>,
+    ) {
+        if self.schedule == Schedule::Good {
+            for kind in [Construct, PassMessages] {
+                shares[kind].is_claim_allowed = !is_too_long[kind];
+            }
+            if self.is_improvement_gaining {
+                shares[Improve].claim = DIVE_SUBSTITUTE_SHARE;
+            }
+        } else if join_index.is_multiple_of(2) {
+            shares[Improve].claim = DIVE_SUBSTITUTE_SHARE;
+            shares[Improve].claim_rank = DIVE_SUBSTITUTE_RANK;
+        } else if is_too_long[Construct] && is_too_long[PassMessages] {
+            // A dive replaces a poor schedule far sooner, so every second process tries the shortest one alone.
+            shares[PassMessages].is_claim_allowed = false;
+        }
     }
 
     /// Returns what the regions reserve in a process that runs no dedicated dive.

@@ -23,6 +23,7 @@ pub struct Policy<Id> {
     /// By process index. A removal changes the index of the last member only.
     members: Vec<Member<Id>>,
     indices: BTreeMap<Id, usize>,
+    joined_count: u64,
     roles: Roles<Id>,
     gains: GainTracker,
     updated_at: Option<Duration>,
@@ -36,6 +37,7 @@ impl<Id: Copy + Ord> Policy<Id> {
         Self {
             members: Vec::new(),
             indices: BTreeMap::new(),
+            joined_count: 0,
             roles: Roles::new(),
             gains: GainTracker::default(),
             updated_at: None,
@@ -64,7 +66,8 @@ impl<Id: Copy + Ord> Policy<Id> {
     pub fn handle_report(&mut self, id: Id, report: &Report, now: Duration) {
         let index = *self.indices.entry(id).or_insert(self.members.len());
         if index == self.members.len() {
-            self.members.push(Member::new(id, now));
+            self.members.push(Member::new(id, self.joined_count, now));
+            self.joined_count += 1;
             self.members[index].diver = report.diver;
             self.is_update_urgent = true;
             for (kind, _) in report.is_combiner.iter().filter(|(_, is_held)| **is_held) {
@@ -144,6 +147,7 @@ impl<Id: Copy + Ord> Policy<Id> {
         };
         let mut first_thread_index = 0;
         let assign = |(process_index, member): (usize, &Member<Id>)| {
+            let is_too_long = self.roles.lifetimes.find_long_stages(member.get_age(now));
             let mut assignment = Assignment {
                 process_index,
                 process_count: self.members.len(),
@@ -156,12 +160,9 @@ impl<Id: Copy + Ord> Policy<Id> {
                 job_bound: bound,
                 tree_age_seconds: 0.0,
                 job_age_seconds: 0.0,
+                is_short_lived: is_too_long[TaskKind::Construct],
             };
-            assignment.shares = cluster_shares.place_stages(
-                &assignment,
-                (member.thread_count, member.claims),
-                self.roles.lifetimes.find_long_stages(member.get_age(now)),
-            );
+            assignment.shares = cluster_shares.place_stages(&assignment, member, is_too_long);
             first_thread_index += member.thread_count;
             (member.id, assignment)
         };

@@ -21,6 +21,8 @@ const OVERDUE_INTERVAL_COUNT: u32 = 4;
 
 pub(crate) struct Member<Id> {
     pub id: Id,
+    /// The number of processes that joined earlier.
+    pub join_index: u64,
     pub thread_count: usize,
     pub claims: ByKind<f32>,
     pub diver: Option<Diver>,
@@ -36,10 +38,11 @@ pub(crate) struct Member<Id> {
 }
 
 impl<Id> Member<Id> {
-    pub fn new(id: Id, now: Duration) -> Self {
+    pub fn new(id: Id, join_index: u64, now: Duration) -> Self {
         let (cpu_seconds, thread_seconds) = (0.0, 0.0);
         Self {
             id,
+            join_index,
             thread_count: 0,
             claims: ByKind::default(),
             diver: None,

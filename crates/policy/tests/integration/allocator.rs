@@ -100,3 +100,16 @@ fn a_task_that_restarts_at_each_preemption_ends_beside_a_larger_share() {
     });
     assert!(is_finished);
 }
+
+#[test]
+fn first_tasks_precede_a_reserved_one_instead_of_preempting_it() {
+    let mut allocator = ThreadAllocator::new(1);
+    let (mut demands, mut shares) = (ByKind::default(), ByKind::<Share>::default());
+    (demands[Relax], demands[Improve], shares[Relax].reserved) = (1, 1, 1.0);
+    allocator.set_demands(demands, shares);
+    assert_eq!(start_next_slot(&mut allocator, 0), Slot::Task(Improve));
+    allocator.finish_task(0);
+    assert_eq!(start_next_slot(&mut allocator, 0), Slot::Task(Relax));
+    allocator.preempt_tasks();
+    assert!(!allocator.is_preempted(0));
+}

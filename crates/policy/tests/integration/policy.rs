@@ -258,3 +258,33 @@ fn a_dive_that_outlasts_the_workers_loses_its_claim_once_there_is_a_schedule() {
         assert!(fixture.assignments[0].1.shares[PassMessages].is_claim_allowed);
     }
 }
+
+/// Of every three lost processes, one solves the relaxation, one has not created its sources, and one dives.
+#[test]
+fn short_lived_processes_either_improve_a_trivial_schedule_or_run_one_dive() {
+    for is_dive_finished in [false, true] {
+        let mut fixture = Fixture { objective: Some(9000.0), ..Fixture::new() };
+        let idle = Report { thread_count: 1, ..Report::default() };
+        let (mut combiner, mut diver) = (idle, idle);
+        combiner.is_combiner[Relax] = true;
+        (diver.claims[Construct], diver.claims[PassMessages]) = (0.7, 0.75);
+        for first_id in [0, 3, 6] {
+            let reports = [(first_id, combiner), (first_id + 1, idle), (first_id + 2, diver)];
+            fixture.run_steps(10, &reports);
+            fixture.run_steps(is_dive_finished.into(), &[(first_id + 2, idle)]);
+            reports.iter().for_each(|(id, _)| fixture.policy.remove_process(*id, fixture.now));
+        }
+        fixture.run_steps(2, &[(9, combiner), (10, diver), (11, diver), (12, diver)]);
+        let is_improvement_first = |(_, Assignment { shares, .. }): &&(u32, Assignment)| {
+            shares[Improve].claim > 0.5 && shares[Improve].claim_rank < shares[Construct].claim_rank
+        };
+        let improving_count = fixture.assignments.iter().filter(is_improvement_first).count();
+        assert_eq!(improving_count, if is_dive_finished { 0 } else { 2 });
+        for assignment @ (_, Assignment { shares, is_short_lived, .. }) in &fixture.assignments {
+            assert_eq!(*is_short_lived, !is_dive_finished);
+            assert!(shares[Construct].is_claim_allowed);
+            let is_diving_alone = !is_dive_finished && !is_improvement_first(&assignment);
+            assert_eq!(shares[PassMessages].is_claim_allowed, !is_diving_alone);
+        }
+    }
+}

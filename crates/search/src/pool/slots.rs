@@ -22,6 +22,9 @@ const RESERVATION_WAIT: Duration = Duration::from_millis(3);
 const EXCLUSIVE_JOB_DURATIONS: (Duration, Duration) =
     (Duration::from_secs(2), Duration::from_secs(90));
 const MIN_SPARING_THREAD_COUNT: usize = 4;
+/// From this running time in the ledger on, such a pool shares its thread at once on a model with many rows. Each new
+/// worker would else spend the start of its life on a root that none of the earlier ones has finished.
+const MAX_EXCLUSIVE_JOB_AGE: Duration = Duration::from_secs(10);
 /// On a model with many rows, the work of the tree lends its core after this time.
 const LENDING_DELAY: Duration = Duration::from_millis(200);
 
@@ -49,11 +52,18 @@ impl LongWork {
     fn get_interruption(self, state: &State, now: Instant) -> Option<Interruption> {
         let (age, (short, long)) = (now - self.get_start_time(), EXCLUSIVE_JOB_DURATIONS);
         let is_sparing = state.memory.get_usable_thread_count() >= MIN_SPARING_THREAD_COUNT;
-        if matches!(self, Self::Job { .. }) && age > if is_sparing { long } else { short } {
+        let sources = state.sources.as_ref()?;
+        let exclusive_duration = match is_sparing {
+            true => long,
+            false if sources.is_unraced && sources.get_job_age() > MAX_EXCLUSIVE_JOB_AGE => {
+                Duration::ZERO
+            }
+            false => short,
+        };
+        if matches!(self, Self::Job { .. }) && age > exclusive_duration {
             return Some(Interruption::AllSlots);
         }
-        (age > LENDING_DELAY && state.sources.as_ref()?.is_unraced)
-            .then_some(Interruption::ReservedSlots)
+        (age > LENDING_DELAY && sources.is_unraced).then_some(Interruption::ReservedSlots)
     }
 }
 
@@ -183,5 +193,32 @@ fn get_activity(kind: TaskKind) -> Activity {
         TaskKind::Construct | TaskKind::Improve | TaskKind::PassMessages => Activity::Heuristics,
         TaskKind::Tree => Activity::Search,
         _ => Activity::Bounding,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use shunter_generate::Generator;
+    use shunter_task::{Assignment, Job};
+
+    use super::*;
+    use crate::{root::testing::create_pool, sources::create_sources};
+
+    #[test]
+    fn a_new_process_shares_the_thread_of_a_large_root_at_once_in_an_old_job() {
+        let generator = Generator::parse_arguments("rail --variables 50000").unwrap();
+        let job = Arc::new(Job::new(1, true, |_| {}));
+        let problem = generator.generate_model().unwrap().problem;
+        let shared = create_pool(&problem, 0, |_| Default::default(), Some(job.clone()));
+        shared.update_state(|state| state.sources = create_sources(&shared, state));
+        let started_at = Instant::now();
+        for (job_age_seconds, expected) in [(1.0, false), (60.0, true)] {
+            job.set_assignment(Assignment { job_age_seconds, ..job.get_assignment() });
+            let interruption = LongWork::Job { started_at }
+                .get_interruption(&shared.lock_state(), started_at + CHECK_INTERVAL);
+            assert_eq!(interruption == Some(Interruption::AllSlots), expected);
+        }
     }
 }

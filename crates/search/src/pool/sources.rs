@@ -79,6 +79,10 @@ impl SourceTable {
         self.started_at.elapsed()
     }
 
+    pub fn get_job_age(&self) -> Duration {
+        Duration::from_secs_f32(self.job.get_assignment().job_age_seconds)
+    }
+
     pub fn get_source(&self, kind: TaskKind) -> Arc<dyn PoolSource> {
         self.sources[kind].clone().expect("only a source has a demand")
     }
