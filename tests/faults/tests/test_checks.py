@@ -159,6 +159,11 @@ CORRECT_HISTORIES = {
         create_overtaking_list(5, **WAITING),
         create_overtaking_list(6),
     ),
+    "job with a deadline that starts before an older one": create_after_history(
+        create_after_list(4),
+        create_submit(5, job_id="3", request_id="c", deadline="2999-01-01T00:00:00Z"),
+        create_overtaking_list(6),
+    ),
     "release that a fault delays": create_after_history(
         Interval("fault", 3, 30),
         create_after_list(40, **WAITING),

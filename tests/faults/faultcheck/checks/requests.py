@@ -106,13 +106,10 @@ def check_queue(index: HistoryIndex) -> Iterator[Violation]:
     jobs = {job.job_id: job for job in index.jobs}
     waiting_ids = {job.job_id for job in index.jobs if "after" in job.request["options"]}
     ordered_ids = jobs.keys() - resumed_ids - moved_ids
+    # A recorded status omits the options.
     exempt_ids = moved_ids | {
-        job["job_id"]
-        for operation in index.operations
-        for job in operation.jobs
-        if job.get("options", {}).get("deadline") or job.get("options", {}).get("replace")
+        job.job_id for job in index.jobs if job.request["options"].keys() & {"deadline", "replace"}
     }
-    # A recorded status may omit the options.
     priorities = {job.job_id: job.request["options"].get("priority", 0) for job in index.jobs}
     for operation in index.operations:
         for older, newer in combinations(operation.jobs, 2):
