@@ -78,7 +78,9 @@ impl Sides {
 /// A large side with over 15 digits, such as a time in epoch seconds, often has an exact difference too.
 fn subtract_from_side(side: f64, shift: Number) -> Number {
     let difference = -shift + side;
-    let exact_shift = shift.get_exact_value().filter(|_| difference.error > 0.5 * ERROR_LIMIT);
+    // A shift that cancels such a side leaves only a small error, but the row would stay inexact.
+    let is_large = difference.error.max(f64::EPSILON * side.abs()) > 0.5 * ERROR_LIMIT;
+    let exact_shift = shift.get_exact_value().filter(|_| difference.error > 0.0 && is_large);
     exact_shift
         .and_then(|shift| add_decimals_exactly(side, -shift))
         .map_or(difference, Number::from)
@@ -174,10 +176,20 @@ mod tests {
 
     #[test]
     fn shifts_that_cancel_leave_no_error() {
-        let mut row = Row::new(0.000_001, f64::INFINITY);
-        row.shift_sides((-1_700_000_006_890.0).into(), (-1_700_000_006_890.0).into());
-        assert!(row.error > 1e-7);
-        row.shift_sides(1_700_000_006_906.0.into(), 1_700_000_006_906.0.into());
-        assert_eq!((row.lower, row.error), (-15.999_999, 0.0));
+        // In epoch seconds, binary64 has a number for the intermediate side of the first margin only.
+        for (margin, time, min_error, expected) in [
+            (0.000_001, 1_700_006_890.0, None, -15.999_999),
+            (0.000_000_1, 1_700_006_890.0, Some(1e-7), -15.999_999_9),
+            (0.000_001, 1_700_000_006_890.0, Some(1e-7), -15.999_999),
+        ] {
+            let mut row = Row::new(margin, f64::INFINITY);
+            row.shift_sides((-time).into(), (-time).into());
+            match min_error {
+                Some(min_error) => assert!(row.error > min_error, "{margin} {time}"),
+                None => assert_eq!((row.lower, row.error), (1_700_006_890.000_001, 0.0)),
+            }
+            row.shift_sides((time + 16.0).into(), (time + 16.0).into());
+            assert_eq!((row.lower, row.error), (expected, 0.0), "{margin} {time}");
+        }
     }
 }
