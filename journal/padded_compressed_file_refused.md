@@ -6,6 +6,6 @@
 
 **Cause.** The libraries' decoders for several streams expect a header after each. The magic bytes of bzip2 included those of the first block.
 
-**Fix.** Each stream has its own decoder, and zero bytes after it are skipped. Any other trailing data is still an error. Padding after zstd stays one, since that format has skippable frames for it.
+**Fix.** Each stream has its own decoder, and zero bytes [after the last](zeroed_stream_is_skipped.md) are skipped. Any other trailing data is still an error. Padding after zstd stays one, since that format has skippable frames for it.
 
 **Test.** The test of this name. **Cost.** None known.

@@ -5,8 +5,8 @@ use std::io::{self, BufRead, BufReader, Read};
 use bzip2::bufread::BzDecoder;
 use flate2::bufread::GzDecoder;
 use liblzma::{
-    read::XzDecoder,
-    stream::{self, CONCATENATED, Stream},
+    bufread::XzDecoder,
+    stream::{self, Stream},
 };
 
 const MAX_MAGIC_BYTES: u64 = 10;
@@ -47,22 +47,23 @@ impl<R: Read> Read for WindowErrorReader<R> {
     }
 }
 
-/// Decodes concatenated streams, and skips the zero bytes after each, with which tapes and `dd` fill a block.
+/// Decodes concatenated streams, and skips the zero bytes after the last, with which tapes and `dd` fill a block.
+/// Zero bytes before further data are an error, because they may have overwritten a stream.
 struct PaddedStreams<R, D> {
     /// `None` after the last stream.
     decoder: Option<D>,
-    open_stream: fn(BufReader<R>) -> D,
+    open_stream: fn(BufReader<R>) -> io::Result<D>,
     close_stream: fn(D) -> BufReader<R>,
 }
 
 impl<R: Read, D> PaddedStreams<R, D> {
     fn new(
         input: R,
-        open_stream: fn(BufReader<R>) -> D,
+        open_stream: fn(BufReader<R>) -> io::Result<D>,
         close_stream: fn(D) -> BufReader<R>,
-    ) -> Self {
+    ) -> io::Result<Self> {
         let input = BufReader::with_capacity(INPUT_BUFFER_BYTES, input);
-        Self { decoder: Some(open_stream(input)), open_stream, close_stream }
+        Ok(Self { decoder: Some(open_stream(input)?), open_stream, close_stream })
     }
 }
 
@@ -75,11 +76,22 @@ impl<R: Read, D: Read> Read for PaddedStreams<R, D> {
             }
             let mut input =
                 (self.close_stream)(self.decoder.take().expect("it has just been read"));
+            let mut zero_count = 0;
             while let count @ 1.. = input.fill_buf()?.iter().take_while(|&&byte| byte == 0).count()
             {
                 input.consume(count);
+                zero_count += count;
             }
-            self.decoder = (!input.buffer().is_empty()).then(|| (self.open_stream)(input));
+            if input.buffer().is_empty() {
+                break;
+            }
+            if zero_count > 0 {
+                return Err(io::Error::other(format!(
+                    "a compressed stream is followed by {zero_count} zero bytes and further data, \
+                     so a stream may have been overwritten"
+                )));
+            }
+            self.decoder = Some((self.open_stream)(input)?);
         }
         Ok(0)
     }
@@ -96,21 +108,23 @@ pub(super) fn create_decoder<'a>(mut input: impl Read + 'a) -> io::Result<Decode
     let input = io::Cursor::new(prefix.clone()).chain(input);
     let (output, density_factor): (Box<dyn Read>, _) = match prefix[..] {
         [0x1f, 0x8b, ..] => {
-            (Box::new(PaddedStreams::new(input, GzDecoder::new, GzDecoder::into_inner)), 1)
+            let open_stream = |input| Ok(GzDecoder::new(input));
+            (Box::new(PaddedStreams::new(input, open_stream, GzDecoder::into_inner)?), 1)
         }
         // The first block, or the end of an empty stream.
         [b'B', b'Z', b'h', _, b'1', b'A', b'Y', b'&', b'S', b'Y']
         | [b'B', b'Z', b'h', _, 0x17, 0x72, 0x45, 0x38, 0x50, 0x90] => {
-            let streams = PaddedStreams::new(input, BzDecoder::new, BzDecoder::into_inner);
+            let open_stream = |input| Ok(BzDecoder::new(input));
+            let streams = PaddedStreams::new(input, open_stream, BzDecoder::into_inner)?;
             (Box::new(streams), STRONG_DENSITY_FACTOR)
         }
         [0xfd, b'7', b'z', b'X', b'Z', ..] => {
-            let stream =
-                Stream::new_stream_decoder(MAX_WINDOW_BYTES + XZ_STATE_BYTES, CONCATENATED)?;
-            (
-                Box::new(WindowErrorReader(XzDecoder::new_stream(input, stream))),
-                STRONG_DENSITY_FACTOR,
-            )
+            let open_stream = |input| {
+                let stream = Stream::new_stream_decoder(MAX_WINDOW_BYTES + XZ_STATE_BYTES, 0)?;
+                Ok(XzDecoder::new_stream(input, stream))
+            };
+            let streams = PaddedStreams::new(input, open_stream, XzDecoder::into_inner)?;
+            (Box::new(WindowErrorReader(streams)), STRONG_DENSITY_FACTOR)
         }
         // A data frame, or a skippable frame as `pzstd` writes.
         [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {

@@ -18,6 +18,7 @@ def test_padded_compressed_file_refused(directory, module):
 
     empty, head, tail = map(module.compress, (b"", HEAD, TAIL))
     assert inspect_file(empty, head, tail).get("row_count") == 2
-    assert inspect_file(head, bytes(3), tail, bytes(100_000)).get("row_count") == 2
+    assert inspect_file(head, tail, bytes(3)).get("row_count") == 2
+    assert inspect_file(head, tail, bytes(100_000)).get("row_count") == 2
     assert "error" in inspect_file(head, tail, bytes(512), b"other data")
     assert "error" in inspect_file(head, tail[:-6], bytes(512))
