@@ -1,20 +1,34 @@
-# A job's own solution cannot be fixed again if its value looks short (open)
+# A job's own solution could not be fixed again if no allowance covered its rounding error
 
 **Found by** the tester of the solver fixes, who fixed the solutions of 917 seeded models again.
 
 **How it showed.** The row `1.6666666666666667e-05 milliseconds + rest_minutes <= 2` converts milliseconds to minutes. The optimum is `milliseconds 120000.0006`, which uses the row's allowance of 1e-8.
-With `--fix` of that solution file, the job is `infeasible`. So are models with the coefficients 1/6000 and 1/12000.
+With `--fix` of that solution file, the job was `infeasible`. The fixer then solved and fixed 1,500 seeds from 1,000,000 on, once plain and once with an option. Of 2,789 round trips, 88 were `infeasible` or worse, in three groups:
+
+| Group | Why the fixed values miss a side |
+|---|---|
+| Short values, above all in epoch milliseconds | Only a rounded or long fixed value gives its rows the rounding error. 120000.0006 stands for 120000.0005999999976, and no number of 1.7e12 has over 4 places. |
+| Terms from about 1e9 on, as in a cash flow | The rounding error exceeds the largest allowance, 1e-6. |
+| `--feasibility-tolerance 1e-6` | The row has that allowance already, so it gets no rounding error. |
 
 **Promise.** docs/guarantees.md, Fixed values: a job's own solution can be fixed again. Version 0.3.0 has the bug too.
 
-**Cause.** The exact optimum is 120000.0005999999976, whose nearest binary64 number prints with four places. Only a rounded or long fixed value gives its rows the rounding error of the fixed terms
-(crates/model/src/allowances/rule.rs), and this one counts as neither. It misses the canonical side by 4e-17, and cannot move, since the row has a variable that the file omits as 0.
-The oracle follows the same rule, so the rule is too narrow, not its implementation.
+**Cause.** A solution may miss a side by its rounding error, but fixed values are exact data. The file omits the zeros, so they stay free, and the job rightly finds that the row needs one of them to be positive, or negative.
 
-Nine other seeds got a higher objective when fixed. The three examined have times in epoch milliseconds and margins of 1e-4, which the solution misses within its rounding error. Their fixed values are short too.
+**Fix.** The canonical model stays. It has a rule that needs no allowance: a file that lists every variable is judged by `check`, which accepts each solution. So the writer applies the table to the nonzero values
+(`build_fixed_problem`), and lists the zeros too if the point then misses a side. In Python, `values` still has only the nonzero variables, and keeps the names of those zeros for `fix`.
 
-**Attempt.** A side that has an allowance also got the rounding error of each fractional value of `--fix`, in `widen_row` and in the oracle. The value did not count as long,
-[which would amplify it](short_fixing_is_amplified.md). This test passed, and so did the numerical tests. The change was withdrawn because it adds a case to the table of allowances, which is frozen for this release.
-It leaves a side without an allowance exact, and was not tried on the nine seeds.
+With a violated relaxed row, `check` refuses the point, and presolve refuted it by its rounding error in another row: 298 of 1,875 round trips. A point at which every variable is fixed now satisfies
+each hard row that the acceptance test lets it miss. That decides only models that are infeasible by less than a rounding error, for which the guarantees allow both answers.
 
-**Test.** `test_own_solution_with_short_value_cannot_be_fixed`.
+| Attempt | Result |
+|---|---|
+| Give a side with an allowance the rounding error of each fractional fixed value | It passed the first test, but adds a case to the table of allowances, which is frozen |
+| Publish a neighbouring number that is feasible or prints long | Not built. No binary64 number satisfies `3 x = 1e12`, and none of that size prints long |
+| Count a relaxed row that is charged for less than its rounding error as missed | `check` then forgave the violation, and the objective fell by up to 1 |
+
+**Result.** No round trip of those seeds is `infeasible` or worse, except two with `--relax-rows` whose fixed job lowers the violation by up to 5e-7 at a higher cost. A violation below 1e-6 can still be forgiven, as for any file of rounded values.
+
+**Cost.** Such a file is longer, and as `--fix` it also fixes its zeros. Writing a solution with a nonzero continuous value takes one more pass over the model.
+
+**Tests.** `test_own_solution_with_short_value_cannot_be_fixed` and `test_own_values_cannot_be_fixed.py`.

@@ -1,7 +1,11 @@
 //! The first step from a model file to the model of a job: its allowances and its fixings.
 
-use shunter_acceptance::{check_solution, compute_rounding_tolerance};
-use shunter_model::{AllowanceOptions, LiteralSides, Logic, Model, Problem, apply_allowances};
+use std::collections::HashSet;
+
+use shunter_acceptance::{check_solution, compute_rounding_tolerance, find_violations};
+use shunter_model::{
+    AllowanceOptions, LiteralSides, Logic, Model, Problem, ViolationKind, apply_allowances,
+};
 
 use crate::{
     RowPattern,
@@ -24,10 +28,9 @@ pub fn canonicalize_model(
     let canonical = canonical_logic.enforce_indicators(&problem, |_| true);
     let literal_sides = list_literal_sides(&literal, &canonical);
     // The reformulation reports a pattern that matches no row.
-    if !relaxed_rows.is_empty()
-        && !literal_sides.rows.is_empty()
-        && let Ok(matches) = match_rows(&model.row_names, relaxed_rows)
-    {
+    let matches = (!relaxed_rows.is_empty()).then(|| match_rows(&model.row_names, relaxed_rows));
+    let rows = Vec::from_iter(matches.into_iter().flatten().flatten().map(|(row, _)| row));
+    if !rows.is_empty() && !literal_sides.rows.is_empty() {
         let (unfixed, unconditional) = if options.fixings.is_empty() {
             (canonical.clone(), problem.clone())
         } else {
@@ -35,7 +38,6 @@ pub fn canonicalize_model(
             let (problem, logic) = apply_allowances(&model.problem, logic, &options);
             (logic.enforce_indicators(&problem, |_| true), problem)
         };
-        let rows = Vec::from_iter(matches.into_iter().map(|(row, _)| row));
         let versions = ModelVersions { literal, unfixed, unconditional, canonical };
         let solution =
             fixed_objective.and_then(|objective| find_fixed_solution(model, options, objective));
@@ -55,6 +57,9 @@ pub fn canonicalize_model(
             admit_point(&mut problem, &mut canonical_logic, values);
         } else {
             restrict_to_point(&mut problem, &values);
+            if !rows.is_empty() {
+                admit_rounding_errors(&mut problem, &mut canonical_logic, &values, &rows);
+            }
         }
     }
     (model.problem, *logic) = (problem, canonical_logic);
@@ -124,17 +129,42 @@ fn restrict_to_point(problem: &mut Problem, values: &[f64]) {
 fn admit_point(problem: &mut Problem, logic: &mut Logic, values: Vec<f64>) {
     *problem =
         std::mem::take(logic).enforce_indicators(problem, |row| row.condition.is_met(&values));
-    let extend_sides = |row: usize| {
-        let (lower_distance, upper_distance) = problem.compute_side_distances(row, &values);
-        let activity = problem.compute_activity(row, &values);
-        let error = compute_rounding_tolerance(activity.abs());
-        (
-            if lower_distance > 0.0 { activity - error } else { problem.row_lower[row] },
-            if upper_distance < 0.0 { activity + error } else { problem.row_upper[row] },
-        )
-    };
-    let (lower, upper): (Vec<_>, Vec<_>) = (0..problem.row_count()).map(extend_sides).unzip();
+    let (lower, upper): (Vec<_>, Vec<_>) =
+        (0..problem.row_count()).map(|row| extend_sides(problem, row, &values)).unzip();
     (problem.row_lower, problem.row_upper) = (lower.into(), upper.into());
     problem.column_lower = values.into();
     problem.column_upper = problem.column_lower.clone();
+}
+
+/// Makes `values`, at which every column is fixed, satisfy each row other than `relaxed_rows` that the
+/// acceptance test lets it miss. Otherwise presolve could refute a point that is a solution.
+fn admit_rounding_errors(
+    problem: &mut Problem,
+    logic: &mut Logic,
+    values: &[f64],
+    relaxed_rows: &[usize],
+) {
+    let enforced = logic.enforce_indicators(problem, |_| true);
+    let violations = find_violations(&enforced, values).into_iter();
+    let violated_rows = violations.filter(|violation| violation.kind == ViolationKind::Row);
+    let kept_rows = HashSet::<_>::from_iter(
+        violated_rows.map(|violation| violation.index).chain(relaxed_rows.iter().copied()),
+    );
+    let get_sides = |row: usize| match kept_rows.contains(&row) {
+        true => (enforced.row_lower[row], enforced.row_upper[row]),
+        false => extend_sides(&enforced, row, values),
+    };
+    let (lower, upper) = (0..problem.row_count()).map(get_sides).unzip();
+    (problem.row_lower, problem.row_upper) = logic.extract_indicator_sides(problem, lower, upper);
+}
+
+/// Returns the sides of `row`, each moved beyond the activity of `values` if that violates it.
+fn extend_sides(problem: &Problem, row: usize, values: &[f64]) -> (f64, f64) {
+    let (lower_distance, upper_distance) = problem.compute_side_distances(row, values);
+    let activity = problem.compute_activity(row, values);
+    let error = compute_rounding_tolerance(activity.abs());
+    (
+        if lower_distance > 0.0 { activity - error } else { problem.row_lower[row] },
+        if upper_distance < 0.0 { activity + error } else { problem.row_upper[row] },
+    )
 }

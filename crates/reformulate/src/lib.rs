@@ -17,6 +17,7 @@ mod charged_sides;
 mod derivations;
 mod draft;
 mod dual_program;
+mod fixed_model;
 mod job_model;
 mod level_limit;
 mod level_ties;

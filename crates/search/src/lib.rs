@@ -41,7 +41,9 @@ mod sum_columns;
 mod task_context;
 mod witness;
 
-pub use completion::{CompletedStart, complete_start, has_exact_completion};
+pub use completion::{
+    CompletedStart, complete_start, has_exact_completion, misses_side_by_rounding,
+};
 pub use conflict_message::explain_conflict;
 pub use duals::{DualSolution, compute_duals};
 pub use pool::{PoolConfig, SearchEvent, StartOutcome};

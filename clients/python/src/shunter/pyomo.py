@@ -32,7 +32,7 @@ from .plugins import get_exact_duals, has_explicit_start, solve_with_row_names
 from .pyomo_labels import LabelledValues, attach_names, translate_labels, withhold_start_labels
 from .pyomo_model import ModelFile
 from .solver import StopReason, find_binary, get_stop_reason
-from .types import Duals, Result, StrPath
+from .types import Duals, Result, StrPath, include_listed_zeros
 
 SUFFIX_NAMES = {"dual", "rc"}
 TERMINATION_BY_STATE = {
@@ -215,6 +215,7 @@ def omit_fixed_variables(
     fixings: Mapping[str, float], variables: Mapping[str, Any]
 ) -> dict[str, float]:
     """Return `fixings` without those that contradict `Var.fix`, which takes precedence."""
+    fixings = include_listed_zeros(fixings)
     labels = {
         label
         for label, item in variables.items()

@@ -21,7 +21,7 @@ from pyomo.core.kernel.constraint import IConstraint
 from .client import Client
 from .errors import ShunterError
 from .plugins import INVISIBLE_CHARACTERS
-from .types import SolutionValues, read_file, rename_variables
+from .types import SolutionValues, include_listed_zeros, read_file, rename_variables
 
 DASHES = r"\u2010-\u2014"
 OPERATORS = (
@@ -55,6 +55,7 @@ class LabelledValues(SolutionValues):
 
 
 def attach_names(values: Mapping[str, float], variables: Mapping[str, Any]) -> LabelledValues:
+    values = include_listed_zeros(values)
     names = {label: str(variables[label].name) for label in values if label in variables}
 
     def create_key(label: str) -> str:

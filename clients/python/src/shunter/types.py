@@ -203,8 +203,14 @@ class Result:
 class SolutionValues(dict[str, float]):
     """The nonzero variables of a solution. As a start, it sets all others to 0."""
 
+    # The zeros that the solution file lists, because `fix` needs them.
+    zero_names: tuple[str, ...] = ()
+
     def __init__(self, values: Mapping[str, float] | Iterable[tuple[str, float]] = ()) -> None:
         super().__init__(values)
+        self.zero_names = tuple(name for name, value in self.items() if value == 0)
+        for name in self.zero_names:
+            del self[name]
         self.nonzero_names = frozenset(self)
 
     def copy(self) -> Self:
@@ -216,8 +222,15 @@ def is_complete_solution(values: Mapping[str, float]) -> bool:
     return isinstance(values, SolutionValues) and values.keys() >= values.nonzero_names
 
 
+def include_listed_zeros(values: Mapping[str, float]) -> Mapping[str, float]:
+    """Return `values` with the zeros of its solution file, if it is a complete solution."""
+    if isinstance(values, SolutionValues) and values.zero_names and is_complete_solution(values):
+        return {**dict.fromkeys(values.zero_names, 0.0), **values}
+    return values
+
+
 def rename_variables(values: Mapping[str, float], rename: Callable[[str], str]) -> dict[str, float]:
-    renamed = {rename(name): value for name, value in values.items()}
+    renamed = {rename(name): value for name, value in include_listed_zeros(values).items()}
     return SolutionValues(renamed) if is_complete_solution(values) else renamed
 
 
@@ -239,7 +252,8 @@ def encode_assignment(assignment: Assignment) -> bytes:
     """Return the content of a solution file for `assignment`."""
     if not isinstance(assignment, Mapping):
         return read_file(assignment)
-    text = "".join(f"{name} {float(value)!r}\n" for name, value in assignment.items())
+    entries = include_listed_zeros(assignment).items()
+    text = "".join(f"{name} {float(value)!r}\n" for name, value in entries)
     if is_complete_solution(assignment):
         return f"=obj= 0\n{text}".encode()
     # The reader refuses an empty file, and takes such a first line for a header. Gurobi's

@@ -9,7 +9,7 @@ use shunter_ledger::{
 };
 use shunter_model::{MAX_ALLOWANCE, Problem, decode_solution, write_named_values};
 use shunter_reformulate::JobModel;
-use shunter_search::{CompletedStart, complete_start};
+use shunter_search::{CompletedStart, complete_start, misses_side_by_rounding};
 use shunter_transport::run_blocking;
 use tokio::sync::Semaphore;
 
@@ -60,7 +60,25 @@ pub fn format_solution(
         })
         .map_or(true_cost, |objective| linear.sense.convert_objective(objective));
     let names = &linear.column_names[..model.get_user_column_count()];
-    format_text(|text| write_named_values(objective, names.iter().zip(values), text))
+    let lists_zeros = needs_complete_fixing(model, &JobMetadata::decode(record)?, values);
+    let entries = || names.iter().zip(values).filter(|&(_, &value)| lists_zeros || value != 0.0);
+    format_text(|text| write_named_values(objective, entries(), text))
+}
+
+/// Returns whether `--fix` of only the nonzero `values` would exclude them. A file that lists every
+/// variable is judged by `check` instead, which accepts each solution.
+fn needs_complete_fixing(model: &JobModel, metadata: &JobMetadata, values: &[f64]) -> bool {
+    let (is_integer, column_count) =
+        (&model.linear.problem.is_integer, model.get_user_column_count());
+    // Such a job may have its solution only by the tolerance of `check`.
+    if metadata.model.fixed_count == column_count {
+        return true;
+    }
+    if (0..column_count).all(|column| is_integer[column] || values[column] == 0.0) {
+        return false;
+    }
+    let problem = model.build_fixed_problem(values, metadata.options.feasibility_tolerance);
+    misses_side_by_rounding(&problem, values)
 }
 
 /// Returns whether `values` passes [`accept_solution`], which rounds its integer columns, and meets `objective_limit`.

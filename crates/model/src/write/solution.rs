@@ -9,7 +9,8 @@ use crate::Model;
 pub fn write_solution(model: &Model, values: &[f64], output: impl Write) -> io::Result<()> {
     assert_eq!(values.len(), model.column_names.len(), "values must have one element per column");
     let objective = model.sense.convert_objective(model.problem.compute_objective(values));
-    write_named_values(objective, model.column_names.iter().zip(values), output)
+    let entries = model.column_names.iter().zip(values).filter(|&(_, &value)| value != 0.0);
+    write_named_values(objective, entries, output)
 }
 
 pub fn write_named_values<'a>(
@@ -19,9 +20,7 @@ pub fn write_named_values<'a>(
 ) -> io::Result<()> {
     writeln!(output, "=obj= {}", Number(objective))?;
     for (name, &value) in entries {
-        if value != 0.0 {
-            writeln!(output, "{name} {}", Number(value))?;
-        }
+        writeln!(output, "{name} {}", Number(value))?;
     }
     Ok(())
 }

@@ -2,6 +2,8 @@
 //!
 //! The acceptance test allows a violation of 1e-11, which a large cost or a big-M coefficient multiplies.
 
+use std::cmp::Ordering;
+
 use shunter_acceptance::compute_rounding_tolerance;
 use shunter_model::Problem;
 use shunter_tree::get_optimality_tolerance;
@@ -71,6 +73,15 @@ pub(super) fn iterate_violations(
     problem: &Problem,
     values: &[f64],
 ) -> impl Iterator<Item = RowViolation> {
+    iterate_possible_violations(problem, values)
+        .filter_map(|(violation, is_certain)| is_certain.then_some(violation))
+}
+
+/// Yields each row with a computed violation, and whether that exceeds the error of its computation.
+fn iterate_possible_violations(
+    problem: &Problem,
+    values: &[f64],
+) -> impl Iterator<Item = (RowViolation, bool)> {
     let mut has_continuous_column = vec![false; problem.row_count()];
     for column in iterate_continuous_columns(problem) {
         problem.get_column(column).iter().for_each(|(row, _)| has_continuous_column[row] = true);
@@ -85,13 +96,27 @@ pub(super) fn iterate_violations(
         let amount = lower_distance.max(-upper_distance);
         let magnitude = compute_row_magnitude(problem, row, values);
         // Twice the working precision leaves this much error in a sum of decimal numbers.
-        (amount > 1e-28 * total).then_some(RowViolation { row, amount, magnitude })
+        (amount > 0.0).then_some((RowViolation { row, amount, magnitude }, amount > 1e-28 * total))
     })
 }
 
 /// Returns whether the rounding of `values` explains each violation of a row with a continuous column.
 pub(super) fn has_only_rounding_error(problem: &Problem, values: &[f64]) -> bool {
     iterate_violations(problem, values).all(|violation| violation.get_excess() == 0.0)
+}
+
+/// Returns whether `values` violates some row by no more than the acceptance test allows.
+pub fn misses_side_by_rounding(problem: &Problem, values: &[f64]) -> bool {
+    let is_violated = |row: usize| {
+        let compare_side =
+            |side: f64| side.is_finite().then(|| problem.compare_activity(row, values, side));
+        compare_side(problem.row_lower[row]) == Some(Ordering::Less)
+            || compare_side(problem.row_upper[row]) == Some(Ordering::Greater)
+    };
+    iterate_possible_violations(problem, values).any(|(violation, is_certain)| {
+        violation.amount <= compute_rounding_tolerance(violation.magnitude)
+            && (is_certain || is_violated(violation.row))
+    })
 }
 
 /// What each violated component of one solution may add to the error of its objective.

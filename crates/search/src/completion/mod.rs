@@ -13,6 +13,7 @@ use shunter_acceptance::{accept_solution, find_violations, select_objective};
 use shunter_model::{Problem, Violation, ViolationKind};
 
 pub(crate) use self::accuracy::get_negligible_gap;
+pub use self::accuracy::misses_side_by_rounding;
 pub use self::start::{CompletedStart, complete_start};
 use self::{
     accuracy::{ErrorBudget, has_only_rounding_error, iterate_violations},
