@@ -27,7 +27,8 @@ each hard row that the acceptance test lets it miss. That decides only models th
 | Publish a neighbouring number that is feasible or prints long | Not built. No binary64 number satisfies `3 x = 1e12`, and none of that size prints long |
 | Count a relaxed row that is charged for less than its rounding error as missed | `check` then forgave the violation, and the objective fell by up to 1 |
 
-**Result.** No round trip of those seeds is `infeasible` or worse, except two with `--relax-rows` whose fixed job lowers the violation by up to 5e-7 at a higher cost. A violation below 1e-6 can still be forgiven, as for any file of rounded values.
+**Result.** Of 3,699 round trips on new seeds, none was `infeasible`, and 180 files listed their zeros. Differences remain only in the charge of a relaxed row, as the table states it: a violation below 1e-6 can be forgiven,
+which without a penalty can select another plan, and two charges at epoch milliseconds rose by their rounding error.
 
 **Cost.** Such a file is longer, and as `--fix` it also fixes its zeros. Writing a solution with a nonzero continuous value takes one more pass over the model.
 
