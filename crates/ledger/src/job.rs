@@ -9,7 +9,7 @@ use shunter_tree::{Cutoff, CutoffRule, LeafId, Refinement, Subtree, SubtreeNode}
 use crate::{
     AuditLog, BlobHash, Conflict, History, HistoryPoint, Incumbent, JobChange, JobClock, JobId,
     JobRecord, JobSpec, JobStatus, LedgerError, LimitChange, OpenTree, Preparation,
-    RefinementBatch, RefinementOutcome, Reply, RootState, SolverLog, WorkerId,
+    RefinementBatch, RefinementOutcome, Reply, RootState, Rules, SolverLog, WorkerId,
 };
 
 /// Without a new incumbent, the history gets at most one point in this interval.
@@ -33,6 +33,9 @@ pub struct Job {
     pub quarantined_leaves: BTreeSet<LeafId>,
     /// For an audited job, each refinement of the current tree in order, the ledger's own prunes included.
     pub audit_log: AuditLog,
+    /// A leaf may have been closed by a proof on the problem before presolve. A new tree inherits the bound.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unreduced_proof: bool,
     pub connected_thread_seconds: f64,
     pub root: RootState,
     /// Identifies the submission in place of the model blob, if that depends on another job's solution.
@@ -58,6 +61,7 @@ impl Job {
             tree: None,
             quarantined_leaves: BTreeSet::new(),
             audit_log: AuditLog::default(),
+            has_unreduced_proof: false,
             connected_thread_seconds: 0.0,
             root: RootState::default(),
             submission_hash: None,
@@ -329,6 +333,9 @@ impl Job {
             statistics.thread_seconds.discarded +=
                 std::mem::take(&mut statistics.thread_seconds.search);
         }
+        // A replica of version 4 skips this field.
+        self.has_unreduced_proof |= std::mem::take(&mut statistics.has_unreduced_proof)
+            && self.record.get_rules() >= Rules::Version5;
         self.record.statistics += statistics;
         RefinementOutcome::Applied { superseded, rejected }
     }

@@ -1,5 +1,7 @@
 //! Decides a leaf whose integer columns are all fixed, on the original problem.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use shunter_engine::Submission;
 use shunter_model::Problem;
 use shunter_relax::CertifiedBound;
@@ -182,5 +184,8 @@ fn exhaust_unreduced_region(context: &mut ThreadContext, (lower, upper): (&[f64]
             optimize_completion(&parent.original, values.to_vec(), &|| parent.is_finished());
         submit_result(&parent, result);
     };
-    shared.is_pruned(search.run_search(context, submit_solution).bound.get_value())
+    let is_exhausted =
+        shared.is_pruned(search.run_search(context, submit_solution).bound.get_value());
+    shared.has_unreduced_proof.fetch_or(is_exhausted, Relaxed);
+    is_exhausted
 }

@@ -221,6 +221,11 @@ impl SearchPool {
         self.shared.lock_state().take_statistics()
     }
 
+    /// Returns whether a leaf may have been closed although the presolved problem has a better point in it.
+    pub fn has_unreduced_proof(&self) -> bool {
+        self.shared.has_unreduced_proof.load(Relaxed)
+    }
+
     /// Returns the branching statistics of this pool for [`Self::import_hints`], if it has any.
     pub fn export_hints(&self) -> Option<Vec<u8>> {
         crate::learning::export_hints(&self.shared)

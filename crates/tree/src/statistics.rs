@@ -48,6 +48,9 @@ pub struct Statistics {
     pub node_count: u64,
     /// Bounds that rely on the dual feasibility tolerance instead of a certificate.
     pub uncertified_bound_count: u64,
+    /// A leaf may have been closed by a proof on the problem before presolve. The ledger moves it to the job.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unreduced_proof: bool,
     pub thread_seconds: ThreadSeconds,
     /// The part of `thread_seconds.search` that no leaf has caused, such as the rounds of cuts. It stays in the worker.
     #[serde(skip)]
@@ -68,6 +71,7 @@ impl AddAssign for Statistics {
         self.node_count = self.node_count.saturating_add(other.node_count);
         self.uncertified_bound_count =
             self.uncertified_bound_count.saturating_add(other.uncertified_bound_count);
+        self.has_unreduced_proof |= other.has_unreduced_proof;
         self.thread_seconds += other.thread_seconds;
         self.task_seconds += other.task_seconds;
     }

@@ -125,6 +125,11 @@ pub trait Search: Send + 'static {
     /// Returns the work done since the previous call.
     fn take_statistics(&self) -> Statistics;
 
+    /// See [`Statistics::has_unreduced_proof`]. It holds for all changes of the frontier so far.
+    fn has_unreduced_proof(&self) -> bool {
+        false
+    }
+
     /// Fits the frontier and the threads to the memory limit, as [`Self::take_statistics`] also does.
     fn adapt_to_memory(&self) {}
 

@@ -191,6 +191,10 @@ impl Search for SolverSearch {
         self.pool.take_statistics()
     }
 
+    fn has_unreduced_proof(&self) -> bool {
+        self.pool.has_unreduced_proof()
+    }
+
     fn adapt_to_memory(&self) {
         if Instant::now() >= self.next_memory_check_at.get() {
             self.next_memory_check_at.set(Instant::now() + MEMORY_CHECK_INTERVAL);

@@ -6,6 +6,7 @@ import math
 import random
 import sys
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cache, partial
 from pathlib import Path
@@ -158,6 +159,8 @@ def check_tree(export: Export, original: Model, options: Options) -> Counter[str
                 counts[f"{name} implied by certificates"] += 1
             else:
                 solve_claim = partial(check_claim, export, model, claim)
+                if export.header.get("has_unreduced_proof") and not export.is_counting:
+                    solve_claim = partial(check_unreduced_claim, solve_claim)
                 is_relevant = claims is tree.closed_claims or not export.is_counting
                 is_premise = is_relevant and not is_certified and reaches_result(claim.threshold)
                 checks.append(Check(name, solve_claim, name if is_premise else None))
@@ -167,6 +170,14 @@ def check_tree(export: Export, original: Model, options: Options) -> Counter[str
             is_decided and check.kind in BOUND_KINDS for check, is_decided in outcomes
         )
     return counts + sample_counts
+
+
+def check_unreduced_claim(solve_claim: Callable[[float], bool], time_limit: float) -> bool:
+    """The claim may refer to the original model, whose check then has to confirm the result."""
+    try:
+        return solve_claim(time_limit)
+    except AuditError:
+        return False
 
 
 def is_each_premise_confirmed(outcomes: list[tuple[Check, bool]]) -> bool:

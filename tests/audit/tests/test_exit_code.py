@@ -3,7 +3,7 @@
 import pytest
 import test_decomposition
 import test_dual_certificate
-from test_tampering import Proof, create_closed, create_open, remove_tree
+from test_tampering import Proof, create_closed, create_open, hide_optimum, remove_tree
 
 from auditcheck import block_claims, main
 
@@ -85,3 +85,18 @@ def test_one_confirmed_leaf_does_not_confirm_a_tree(run_checker, monkeypatch):
     monkeypatch.setattr(main, "check_empty_region", lambda *_, **__: next(outcomes, False))
     exit_code, message = run_checker(Proof("optimal"), "--skip-original")
     assert exit_code == main.UNCONFIRMED_EXIT_CODE and "closed regions undecided" in message
+
+
+def test_unreduced_proof_needs_the_original_model(run_checker):
+    class MarkedProof(Proof):
+        def write(self, path):
+            text = super().write(path).read_text()
+            path.write_text(text.replace("{", '{"has_unreduced_proof": true, ', 1))
+            return path
+
+    false_proof, true_proof = MarkedProof("optimal"), MarkedProof("optimal")
+    hide_optimum(false_proof)
+    true_proof.presolved_mps = true_proof.presolved_mps.replace("capacity 4", "capacity 5")
+    assert [run_checker(proof)[0] for proof in (false_proof, true_proof)] == [1, 0]
+    for proof in false_proof, true_proof:
+        assert run_checker(proof, "--skip-original")[0] == main.UNCONFIRMED_EXIT_CODE

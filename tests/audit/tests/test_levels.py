@@ -91,7 +91,6 @@ def test_tiny_violation_is_no_counterexample(tmp_path):
     assert result.returncode in (0, 3), result.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="the export does not mark a proof on the original model")
 def test_leaf_closed_without_presolve_is_not_refuted(tmp_path):
     text = """Minimize multi-objectives
  a: Priority=3
@@ -109,7 +108,12 @@ Bounds
 End
 """
     result = run_checker(tmp_path, export_model(tmp_path, text, "--relax-rows", "tiny"))
-    assert result.returncode in (0, 3), result.stderr
+    assert result.returncode == 0, result.stderr
+
+
+def test_ordinary_proof_is_not_marked(tmp_path):
+    headers = list_headers(export_job(tmp_path, COST, 8))
+    assert [header["has_unreduced_proof"] for header in headers] == [False, False]
 
 
 def test_tampered_levels_are_refuted(tmp_path):

@@ -259,6 +259,8 @@ pub(crate) struct Shared {
     pub job: Option<Arc<shunter_task::Job>>,
     /// The result of the search without dual reductions, which runs at most once.
     pub is_model_exhausted: OnceLock<bool>,
+    /// Set before a leaf is closed by a search without presolve.
+    pub has_unreduced_proof: AtomicBool,
     pub mixed_component_proof: Mutex<MixedComponentProof>,
     pub starts: Mutex<crate::start_solution::PendingStarts>,
     pub(super) submissions: Mutex<SubmissionQueue>,
@@ -342,6 +344,7 @@ impl Shared {
             reservation_changed: Condvar::new(),
             job: config.job,
             is_model_exhausted: OnceLock::new(),
+            has_unreduced_proof: AtomicBool::new(false),
             mixed_component_proof: Mutex::default(),
             starts: Mutex::default(),
             submissions: Mutex::default(),

@@ -234,7 +234,10 @@ impl<S: Search> Session<S> {
             worker: self.worker_id,
             sequence: self.next_sequence,
             refinements,
-            statistics,
+            statistics: Statistics {
+                has_unreduced_proof: self.search.has_unreduced_proof(),
+                ..statistics
+            },
         };
         let report = CheckpointReport { batch, released_leaves, unsolvable_leaves, inventory };
         self.next_sequence += 1;
