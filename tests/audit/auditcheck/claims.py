@@ -44,7 +44,7 @@ def check_empty_region(
 ) -> bool:
     """Checks that the region has no point below the threshold.
 
-    An exact search decides if HiGHS finds such a point, or drops coefficients.
+    An exact search decides if HiGHS finds such a point, or `model` has a tiny coefficient.
     The constant of `model` may be too low by `estimate_error(time_limit)`. A point within that
     error decides nothing.
     """
@@ -53,7 +53,7 @@ def check_empty_region(
     box = create_box(model.box, claim.region)
     result = model.solve_box(box, cutoff, time_limit)
     objective = math.inf if result.values is None else model.compute_objective(result.values)
-    if objective >= cutoff and not result.has_dropped_terms:
+    if objective >= cutoff and not model.needs_exact_search:
         return result.bound >= cutoff
     refuting_cutoff = cutoff - (estimate_error(time_limit) if estimate_error else 0.0)
     statement = f"{claim.description} claims no point below {claim.threshold}"
@@ -64,8 +64,9 @@ def check_empty_region(
             raise AuditError(f"{statement}, but {solver} found one with the objective {exact}")
         return refuting_cutoff == cutoff or search.find_objective(box, cutoff) is None
     except TimeoutError:
-        if result.values is None or objective >= refuting_cutoff:
-            return False
+        model.needs_exact_search = False
+    if result.values is None or objective >= refuting_cutoff:
+        return min(objective, result.bound) >= cutoff
     if model.find_violation(result.values, COUNTEREXAMPLE_TOLERANCE):
         return False
     message = f"{statement}, but HiGHS found one with the objective {objective}"

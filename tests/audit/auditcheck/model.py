@@ -47,8 +47,6 @@ class SolveResult:
     bound: float
     values: list[float] | None
     is_unbounded: bool = False
-    #: The coefficients that HiGHS drops can matter, so `bound` is infinite.
-    has_dropped_terms: bool = False
 
 
 @dataclass(frozen=True)
@@ -180,6 +178,11 @@ class Model:
         ]
         for column, row, coefficient in dropped_entries:
             self.columns[column].append((row, coefficient))
+        terms = zip(self.costs, self.box.lower, self.box.upper, strict=True)
+        numbers = [cost for cost, low, high in terms if abs(cost) * (high - low) > HIGHS_TOLERANCE]
+        numbers += (value for column in self.columns for _, value in column)
+        #: HiGHS can prove a false bound with a tiny number. The first timeout clears this.
+        self.needs_exact_search = any(abs(number) <= MAX_TINY_COEFFICIENT for number in numbers)
 
     def list_rows(self) -> list[Row]:
         sides = zip(self.row_box.lower, self.row_box.upper, strict=True)
@@ -341,7 +344,7 @@ class Model:
             for column, _, coefficient in self._dropped_entries
         )
         if dropped_activity > HIGHS_TOLERANCE:
-            return SolveResult(-math.inf, values, has_dropped_terms=True)
+            return SolveResult(-math.inf, values)
         if status == highspy.HighsModelStatus.kOptimal:
             return SolveResult(min(cutoff, info.objective_function_value), values)
         if status in (

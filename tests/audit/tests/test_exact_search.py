@@ -7,9 +7,12 @@ from random_models import create_job
 from test_tampering import Proof, create_closed
 
 from auditcheck import main
+from auditcheck.block_claims import NO_LATTICE
+from auditcheck.claims import check_empty_region
 from auditcheck.exact_search import ExactSearch
 from auditcheck.export import AuditError, read_export
 from auditcheck.model import read_model
+from auditcheck.replay import Claim
 
 #: Minimizes -c0 up to 10. The row `limit` restricts it to `side / coefficient`.
 MPS = """NAME example
@@ -86,3 +89,82 @@ def test_optimum_equals_that_of_highs():
             assert objective == pytest.approx(result.bound, abs=2e-5)
             optimum_count += 1
     assert optimum_count > 50
+
+
+#: HiGHS calls this model infeasible. Its optimum is -5000, at x0 = 1000.
+NARROW_MPS = """NAME narrow
+ROWS
+ N obj
+ G r0
+ L r1
+COLUMNS
+ MARKER 'MARKER' 'INTORG'
+ x0 obj -5
+ x0 r0 1e-11
+ x0 r1 -7e-11
+ x2 obj -7
+ x2 r1 1
+ MARKER 'MARKER' 'INTEND'
+ x3 obj -7
+ x3 r0 -5e-14
+ x3 r1 1
+ MARKER 'MARKER' 'INTORG'
+ x1 obj 5
+ x1 r0 1e-11
+ MARKER 'MARKER' 'INTEND'
+RHS
+ rhs r0 -1e-8
+ rhs r1 -7e-8
+RANGES
+ range r0 2e-8
+BOUNDS
+ UP bound x0 1000000
+ UP bound x2 1
+ UP bound x3 10
+ UP bound x1 1
+ENDATA
+"""
+#: HiGHS proves a bound above -4.99998. The optimum is -5.0000005.
+TINY_COST_MPS = """NAME tiny_cost
+ROWS
+ N obj
+ L r0
+ L r1
+COLUMNS
+ x0 obj 5 r0 1
+ x0 r1 -0.5
+ MARKER 'MARKER' 'INTORG'
+ x1 obj -5e-8 r0 0.5
+ MARKER 'MARKER' 'INTEND'
+ x2 obj 3e-8 r0 -3
+ x2 r1 -5
+ MARKER 'MARKER' 'INTORG'
+ x3 obj -5 r0 -5
+ x3 r1 3
+ MARKER 'MARKER' 'INTEND'
+ x4 obj 1 r1 -2
+ x5 obj 1e-10 r0 -1
+ x5 r1 -7
+RHS
+ rhs r0 3 r1 1.0001e-8
+BOUNDS
+ UP bound x0 1000000
+ UP bound x1 10
+ UP bound x2 1000000
+ UP bound x3 1
+ UP bound x4 1000000
+ UP bound x5 1000000
+ENDATA
+"""
+
+
+@pytest.mark.parametrize(
+    "text, true_bound, false_bound",
+    [(NARROW_MPS, -5000, -4950), (TINY_COST_MPS, -5.0000005, -4.99998)],
+    ids=["coefficient", "cost"],
+)
+def test_false_bound_of_highs_confirms_no_claim(text, true_bound, false_bound):
+    model = read_model(text)
+    assert check_empty_region(NO_LATTICE, model, Claim("the job", None, true_bound), 300)
+    with pytest.raises(AuditError, match="an exact search found one"):
+        check_empty_region(NO_LATTICE, model, Claim("the job", None, false_bound), 300)

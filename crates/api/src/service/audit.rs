@@ -38,6 +38,7 @@ struct AuditSnapshot {
     added_refinements: Vec<Refinement>,
     open_leaves: Vec<(LeafId, f64)>,
     certificate_blob: Option<BlobHash>,
+    has_unreduced_proof: bool,
 }
 
 #[derive(Serialize)]
@@ -61,6 +62,7 @@ pub(super) enum AuditLine {
         objective_limit: Option<f64>,
         objective_lattice: Option<shunter_tree::ObjectiveLattice>,
         root_leaf_id: Option<String>,
+        has_unreduced_proof: bool,
         original_mps: MpsText,
         presolved_mps: Option<MpsText>,
         solution: Option<String>,
@@ -185,6 +187,7 @@ impl Service {
                 objective_limit: snapshot.record.get_search_options().objective_limit,
                 objective_lattice: snapshot.record.lattice,
                 root_leaf_id: snapshot.root_id.map(|id| id.to_string()),
+                has_unreduced_proof: snapshot.has_unreduced_proof,
                 presolved_mps: presolved.map(format_presolved_mps),
                 solution: values
                     .map(|values| format_text(|text| write_solution(&original, &values, text)))
@@ -244,6 +247,7 @@ fn take_snapshot(job: &Job) -> AuditSnapshot {
         added_refinements: Vec::new(),
         open_leaves: tree.iter().flat_map(|tree| tree.iter_leaves()).collect(),
         certificate_blob: job.root.get_certificate(),
+        has_unreduced_proof: job.has_unreduced_proof,
     }
 }
 

@@ -362,3 +362,26 @@ fn audit_archive_is_kept_with_its_tree_and_applies_to_no_other() {
     assert_eq!(get_log(&fixture).iter_refinements().count(), 1);
     assert!(!fixture.0.list_blobs().contains(&archive.blob));
 }
+
+/// A replica of version 4 skips the field, so it may change no state before that version ends.
+#[test]
+fn unreduced_proof_marks_only_a_job_of_the_latest_rules() {
+    for rules in [Rules::Version4, Rules::LATEST] {
+        let mut fixture = Fixture(Ledger::default());
+        if rules == Rules::LATEST {
+            fixture.apply(Action::AdoptRules(rules)).unwrap();
+        }
+        fixture.apply(make_submit("first", JobOptions::default(), None)).unwrap();
+        let blob = BlobHash::hash_bytes(b"presolved");
+        let preparation = Preparation::Presolved { blob, lattice: None };
+        fixture.apply(Action::Prepare(JOB, preparation)).unwrap();
+        let statistics = Statistics { has_unreduced_proof: true, ..Statistics::default() };
+        let (worker, refinements) = (WorkerId(0), Vec::new());
+        let batch = RefinementBatch { worker, sequence: 0, refinements, statistics };
+        fixture.apply(Action::Refine(JOB, vec![batch])).unwrap();
+        fixture.apply(Action::RestartTree { job: JOB, tree_epoch: 0 }).unwrap();
+        let job = fixture.0.get_job(JOB).unwrap();
+        assert_eq!(job.has_unreduced_proof, rules == Rules::LATEST);
+        assert!(!job.record.statistics.has_unreduced_proof);
+    }
+}
