@@ -22,4 +22,4 @@
 | 16 | `forbidden`, `pairings` | Both are in the command line's page, and now `rotate` and `replica check-stop` too |
 | 17 | SIGTERM loses nothing; Slurm | Within 5 s; run once |
 
-A further one: Presolve said that only a bound of the reduced model closes a region, but Search also closes a leaf by a proof on the original one. That is the cause of an [open bug of the audit](audit_refutes_leaf_closed_without_presolve.md).
+A further one: Presolve said that only a bound of the reduced model closes a region, but Search also closes a leaf by a proof on the original one. That was the cause of a [bug of the audit](audit_refutes_leaf_closed_without_presolve.md).
