@@ -35,8 +35,15 @@ impl Service {
             if index >= record.list_levels().len() {
                 break;
             }
-            match self.prepare_switch(&record, index, false, &blobs).await? {
-                switch @ LevelSwitch { setup: Some(_), .. } if switch.index == index => {
+            // With a plan order, `earlier` has had its feasibility guide before it began this level.
+            let switch = if earlier.has_plan_order() {
+                let setup = self.prepare_search(&record, index, false, &blobs).await?;
+                LevelSwitch { index, setup }
+            } else {
+                self.prepare_switch(&record, index, false, &blobs).await?
+            };
+            match switch {
+                LevelSwitch { setup: Some(_), .. } if switch.index == index => {
                     switches.push(switch)
                 }
                 _ => break,

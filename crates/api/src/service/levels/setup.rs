@@ -108,7 +108,7 @@ impl Service {
 
     /// Returns `None` for a level that has begun. A new search starts from the best of the job's starts and
     /// the published plan, which is the incumbent of the level that its model derives from.
-    async fn prepare_search(
+    pub(super) async fn prepare_search(
         &self,
         record: &JobRecord,
         index: usize,
