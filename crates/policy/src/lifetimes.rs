@@ -49,20 +49,17 @@ impl Lifetimes {
     }
 
     /// Returns for each kind whether a process of `age` is likely to be lost before the end of its claimed stage.
-    /// Only the losses of processes that lived at least half as long as the longest count. Nor does a process that had
-    /// other work than the stage.
+    /// Each loss counts with its lifetime, unless the process had other work than the stage.
     pub fn find_long_stages(&self, age: Duration) -> ByKind<bool> {
-        let longest = self.get_longest_lifetime().unwrap_or_default();
-        let losses = self.losses.iter().filter(|loss| 2 * loss.lifetime >= longest);
         ByKind::from_fn(|kind| {
             let is_unfinished = |loss: &&Loss| {
                 loss.claim_durations[kind] >= loss.lifetime.mul_f64(UNFINISHED_LIFE_SHARE)
             };
-            let finished_count =
-                losses.clone().filter(|loss| loss.has_finished_stage[kind]).count();
-            age < longest
-                && losses.clone().filter(is_unfinished).count()
-                    >= finished_count.max(MIN_LOSS_COUNT)
+            let mut unfinished = self.losses.iter().filter(is_unfinished).map(|loss| loss.lifetime);
+            let finished = self.losses.iter().filter(|loss| loss.has_finished_stage[kind]);
+            unfinished.clone().count() >= MIN_LOSS_COUNT
+                && unfinished.clone().sum::<Duration>() >= finished.map(|loss| loss.lifetime).sum()
+                && unfinished.any(|lifetime| age < lifetime)
         })
     }
 

@@ -57,6 +57,8 @@ const IMPROVEMENT_SHARE: f32 = 0.25;
 /// Its claim and rank ahead of the dives that a process would not finish.
 const DIVE_SUBSTITUTE_SHARE: f32 = 0.7;
 const DIVE_SUBSTITUTE_RANK: u8 = 3;
+/// The claim of the only dive of a process that could not finish two.
+const SINGLE_DIVE_SHARE: f32 = 0.95;
 /// From this size on, a process finds its first schedule little sooner with all its threads than with a third. So the
 /// relaxation, message passing and the repair run beside that search (`journal/dedicated-divers.md`).
 const MIN_WIDE_THREAD_COUNT: usize = 16;
@@ -141,12 +143,12 @@ impl ClusterShares {
     pub fn place_stages<Id>(
         &self,
         assignment: &Assignment,
-        &Member { thread_count, claims, join_index, .. }: &Member<Id>,
+        &Member { thread_count, claims, is_persistent_diver, .. }: &Member<Id>,
         is_too_long: ByKind<bool>,
     ) -> ByKind<Share> {
         let mut shares = self.get_shares();
         if self.has_solution && (is_too_long[Construct] || is_too_long[PassMessages]) {
-            self.limit_long_dives(&mut shares, join_index, is_too_long);
+            self.limit_long_dives(&mut shares, is_persistent_diver, is_too_long);
         }
         if self.schedule == Schedule::MissingOrTrivial && thread_count >= MIN_WIDE_THREAD_COUNT {
             let construction_rank = shares[Construct].claim_rank;
@@ -194,7 +196,7 @@ impl ClusterShares {
     fn limit_long_dives(
         &self,
         shares: &mut ByKind<Share>,
-        join_index: u64,
+        is_persistent_diver: bool,
         is_too_long: ByKind<bool>,
     ) {
         if self.schedule == Schedule::Good {
@@ -204,11 +206,12 @@ impl ClusterShares {
             if self.is_improvement_gaining {
                 shares[Improve].claim = DIVE_SUBSTITUTE_SHARE;
             }
-        } else if join_index.is_multiple_of(2) {
+        } else if !is_persistent_diver {
             shares[Improve].claim = DIVE_SUBSTITUTE_SHARE;
             shares[Improve].claim_rank = DIVE_SUBSTITUTE_RANK;
         } else if is_too_long[Construct] && is_too_long[PassMessages] {
-            // A dive replaces a poor schedule far sooner, so every second process tries the shortest one alone.
+            // A dive replaces a poor schedule far sooner, so this process tries the shortest one alone.
+            shares[Construct].claim = SINGLE_DIVE_SHARE;
             shares[PassMessages].is_claim_allowed = false;
         }
     }

@@ -7,7 +7,7 @@ use crate::{
     divers::elect_divers,
     gains::GainTracker,
     get_report_interval,
-    placement::ClusterShares,
+    placement::{ClusterShares, Schedule},
     roles::{Member, Roles},
 };
 
@@ -66,7 +66,7 @@ impl<Id: Copy + Ord> Policy<Id> {
     pub fn handle_report(&mut self, id: Id, report: &Report, now: Duration) {
         let index = *self.indices.entry(id).or_insert(self.members.len());
         if index == self.members.len() {
-            self.members.push(Member::new(id, self.joined_count, now));
+            self.members.push(Member::new(id, self.joined_count % 2 == 1, now));
             self.joined_count += 1;
             self.members[index].diver = report.diver;
             self.is_update_urgent = true;
@@ -121,7 +121,8 @@ impl<Id: Copy + Ord> Policy<Id> {
         (self.updated_at, self.is_update_urgent) = (Some(now), false);
         self.gains.record_progress(bound, objective);
         self.gains.decay_history(now);
-        self.roles.elect_combiners(&self.members, now);
+        let schedule = self.gains.rate_schedule();
+        self.roles.elect_combiners(&self.members, schedule != Schedule::Good, now);
         elect_divers(&mut self.members, &self.roles, now);
         let cluster_thread_count = self.members.iter().map(|member| member.thread_count).sum();
         self.gains.cluster_thread_count = cluster_thread_count;
@@ -138,7 +139,7 @@ impl<Id: Copy + Ord> Policy<Id> {
                 .map_or(0.0, |&index| self.members[index].claims[TaskKind::Relax]),
             is_relaxation_leading: self.gains.is_relaxation_leading(),
             has_solution: objective.is_some(),
-            schedule: self.gains.rate_schedule(),
+            schedule,
             is_improvement_gaining: self.gains.is_improvement_gaining(),
             is_diving,
             relax_factor: self.gains.rate_rounds(f64::from(is_first_dive_running) * FIRST_DIVE_GAIN)

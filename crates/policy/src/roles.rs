@@ -16,13 +16,15 @@ const SPEED_DECAY: f64 = 0.7;
 const LONG_TERM_SPEED_DECAY: f64 = 0.98;
 /// The threads of the relaxation sleep during its serial parts. Up to this share, that is no overload.
 const MAX_RELAX_IDLE_SHARE: f32 = 0.5;
+/// The relaxation avoids a process whose dive needs all of its life, as if that had this part of its capacity.
+const DIVER_EFFICIENCY: f64 = 0.25;
 /// A process that has sent no report for this many intervals loses capacity in proportion.
 const OVERDUE_INTERVAL_COUNT: u32 = 4;
 
 pub(crate) struct Member<Id> {
     pub id: Id,
-    /// The number of processes that joined earlier.
-    pub join_index: u64,
+    /// Whether it still dives on a poor schedule if the lost processes finished no dive. Every second one does.
+    pub is_persistent_diver: bool,
     pub thread_count: usize,
     pub claims: ByKind<f32>,
     pub diver: Option<Diver>,
@@ -38,11 +40,11 @@ pub(crate) struct Member<Id> {
 }
 
 impl<Id> Member<Id> {
-    pub fn new(id: Id, join_index: u64, now: Duration) -> Self {
+    pub fn new(id: Id, is_persistent_diver: bool, now: Duration) -> Self {
         let (cpu_seconds, thread_seconds) = (0.0, 0.0);
         Self {
             id,
-            join_index,
+            is_persistent_diver,
             thread_count: 0,
             claims: ByKind::default(),
             diver: None,
@@ -132,7 +134,12 @@ impl<Id: Copy + Eq> Roles<Id> {
         }
     }
 
-    pub fn elect_combiners(&mut self, members: &[Member<Id>], now: Duration) {
+    pub fn elect_combiners(
+        &mut self,
+        members: &[Member<Id>],
+        is_schedule_poor: bool,
+        now: Duration,
+    ) {
         use TaskKind::*;
         for kind in [Relax, Improve, Decompose, Tree, Construct] {
             let get_capacity = |member: &Member<Id>| {
@@ -142,11 +149,16 @@ impl<Id: Copy + Eq> Roles<Id> {
             let holder = members.iter().find(|member| Some(member.id) == self.combiners[kind]);
             // A move costs as much before a loss as after it, so lifetimes count only for a vacant role.
             let get_efficiency = |member: &Member<Id>| {
-                if holder.is_none() {
-                    self.lifetimes.estimate_efficiency(member.get_age(now))
-                } else {
-                    1.0
+                if holder.is_some() {
+                    return 1.0;
                 }
+                let age = member.get_age(now);
+                let ends_dive = kind == Relax
+                    && is_schedule_poor
+                    && member.is_persistent_diver
+                    && self.lifetimes.find_long_stages(age)[Construct];
+                self.lifetimes.estimate_efficiency(age)
+                    * if ends_dive { DIVER_EFFICIENCY } else { 1.0 }
             };
             let get_rank = |member| {
                 (!self.is_on_probation(member, now), get_capacity(member) * get_efficiency(member))

@@ -288,3 +288,30 @@ fn short_lived_processes_either_improve_a_trivial_schedule_or_run_one_dive() {
         }
     }
 }
+
+/// Returns a fixture with a trivial schedule that has lost a diving process after each of `step_counts`, and its report.
+fn lose_diving_processes(step_counts: &[u32]) -> (Fixture, Report) {
+    let mut fixture = Fixture { objective: Some(9000.0), ..Fixture::new() };
+    let mut report = create_report(1, 1.0);
+    report.claims[Construct] = 0.7;
+    for (id, &step_count) in (0..).zip(step_counts) {
+        fixture.run_steps(step_count, &[(id, report)]);
+        fixture.policy.remove_process(id, fixture.now);
+    }
+    (fixture, report)
+}
+
+#[test]
+fn one_long_life_does_not_hide_that_no_dive_ends() {
+    let (mut fixture, report) = lose_diving_processes(&[10, 10, 10, 30]);
+    fixture.run_steps(2, &[(4, report)]);
+    assert!(fixture.assignments[0].1.is_short_lived);
+}
+
+#[test]
+fn the_relaxation_avoids_the_short_lived_process_that_dives() {
+    let (mut fixture, report) = lose_diving_processes(&[10, 10, 10]);
+    let combiner = fixture.run_steps(1, &[(3, report), (4, report)]);
+    let (_, Assignment { shares, .. }) = fixture.assignments[combiner as usize - 3];
+    assert!(shares[Improve].claim_rank < shares[Construct].claim_rank);
+}
