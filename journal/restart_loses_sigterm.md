@@ -1,6 +1,7 @@
 # A node that restarted itself lost a SIGTERM
 
 **Found by** a tester, from the code. With `execve` delayed by strace, a worker that restarted at its memory limit kept running after the signal.
+The operator's tester showed it without strace: under `ulimit -d` of 78 MiB, with the signal during the event loop's wait for memory. That case passes with the fix too.
 
 **Cause.** The signal handler only wakes the event loop, and `execve` discards both. A restart from the handler of SIGABRT did not look at the signal at all, and a coordinator waits up to 1 s for its logger after looking.
 
