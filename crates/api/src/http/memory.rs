@@ -38,11 +38,16 @@ const SMALL_POOL_DIVISOR: usize = 8;
 const TINY_REQUEST_DIVISOR: usize = 128;
 /// With the blocks that the allocator retains, a request can add this multiple of its estimate to the resident memory.
 const RESIDENT_FACTOR: usize = 2;
+/// What an idle coordinator maps of `ulimit -v`: its code, its stacks and the first arenas.
+const IDLE_ADDRESS_BYTES: u64 = 160 << 20;
 
 static PROCESS_LIMIT_BYTES: LazyLock<usize> = LazyLock::new(|| {
     // These limits also count the address space that the allocator reserves and does not use.
     let limits =
-        [Resource::Data, Resource::As].map(|resource| Some(getrlimit(resource).current? / 2));
+        [(Resource::Data, 0), (Resource::As, IDLE_ADDRESS_BYTES)].map(|(resource, idle_bytes)| {
+            let bytes = getrlimit(resource).current?;
+            Some((bytes.saturating_sub(idle_bytes) / 2).max(bytes / 8))
+        });
     let limit = limits.into_iter().chain([find_memory_limit()]).flatten().min();
     limit.map_or(usize::MAX, |bytes| bytes as usize)
 });
