@@ -60,7 +60,10 @@ impl Credentials {
             dashboard_pem.as_deref().map(parse_certified_key).transpose()
         })?;
         self.attribute_error(AUTHORITY_KEY_FILE, || {
-            let names = [hosts, &["localhost", "127.0.0.1", "::1"]].concat();
+            // rustls matches an absolute name only without its final period, and OpenSSL only with it.
+            let relative_hosts =
+                Vec::from_iter(hosts.iter().filter_map(|host| host.strip_suffix('.')));
+            let names = [&relative_hosts, hosts, &["localhost", "127.0.0.1", "::1"]].concat();
             let provider = get_crypto_provider();
             let load_key = |pem: &str| {
                 let key = parse_certified_key(pem)?;
