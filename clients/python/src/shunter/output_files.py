@@ -16,6 +16,7 @@ from .types import StrPath
 STREAM_PATHS = ("/dev/stdout", "/dev/stderr", "/dev/fd", "/proc/self/fd")
 
 
+@convert_os_errors()
 def check_output_paths(outputs: Mapping[str, StrPath | None], inputs: Mapping[str, object]) -> None:
     """Refuse a path of `outputs` that cannot be written, or that another option has."""
     owners = {

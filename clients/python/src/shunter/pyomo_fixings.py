@@ -1,13 +1,17 @@
 """Gives the integer variables that `Var.fix` has set the tolerance of the option `fix`."""
 
+import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
-from pyomo.core import Var
+from pyomo.core import Constraint, Objective
+from pyomo.core.expr import identify_variables
 
 INFINITY = 1e20
 INTEGRALITY_TOLERANCE = 1e-5
+# The models of concurrent solves can share a fixed variable.
+ROUNDING_LOCK = threading.Lock()
 
 
 def has_finite_value(variable: Any) -> bool:
@@ -20,10 +24,17 @@ def get_fixed_value(variable: Any) -> float:
     return float(round(number)) if is_integer else number
 
 
+def iterate_used_variables(model: Any) -> Iterator[Any]:
+    """Yield the variables in the expressions of `model`, whichever block or model declares them."""
+    for ctype in (Objective, Constraint):
+        for component in model.component_data_objects(ctype, active=True):
+            yield from identify_variables(component.expr)
+
+
 @contextmanager
 def round_fixed_integers(model: Any) -> Iterator[None]:
-    with ExitStack() as stack:
-        for variable in model.component_data_objects(Var):
+    with ROUNDING_LOCK, ExitStack() as stack:
+        for variable in iterate_used_variables(model):
             if not (variable.fixed and has_finite_value(variable)):
                 continue
             if (rounded := get_fixed_value(variable)) != variable.value:

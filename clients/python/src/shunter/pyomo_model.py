@@ -66,10 +66,10 @@ class ModelFile:
         stream = io.StringIO()
         with round_fixed_integers(model):
             output = LPWriter().write(model, stream, labeler=self._add_placeholder)
-        self.symbol_map = output.symbol_map
-        # The header has the model's name, which may contain a line break.
-        text = HEADER + stream.getvalue().rpartition("*\\\n")[2]
-        text = ROW.sub(self._round_row_side, text)
+            self.symbol_map = output.symbol_map
+            # The header has the model's name, which may contain a line break.
+            text = HEADER + stream.getvalue().rpartition("*\\\n")[2]
+            text = ROW.sub(self._round_row_side, text)
         text = self._declare_omitted_variables(model, text, bool(options.get("count")))
 
         labels = [f"x{index + 1}" for index in range(len(self._components))]
