@@ -14,5 +14,6 @@ A run has 4,000 to 10,000 connections, most of them between workers. In a failin
 **Result.** The same 32 seeds, with 122,156 requests, had no such stall. One further run of seed 38137 had one. The forwarding thread was still late by 36 s in all there, because the harness shares the 4 cores with 41 processes.
 
 Seed 38128 fails another check, with either harness: a small `submit` succeeds only after 11 to 18 s. In the examined run, the harness was sending a large model through the same proxies, and probably the log's entries waited behind it.
+[Later runs](leads_of_memory_and_clients.md) did not repeat that.
 
 **Test.** None in the suite, since the runs need minutes on a machine of their own.
