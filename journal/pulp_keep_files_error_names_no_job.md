@@ -1,4 +1,4 @@
-# A failed write of PuLP's `NAME-pulp.sol` names no job (open)
+# A failed write of PuLP's `NAME-pulp.sol` names no job
 
 **Found by** the clients tester.
 
@@ -9,4 +9,6 @@ and a local solve has removed its directory. The variables and `solver.result` h
 
 **Cause.** `_solve_problem` in `pulp.py` writes the file after `open_solve` has ended. The [files of `conflict` and `violations`](plugin_loses_plan_after_disk_error.md) are written inside it.
 
-**Test.** `test_pulp_keep_files_error_names_no_job`, which is expected to fail.
+**Fix.** The file is written inside it too, by `write_file`, which names the file. The plan is then in the job or the kept directory, and not in the variables.
+
+**Test.** `test_pulp_keep_files_error_names_no_job`.

@@ -1,4 +1,4 @@
-# A local Python solve deletes its solution if the first solution file does not fit (open)
+# A local Python solve deletes its solution if the first solution file does not fit
 
 **Found by** the clients tester.
 
@@ -10,4 +10,6 @@ with --data-dir .../data", and removed that directory, with the solution and the
 **Cause.** `create_solve_directory` in `solver.py` takes the existence of `best.sol` as the evidence of a solution. The solver commits a solution before it writes that file.
 An error before the first solution has the same advice to resume from a removed directory.
 
-**Test.** `test_python_solve_deletes_first_solution`, which is expected to fail.
+**Fix.** Without that file, `shunter recover` reads the ledger. The directory stays if that has a solution, or if the command fails for another cause than a missing ledger. An error that names a removed directory says so.
+
+**Test.** `test_python_solve_deletes_first_solution`.

@@ -1,7 +1,7 @@
 """The logic that the PuLP and Pyomo plugins share."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -48,9 +48,15 @@ def rename_rows(text: str, row_names: Mapping[str, str]) -> str:
 
 
 def solve_with_row_names(
-    model_file: Path, options: Mapping[str, Any], row_names: Mapping[str, str]
+    model_file: Path,
+    options: Mapping[str, Any],
+    row_names: Mapping[str, str],
+    save_result: Callable[[Result], None] | None = None,
 ) -> Result:
-    """Solve `model_file`, and replace the row labels in all results with their `row_names`."""
+    """Solve `model_file`, and replace the row labels in all results with their `row_names`.
+
+    An exception of `save_result` names the job or the directory that still has the result.
+    """
     check_solve_paths(model_file, options)
     # The user's path may be a pipe or compressed, so the labels go to files that can be read back.
     with create_scratch_directory() as directory:
@@ -62,6 +68,8 @@ def solve_with_row_names(
         with open_solve(model_file, {**options, **label_files}) as result:
             for option, path in label_files.items():
                 write_file(options[option], rename_rows(path.read_text("utf-8"), row_names))
+            if save_result is not None:
+                save_result(result)
     for row in result.job.plan["violated_rows"] if result.job.plan else []:
         row["name"] = row_names.get(row["name"], row["name"])
     return result

@@ -8,8 +8,8 @@ from typing import Any, Self
 
 import pulp
 
-from .errors import ShunterError, convert_os_errors
-from .output_files import create_scratch_directory
+from .errors import ShunterError
+from .output_files import create_scratch_directory, write_file
 from .plugins import (
     get_exact_duals,
     has_explicit_start,
@@ -141,7 +141,8 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
             start = {item.name: item.varValue for item in variables if item.varValue is not None}
             if self.optionsDict.get("warmStart") and start and not has_explicit_start(options):
                 options["start"] = start
-            result = solve_file(problem, variables, model_file, options)
+            solution_file = model_file.with_suffix(".sol") if self.keepFiles else None
+            result = solve_file(problem, variables, model_file, solution_file, options)
         # Threads may share this solver, so a solve never reads `self.result`.
         self.result = result
         job, values = result.job, result.values
@@ -154,10 +155,6 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
         for constraint in get_constraints(problem).values():
             constraint.slack = None if values is None else 0.0 - constraint.value()
         assign_duals(problem, variables, get_exact_duals(result))
-        if self.keepFiles and values is not None:
-            assignment = {encode_name(item.name): item.varValue for item in variables}
-            with convert_os_errors():
-                model_file.with_suffix(".sol").write_bytes(encode_assignment(assignment))
         return result
 
 
@@ -174,6 +171,7 @@ def solve_file(
     problem: pulp.LpProblem,
     variables: list[pulp.LpVariable],
     model_file: Path,
+    solution_file: Path | None,
     options: dict[str, Any],
 ) -> Result:
     """Solve `model_file`. `options`, the result and the output files have PuLP's names."""
@@ -188,7 +186,13 @@ def solve_file(
         raise pulp.PulpSolverError(
             f"relax_rows: ? is ambiguous, since {encoded_name!r} is percent-encoded; use *"
         )
-    result = solve_with_row_names(model_file, options, row_names)
+
+    def save_solution(result: Result) -> None:
+        if solution_file is not None and result.values is not None:
+            assignment = {label: result.values.get(label, 0.0) for label in variable_names}
+            write_file(solution_file, encode_assignment(assignment).decode())
+
+    result = solve_with_row_names(model_file, options, row_names, save_solution)
     if result.values is None:
         return result
     values = rename_variables(result.values, variable_names.__getitem__)

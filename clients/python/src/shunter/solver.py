@@ -111,7 +111,7 @@ def open_solve(model: StrPath, arguments: Mapping[str, Any]) -> Iterator[Result]
     with open_log(verbose, log_file) as log, ExitStack() as stack:
         if cluster is None:
             binary = require_binary(executable)
-            directory = stack.enter_context(create_solve_directory(bool(flags["data_dir"])))
+            directory = stack.enter_context(create_solve_directory(binary, bool(flags["data_dir"])))
             result = solve_locally(model, binary, directory, log, {**options, **flags}, duals)
         else:
             client = Client(cluster)
@@ -228,8 +228,21 @@ def find_wheel_binary() -> str | None:
     return None
 
 
+def may_have_solution(binary: str, data_dir: Path) -> bool:
+    """Read the ledger of a local solve, which commits a solution before it writes its file."""
+    arguments = [binary, "recover", "--json", f"--data-dir={data_dir}"]
+    try:
+        reply = json.loads(subprocess.run(arguments, capture_output=True, check=False).stdout)
+    except (OSError, ValueError):
+        return data_dir.exists()
+    if "error" in reply:
+        # A directory without a ledger is `bad_input`.
+        return bool(reply["error"] != "bad_input")
+    return any(JobStatus.parse_json(job).has_solution for job in reply["jobs"])
+
+
 @contextmanager
-def create_solve_directory(has_data_dir: bool) -> Iterator[Path]:
+def create_solve_directory(binary: str, has_data_dir: bool) -> Iterator[Path]:
     """Yield a temporary directory, which an exception keeps if it has the only solution."""
     with convert_os_errors():
         directory = Path(tempfile.mkdtemp(prefix="shunter-"))
@@ -238,10 +251,17 @@ def create_solve_directory(has_data_dir: bool) -> Iterator[Path]:
         with convert_os_errors():
             yield directory
     except BaseException as error:
-        if is_kept := not has_data_dir and solution_file.exists():
-            data_dir = directory / "data"
+        if has_data_dir:
+            raise
+        # A second KeyboardInterrupt must not remove the directory.
+        data_dir, is_kept = directory / "data", True
+        if solution_file.exists():
             note = f"{solution_file} keeps the best solution, and data_dir={data_dir} resumes"
             add_error_note(error, note)
+        elif is_kept := may_have_solution(binary, data_dir):
+            add_error_note(error, f"data_dir={data_dir} keeps the best solution, and resumes")
+        elif directory.name in str(error):
+            add_error_note(error, f"{directory} had no solution, and has been removed")
         raise
     finally:
         if not is_kept:

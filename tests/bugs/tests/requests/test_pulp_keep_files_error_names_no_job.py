@@ -10,7 +10,6 @@ import shunter.pulp
 from support.cluster import Cluster
 
 
-@pytest.mark.xfail(strict=True, reason="the plugin writes NAME-pulp.sol after open_solve has ended")
 def test_pulp_keep_files_error_names_no_job(directory, is_control, monkeypatch):
     monkeypatch.chdir(directory)
     problem, count = pulp.LpProblem("week"), pulp.LpVariable("count", 0, 3, pulp.LpInteger)

@@ -9,7 +9,6 @@ import shutil
 import tempfile
 from pathlib import Path
 
-import pytest
 import shunter
 
 from support.base import (
@@ -45,7 +44,6 @@ def find_solution_write_error(model_path, disk, options):
     raise SetupError("no solve failed at the write of best.sol")
 
 
-@pytest.mark.xfail(strict=True, reason="only an existing best.sol keeps the directory")
 def test_python_solve_deletes_first_solution(request, directory, is_control, monkeypatch):
     if rerun_in_mount_namespace(request, directory):
         return
