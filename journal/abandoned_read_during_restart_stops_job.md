@@ -14,4 +14,6 @@ and `commit_restart` commits `JobUpgrade::Stop` without [the repetition under th
 
 A local `solve` of a directory of 0.2.0 logged the same reason after about 17 s, without any client. There the read probably gave up at the 10 s of `POSTPONEMENT_TIMEOUT`, so a slow check may need no disconnect.
 
+**Fix.** The shared check returns the cause of its stop, as part of [one rule for all such stops](upload_during_resume_drops_pool.md).
+
 **Test.** `test_abandoned_read_during_restart_stops_job.py`.

@@ -8,8 +8,6 @@ With --control, that client stays connected.
 import contextlib
 from pathlib import Path
 
-import pytest
-
 from support.base import require_programs, rerun_in_network_namespace, wait_until
 from support.cpu_time import wait_within_cpu_limit
 from support.level_jobs import wait_for_status
@@ -56,11 +54,6 @@ def upgrade_job(directory, model_text, is_control):
             return wait_for_status(cluster, 1, is_upgraded, "the upgrade of the job", 300)
 
 
-@pytest.mark.xfail(
-    reason="A joined check that stops for memory counts as a timeout, so it is not repeated",
-    raises=AssertionError,
-    strict=False,
-)
 def test_abandoned_read_during_restart_stops_job(request, monkeypatch, directory, is_control):
     require_programs("prlimit")
     if rerun_in_network_namespace(request):
