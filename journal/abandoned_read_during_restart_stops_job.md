@@ -3,7 +3,7 @@
 **Found by** the tester of the operator's tools.
 
 **How it showed.** A coordinator under `ulimit -d` of 512 MiB opened a directory of 0.3.0 with a running job. A client asked for that job's status, and disconnected after 0.1 to 0.4 s. Another model was then submitted.
-Within about a second the job was `cancelled`, and the log said that "its check timed out", although that timeout is 100 s (6 of 9 starts; 3 of 3 runs of the test, which makes up to six).
+Within about a second the job was `cancelled`, and the log said that "its check timed out", although that timeout is 100 s (6 of 9 starts; 3 of 3 runs of a test with up to six).
 If the client stays connected, the job restarts and keeps running (8 of 8 starts). The job keeps its plan, but searches nothing until somebody resumes it, and its `wait` would end with the exit code 0.
 
 **Promise.** `docs/operations.md`, Jobs of an earlier version: the job restarts, and is retired only if its check exceeds the leader's memory or 100 s. Version 0.3.0 has no such restart.

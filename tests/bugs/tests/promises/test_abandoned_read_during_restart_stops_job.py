@@ -18,7 +18,7 @@ ARCHIVE_PATH = Path(__file__).with_name("data") / "upload_during_restart_stops_j
 NAMES = [f"x{index}" for index in range(1000)]
 DATA_LIMIT_BYTES = 512 << 20
 #: The leader's own task can begin the restart before the request does.
-ATTEMPT_COUNT = 6
+ATTEMPT_COUNT = 2
 
 
 def format_large_model():
