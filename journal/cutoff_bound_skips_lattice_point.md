@@ -1,0 +1,15 @@
+# The bound of a `cutoff` job passes the optimum by a whole step (open)
+
+**Found by** the tester of the solver core, in a comparison of small integer models with an exact enumeration.
+
+**How it showed.** A knapsack of four binaries with the value 0.3333333333333333 each has the maximum 0.9999999999999999. With `--cutoff 1` the job ends as `cutoff`, which is right,
+but reports the upper bound 0.666667. The audit checker refutes the export. With values of 1, or of 0.333333333333, the bound is valid. Short costs show it too beside large
+terms: with 0.2 on times in epoch milliseconds, a cutoff 3e-7 beyond the maximum 0.4 gives the bound 0.3002. If presolve removes every column, the step and the error are 1.
+
+**Promise.** P3, and [Results](../docs/guarantees.md#results): a bound has no tolerance, and passes no feasible point.
+
+**Cause.** `CutoffRule::get_cutoff` (crates/tree/src/cutoff.rs) takes a lattice point at the limit for admitted, and sets the cutoff to the next point. `offer_incumbent` then rejects
+the solution by its decimal objective, and its leaf is closed under that cutoff. `compute_job_bound` lowers the bound to the limit only if `round_up(limit) > limit`.
+That is false if the computed point is at or below the limit while the solution's objective is above it, so the bound is the next point.
+
+**Test.** The case of this name in `tests/numerics/cases`, which is expected to fail.
