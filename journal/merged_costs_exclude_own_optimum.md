@@ -1,4 +1,4 @@
-# The rounding of a merged cost gives a false `cutoff` and a low count (open)
+# The rounding of a merged cost gives a false `cutoff`, a low count or a failed job (open)
 
 **Found by** the tester of the solver core, in a comparison of small timetables with an exact enumeration.
 
@@ -6,10 +6,13 @@
 With that objective as `--cutoff`, or with 0.013333333, it ends as `cutoff`, and the audit checker refutes it. 29 of 150 such models excluded their own optimum.
 In a similar model, `--count --cutoff 0.00014` reports 6 of 10 points, although the omitted ones are half a step within the cutoff (4 of 250 models). With times from 0, the answers are right.
 
+The limit on that error applies to each substitution, so the errors add up. With 1,000 such trains and no option, the bound is 1.7e-6 above the optimum. If it is committed before the first
+solution, the job ends as `failed`: "a feasible solution is 1.7e-6 better than the proven bound". It cannot be resumed.
+
 **Promise.** [Results](../docs/guarantees.md#results): a reported objective admits its solution as a cutoff, and bounds and counts have no tolerance.
 
 **Cause.** `substitute_column` (crates/presolve/src/substitution.rs) keeps only the `value` of a merged cost. `has_small_rounding_error` lets that change the objective by 1e-8, here by 3.4e-10,
 and nothing records the change. `find_min_deviation` (lattice.rs) then corrects the lattice for the merged costs instead of the file's. But `get_cutoff` allows only 1e-8 steps between
 a lattice point and the limit, and a count accepts a point only up to 1e-6 steps above its lattice point. For a step of 1/3600, these are 3e-12 and 3e-10.
 
-**Tests.** The cases `merged_costs_exclude_own_optimum` and `merged_costs_lose_counted_points` in `tests/numerics/cases/large_values.toml`, which are expected to fail.
+**Tests.** The cases `merged_costs_exclude_own_optimum`, `merged_costs_lose_counted_points` and `merged_costs_fail_timetable` in `tests/numerics/cases/large_values.toml`, which are expected to fail.

@@ -464,3 +464,23 @@ def format_parallel_rows(order_count):
     ]
     bounds = [f"order_{index} <= 1" for index in indices]
     return format_lp(f"0 supply + 0 output {costs}", rows, bounds, [])
+
+
+def format_handovers(train_count, origin):
+    """Each train has three times with hourly costs. A market split delays the first solution."""
+    generator = random.Random(1)
+    point = [generator.randrange(2) for _ in range(26)]
+    costs, rows, times = [], [], []
+    for train in range(train_count):
+        departure, arrival, release = (f"{kind}{train}" for kind in ("dep", "arr", "rel"))
+        costs.append(f"- {40 / 3600} {departure} + {30 / 3600} {arrival} + {10 / 3600} {release}")
+        rows += [f"{release} - {arrival} = 2", f"{arrival} - {departure} >= 1"]
+        times += [departure, arrival, release]
+    for _ in range(3):
+        weights = [generator.randint(1, 99) for _ in point]
+        terms = " + ".join(f"{weight} item{index}" for index, weight in enumerate(weights))
+        rows.append(f"{terms} = {sum(itertools.compress(weights, point))}")
+    bounds = [f"{origin} <= {time} <= {origin + 3600}" for time in times]
+    binaries = [f"item{index}" for index in range(len(point))]
+    sections = ["Bounds", *bounds, "General", *times, "Binary", *binaries, "End\n"]
+    return "\n".join(["Minimize", *costs, "Subject To", *rows, *sections])
