@@ -1,4 +1,4 @@
-# The bound of a `cutoff` job passes the optimum by a whole step (open)
+# The bound of a `cutoff` job passed the optimum by a whole step
 
 **Found by** the tester of the solver core, in a comparison of small integer models with an exact enumeration.
 
@@ -12,4 +12,11 @@ terms: with 0.2 on times in epoch milliseconds, a cutoff 3e-7 beyond the maximum
 the solution by its decimal objective, and its leaf is closed under that cutoff. `compute_job_bound` lowers the bound to the limit only if `round_up(limit) > limit`.
 That is false if the computed point is at or below the limit while the solution's objective is above it, so the bound is the next point.
 
-**Test.** The case of this name in `tests/numerics/cases`, which is expected to fail.
+**Fix.** Under the rules of protocol version 5, the bound of a job with a cutoff never passes the lattice point of that cutoff. Stored jobs of 0.3.0, which has the bug too, replay with their own rule.
+Keeping the next point for a representable lattice was rejected: a cost of 0.7500000000000001 has the step 0.25.
+
+**Cost.** A `cutoff` job with integer costs reports its cutoff as the bound, instead of the next integer.
+
+**Still open.** The audit checker takes each closed leaf for empty below the next lattice point, so it [refutes the true status](audit_refutes_cutoff_beside_lattice_point.md) of this model.
+
+**Tests.** The case of this name in `tests/numerics/cases`, and `bound_passes_no_point_that_misses_the_limit_by_its_rounding_error`.

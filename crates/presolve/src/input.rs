@@ -136,6 +136,7 @@ impl<'a> WorkingProblem<'a> {
             rows,
             objective_offset,
             offset_representation_error,
+            cost_error: 0.0,
             has_rounded_fixing: false,
             has_retained_column: false,
             has_removed_inexact_row,

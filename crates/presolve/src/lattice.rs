@@ -1,7 +1,7 @@
 //! Objective granularity.
 
 use shunter_model::{Problem, compute_shortest_residual, is_integer};
-use shunter_tree::ObjectiveLattice;
+use shunter_tree::{Cutoff, ObjectiveLattice};
 
 use crate::{activity::Sum, number::Decimal, rows::find_integral_scale};
 
@@ -45,20 +45,68 @@ fn compute_cancelling_magnitude(problem: &Problem) -> f64 {
     2.0 * positive.min(negative)
 }
 
-/// Returns the minimum, within the column bounds, of what the decimal costs add to the objective beyond their
-/// multiples of `step`. Returns `None` unless the slack of the lattice covers the maximum too.
-fn find_min_deviation(problem: &Problem, step: f64) -> Option<f64> {
+/// Returns the minimum and the range, within the column bounds, of what the decimal costs add to the objective
+/// beyond their multiples of `step + step_residual`.
+fn bound_deviation(problem: &Problem, step: f64, step_residual: f64) -> (f64, f64) {
     let (mut min_deviation, mut range) = (0.0, 0.0);
     for (column, &cost) in problem.objective.iter().enumerate().filter(|entry| *entry.1 != 0.0) {
-        let deviation =
-            (cost / step).round().mul_add(-step, cost) + compute_shortest_residual(cost);
+        let multiple = (cost / step).round();
+        let deviation = multiple.mul_add(-step, cost) + compute_shortest_residual(cost)
+            - multiple * step_residual;
         if deviation != 0.0 {
             let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
             min_deviation += (deviation * lower).min(deviation * upper);
             range += deviation.abs() * (upper - lower);
         }
     }
+    (min_deviation, range)
+}
+
+/// Returns the minimum of [`bound_deviation`], if the slack of the lattice covers the maximum too.
+fn find_min_deviation(problem: &Problem, step: f64) -> Option<f64> {
+    let (min_deviation, range) = bound_deviation(problem, step, 0.0);
     (range <= MAX_DEVIATION_RANGE * step.min(1.0)).then_some(min_deviation)
+}
+
+/// The intervals of length `width` from `offset + k * step` on, for integer `k`, which hold every objective value.
+/// They remain valid where the rounding of the costs exceeds the slack of an [`ObjectiveLattice`].
+#[derive(Clone, Copy, Debug)]
+pub struct ObjectiveIntervals {
+    step: f64,
+    offset: f64,
+    width: f64,
+    /// Of the terms whose sum is `offset`.
+    offset_magnitude: f64,
+}
+
+impl ObjectiveIntervals {
+    /// Returns `None` unless only integer columns have a cost, and the intervals leave gaps.
+    pub fn find_intervals(problem: &Problem) -> Option<Self> {
+        let mut costs = problem.objective.iter().zip(&*problem.is_integer);
+        if costs.any(|(&cost, &is_integer)| cost != 0.0 && !is_integer) {
+            return None;
+        }
+        let step = find_step(&problem.objective)?;
+        // The rounding of a step such as 1/3 is relative to the objective, and not to the terms that cancel in it.
+        let step_residual = find_integral_scale(problem.objective.iter().copied())
+            .map_or(0.0, |(denominator, divisor)| {
+                step.mul_add(-denominator, divisor) / denominator
+            });
+        let (min_deviation, width) = bound_deviation(problem, step, step_residual);
+        let offset = problem.objective_offset + min_deviation;
+        let offset_magnitude = problem.objective_offset.abs() + min_deviation.abs();
+        (width < step).then_some(Self { step, offset, width, offset_magnitude })
+    }
+
+    /// Lowers the threshold of `cutoff` to the end of the last interval that begins below its value.
+    pub fn lower_threshold(self, cutoff: Cutoff) -> Cutoff {
+        let Self { step, offset, width, offset_magnitude } = self;
+        let error = 1e-9 * step + 8.0 * f64::EPSILON * (cutoff.value.abs() + offset_magnitude);
+        let step_count = ((cutoff.value + error - offset) / step).floor();
+        // The margin keeps an objective that is summed in binary from passing the threshold.
+        let end = offset + step_count * step + width + error + 0.01 * (step - width);
+        Cutoff { threshold: cutoff.threshold.min(end), ..cutoff }
+    }
 }
 
 /// Returns what the offset of the lattice needs for `costs` that are inexact multiples of `step`, or `None` if no
@@ -119,4 +167,38 @@ pub(crate) fn find_integer_lattice(problem: &Problem) -> Option<ObjectiveLattice
     costs
         .all(|(&cost, &is_integral)| cost == 0.0 || is_integral && is_integer(cost))
         .then_some(ObjectiveLattice { step: 1.0, offset })
+}
+
+#[cfg(test)]
+mod tests {
+    use shunter_model::ProblemBuilder;
+    use shunter_tree::CutoffRule;
+
+    use super::*;
+
+    #[test]
+    fn lowered_threshold_prunes_no_objective_below_the_cutoff() {
+        for (origin, range) in [(0.0, 1e8), (1.7e9, 1e9), (1.7e12, 1e11)] {
+            let mut builder = ProblemBuilder::default();
+            for numerator in [-2.0, -20.0, 22.0] {
+                builder.add_column(numerator / 3.0, origin, origin + range, true);
+            }
+            let problem = builder.build();
+            let intervals = ObjectiveIntervals::find_intervals(&problem).unwrap();
+            let compute_objective = |shift: f64, delay: f64| {
+                problem.compute_objective(&[shift + delay, shift, shift].map(|time| origin + time))
+            };
+            let shifts = [0.0, 0.5 * range, range - 9.0];
+            let objectives =
+                shifts.map(|shift| [0.0, 1.0, 2.0].map(|x| compute_objective(shift, x)));
+            for &incumbent in objectives.as_flattened() {
+                let cutoff = CutoffRule::default().get_cutoff(Some(incumbent));
+                let lowered = intervals.lower_threshold(cutoff);
+                for &objective in objectives.as_flattened() {
+                    assert_eq!(lowered.prunes(objective), cutoff.prunes(objective), "{objective}");
+                }
+                assert!(range > 1e8 || lowered.prunes(incumbent - 0.6), "{incumbent}");
+            }
+        }
+    }
 }

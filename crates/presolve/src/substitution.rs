@@ -5,6 +5,7 @@ use shunter_propagate::derive_bound;
 use crate::{
     Mode,
     activity::{ActivityCache, ERROR_LIMIT, RowActivity, is_integer},
+    error_limits::MAX_OFFSET_ERROR,
     number::{Number, is_multiple},
     postsolve::{Constraint, Step},
     working::{Column, Kind, Outcome, WorkingProblem},
@@ -16,6 +17,8 @@ const PIVOT_THRESHOLD: f64 = 1e-3;
 const FILL_LIMIT: usize = 4;
 /// The error that one substitution may add to the objective, far below the optimality tolerance.
 const OBJECTIVE_ERROR_LIMIT: f64 = 1e-8;
+/// For all substitutions together. The rest is left to the terms that move to the offset.
+const TOTAL_COST_ERROR_LIMIT: f64 = 0.5 * MAX_OFFSET_ERROR;
 /// From this size on, the bound may depend on a first-order method, which stalls on a row of all costs.
 const FIRST_ORDER_NONZERO_COUNT: u64 = 50_000;
 pub const MIN_COST_ROW_LENGTH: usize = 1000;
@@ -191,10 +194,10 @@ impl WorkingProblem<'_> {
         self.add_cost_to_offset(column, constant);
         let cost = std::mem::take(&mut self.columns[column].cost);
         for &(other, value) in &equality.entries {
-            let (state, ratio) =
-                (&mut self.columns[other as usize], Number::from(value) / equality.coefficient);
-            state.cost = subtract_with_cancellation(state.cost, ratio * cost).value;
-            self.is_column_dirty[other as usize] = true;
+            self.subtract_from_cost(
+                other as usize,
+                Number::from(value) / equality.coefficient * cost,
+            );
         }
         activities.invalidate_column(self, column);
         (self.columns[column].lower, self.columns[column].upper) = (lower, upper);
@@ -218,24 +221,42 @@ impl WorkingProblem<'_> {
         row: Option<usize>,
     ) -> bool {
         let constant = self.get_equality_side(equality, row) / equality.coefficient;
-        let compute_error = |multiplier: f64, get_old_value: &dyn Fn(usize) -> f64| {
+        let compute_errors = |multiplier: f64, get_old_value: &dyn Fn(usize) -> f64| {
             let get_term_error = |&(other, value): &(u32, f64)| {
                 let term = Number::from(value) / equality.coefficient * multiplier;
                 let error = subtract_with_cancellation(get_old_value(other as usize), term).error;
                 self.columns[other as usize].get_term_error(error)
             };
-            (constant * multiplier).error + equality.entries.iter().map(get_term_error).sum::<f64>()
+            (
+                (constant * multiplier).error,
+                equality.entries.iter().map(get_term_error).sum::<f64>(),
+            )
         };
         let is_target_accurate = |(target, multiplier): (usize, f64)| {
-            Some(target) == row
-                || compute_error(multiplier, &|other| self.get_coefficient(target, other))
-                    <= self.get_error_limit(target)
+            Some(target) == row || {
+                let (side_error, term_error) =
+                    compute_errors(multiplier, &|other| self.get_coefficient(target, other));
+                side_error + term_error <= self.get_error_limit(target)
+            }
         };
-        compute_error(self.columns[column].cost, &|other| self.columns[other].cost)
-            <= OBJECTIVE_ERROR_LIMIT
+        let (offset_error, cost_error) =
+            compute_errors(self.columns[column].cost, &|other| self.columns[other].cost);
+        offset_error + cost_error <= OBJECTIVE_ERROR_LIMIT
+            && self.cost_error + cost_error <= TOTAL_COST_ERROR_LIMIT
             && self.iterate_column(column).all(is_target_accurate)
             && self.can_shift_rows(column, constant, row)
             && self.can_shift_offset(column, constant)
+    }
+
+    /// The offset, which the reduced problem rounds down, takes the rounding error of the new cost's term.
+    fn subtract_from_cost(&mut self, column: usize, amount: Number) {
+        let state = &mut self.columns[column];
+        let cost = subtract_with_cancellation(state.cost, amount);
+        let error = state.get_term_error(cost.error);
+        state.cost = cost.value;
+        self.is_column_dirty[column] = true;
+        self.objective_offset.add_term(Number { value: 0.0, error });
+        self.cost_error += error;
     }
 
     /// Eliminates `column`, whose bounds must follow from the remaining problem.
@@ -249,12 +270,10 @@ impl WorkingProblem<'_> {
         let Column { cost, kind, .. } = self.columns[column];
         for &(other, value) in &equality.entries {
             let (other, ratio) = (other as usize, Number::from(value) / equality.coefficient);
-            let state = &mut self.columns[other];
-            state.cost = subtract_with_cancellation(state.cost, ratio * cost).value;
-            self.is_column_dirty[other] = true;
+            self.subtract_from_cost(other, ratio * cost);
             if kind == Kind::Integer {
                 // Nothing else enforces the integrality of `column` from here on.
-                state.kind = Kind::Integer;
+                self.columns[other].kind = Kind::Integer;
             }
             for &(target, multiplier) in &targets {
                 let old_value = self.get_coefficient(target, other);

@@ -115,6 +115,8 @@ pub struct WorkingProblem<'a> {
     pub objective_offset: SplitSum,
     /// How far the rounding of the costs to binary moves the terms of `objective_offset`.
     pub offset_representation_error: f64,
+    /// How far the rounding of merged costs can move the objective. The error of `objective_offset` includes it.
+    pub cost_error: f64,
     /// Whether a continuous column with a cost was eliminated at a value that may stem from an outward
     /// rounding. The objective of an exact solution then differs from that of its reduced point.
     pub has_rounded_fixing: bool,

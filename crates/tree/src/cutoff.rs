@@ -159,7 +159,8 @@ pub struct CutoffRule {
     /// Whether the job counts feasible points. An incumbent then justifies no cutoff.
     pub is_counting: bool,
     pub tolerances: Tolerances,
-    /// Whether the job has the rules of protocol version 5 in [`Self::proves_optimal`] and [`Self::admits_objective`].
+    /// Whether the job has the rules of protocol version 5 in [`Self::compute_job_bound`], [`Self::proves_optimal`]
+    /// and [`Self::admits_objective`].
     #[serde(default)]
     pub has_version_5_rules: bool,
 }
@@ -222,10 +223,12 @@ impl CutoffRule {
     /// Returns the bound to report for a tree with `open_bound`, whose refinements assumed `lowest_cutoff`.
     pub fn compute_job_bound(&self, open_bound: f64, lowest_cutoff: f64) -> f64 {
         let mut bound = open_bound.min(lowest_cutoff);
-        // A point between the limit and its cutoff is no solution, but it closes its leaf.
+        // A point between the limit and its cutoff is no solution, but it closes its leaf. Its objective may be
+        // just beyond the limit although its lattice point is not, which the earlier rules ignore.
         if let Some(limit) = self.objective_limit
             && lowest_cutoff < f64::INFINITY
-            && self.get_lattice(limit).is_none_or(|lattice| lattice.round_up(limit) > limit)
+            && (self.has_version_5_rules
+                || self.get_lattice(limit).is_none_or(|lattice| lattice.round_up(limit) > limit))
         {
             bound = bound.min(limit);
         }
@@ -402,6 +405,19 @@ mod tests {
                 rule.compute_job_bound(f64::INFINITY, rule.get_cutoff(None).value),
                 expected
             );
+        }
+    }
+
+    #[test]
+    fn bound_passes_no_point_that_misses_the_limit_by_its_rounding_error() {
+        for step in [1.0, 0.25, 1.0 / 3.0] {
+            let rule = CutoffRule {
+                objective_limit: Some(-1.0),
+                has_version_5_rules: true,
+                ..make_rule(step, 0.0)
+            };
+            let bound = rule.compute_job_bound(f64::INFINITY, rule.get_cutoff(None).value);
+            assert!((-1.000_001..=-1.0).contains(&bound), "{step} {bound}");
         }
     }
 

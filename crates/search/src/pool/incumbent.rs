@@ -8,7 +8,6 @@ use std::{
 use shunter_engine::{Submission, accept_candidate};
 use shunter_relax::CertifiedBound;
 use shunter_task::Solution;
-use shunter_tree::CutoffRule;
 
 use super::{SearchEvent, Shared, State};
 use crate::{completion::complete_solution, start_solution::record_start_solution};
@@ -154,8 +153,7 @@ impl Shared {
 
     pub(super) fn share_committed_objective(&self, state: &State, objective: Option<f64>) {
         if let Some(job) = self.job.as_ref().filter(|_| objective.is_some()) {
-            let rule = CutoffRule { gap: 0.0, ..state.cutoff_rule };
-            job.lower_committed_threshold(rule.get_cutoff(objective).threshold);
+            job.lower_committed_threshold(state.compute_cutoff(0.0, objective).threshold);
         }
     }
 

@@ -13,6 +13,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use shunter_engine::Request;
 use shunter_model::Problem;
 use shunter_policy::MemoryController;
+use shunter_presolve::ObjectiveIntervals;
 use shunter_relax::CertifiedBound;
 use shunter_task::{Solution, TaskKind};
 use shunter_tree::{Cutoff, CutoffRule, Frontier, GuardedBound, Statistics, TaskId};
@@ -76,6 +77,8 @@ pub(crate) struct State {
     pub(super) lending_job_counts: shunter_policy::ByKind<usize>,
     pub threads: Vec<ThreadState>,
     pub cutoff_rule: CutoffRule,
+    /// Of the original problem, if `cutoff_rule` has no lattice.
+    objective_intervals: Option<ObjectiveIntervals>,
     pub incumbent_objective: Option<f64>,
     /// The best solution that has values, in the original columns.
     pub best_solution: Option<Solution>,
@@ -101,9 +104,15 @@ pub(crate) struct State {
 }
 
 impl State {
+    /// Returns the cutoff that `gap` and an incumbent with `objective` justify.
+    pub(super) fn compute_cutoff(&self, gap: f64, objective: Option<f64>) -> Cutoff {
+        let cutoff = CutoffRule { gap, ..self.cutoff_rule }.get_cutoff(objective);
+        self.objective_intervals.map_or(cutoff, |intervals| intervals.lower_threshold(cutoff))
+    }
+
     /// Returns the cutoff of a job without a gap.
     fn get_exact_cutoff(&self) -> Cutoff {
-        CutoffRule { gap: 0.0, ..self.cutoff_rule }.get_cutoff(self.incumbent_objective)
+        self.compute_cutoff(0.0, self.incumbent_objective)
     }
 
     /// Only a depth-first search prunes by the gap. A best-first one ends before it reaches most nodes
@@ -115,7 +124,7 @@ impl State {
         });
         // The ledger prunes by the gap at each checkpoint, which a reproducible search has to anticipate.
         self.frontier.tighten_cutoff(match is_depth_first || self.synchronization.is_requested {
-            true => self.cutoff_rule.get_cutoff(self.incumbent_objective),
+            true => self.compute_cutoff(self.cutoff_rule.gap, self.incumbent_objective),
             false => self.get_exact_cutoff(),
         });
     }
@@ -290,6 +299,10 @@ impl Shared {
             heuristics: HeuristicSchedule::new(config.settings.heuristic_share),
             threads: (0..config.thread_count).map(create_thread).collect(),
             cutoff_rule: config.cutoff_rule,
+            objective_intervals: (config.cutoff_rule.lattice.is_none()
+                && !config.cutoff_rule.is_counting)
+                .then(|| ObjectiveIntervals::find_intervals(&config.original))
+                .flatten(),
             incumbent_objective: None,
             best_solution: None,
             root_bound: f64::NEG_INFINITY.into(),

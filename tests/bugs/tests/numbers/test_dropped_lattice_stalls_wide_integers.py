@@ -3,8 +3,6 @@
 With --control, the costs are three times as large, and so integers.
 """
 
-import pytest
-
 from support.cpu_time import solve_within_cpu_limit
 from support.progress import write_model
 
@@ -23,11 +21,6 @@ def list_terms(coefficients):
     return [term for term in zip(coefficients, NAMES, strict=True) if term[0]]
 
 
-@pytest.mark.xfail(
-    reason="Within these bounds, the error of the costs varies by more than the lattice's slack",
-    raises=AssertionError,
-    strict=True,
-)
 def test_dropped_lattice_stalls_wide_integers(directory, is_control):
     denominator = 1 if is_control else 3
     costs = list_terms([numerator / denominator for numerator in COST_NUMERATORS])
