@@ -106,8 +106,17 @@ impl Frontier {
     /// Forgets the leaves `ids` and all that this frontier derived from them, also in checkpoints.
     pub fn revoke_leaves(&mut self, ids: &[LeafId]) {
         let ids: FxHashSet<_> = ids.iter().collect();
+        // The leaves of a deep tree share their ancestors, so each link is visited once.
+        let (mut results, mut visited) = (FxHashMap::default(), Vec::new());
         let is_revoked = |key: &TaskId| {
-            self.nodes[*key].link.iter_ancestors().any(|link| ids.contains(&link.id))
+            let find_result = |link: &PathLink| {
+                visited.push(std::ptr::from_ref(link));
+                let known_result = results.get(&std::ptr::from_ref(link)).copied();
+                known_result.or_else(|| ids.contains(&link.id).then_some(true))
+            };
+            let result = self.nodes[*key].link.iter_ancestors().find_map(find_result) == Some(true);
+            results.extend(visited.drain(..).map(|link| (link, result)));
+            result
         };
         self.remove_subtrees(self.held_leaves.values().copied().filter(is_revoked).collect());
     }

@@ -137,6 +137,31 @@ fn revoking_a_leaf_drops_its_checkpointed_descendants() {
     assert_eq!((frontier.queued_count(), frontier.iter_held_leaves().len()), (0, 0));
 }
 
+/// A walk from each leaf to the root would visit 8e10 nodes.
+#[test]
+fn revoking_leaves_of_a_deep_tree_ends() {
+    const LEAF_COUNT: usize = 400_000;
+    let (mut frontier, root_id) = make_root_frontier();
+    for depth in 1..LEAF_COUNT {
+        let task_id = frontier.start_task(Selection::BestBound).unwrap().0;
+        let branch = SubtreeNode::Branch(Branch { column: depth as u32, value: 0 });
+        let [low, high] = [0.0, 1.0].map(|bound| SubtreeNode::Open { bound });
+        let subtree = Subtree::try_from(vec![branch, low, high]).unwrap();
+        frontier.complete_task(task_id, subtree.into(), Cutoff::NONE);
+        if depth % 100 == 99 {
+            frontier.take_checkpoint();
+        }
+    }
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        sender.send([LeafId::derive_root(b"other"), root_id].map(|id| {
+            frontier.revoke_leaves(&[id]);
+            frontier.iter_held_leaves().len()
+        }))
+    });
+    assert_eq!(receiver.recv_timeout(std::time::Duration::from_secs(60)), Ok([LEAF_COUNT, 0]));
+}
+
 #[test]
 fn limited_checkpoints_commit_a_large_subtree_and_many_closed_leaves_in_parts() {
     let ((mut frontier, root_id), mut ledger) = (make_root_frontier(), ReferenceLedger::default());
