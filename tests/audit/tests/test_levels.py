@@ -111,6 +111,19 @@ End
     assert result.returncode == 0, result.stderr
 
 
+@pytest.mark.xfail(
+    reason="The checker takes the lattice point at the cutoff for one within it",
+    raises=AssertionError,
+    strict=True,
+)
+def test_cutoff_beside_lattice_point_is_not_refuted(tmp_path):
+    costs = " ".join(f"- {1 / 3} {name}" for name in "wxyz")
+    rows = "Subject To\n 2 w + 3 x + 4 y + 5 z <= 10\n"
+    text = f"Minimize\n {costs}\n{rows}Binaries\n w x y z\nEnd\n"
+    result = run_checker(tmp_path, export_model(tmp_path, text, "--cutoff=-1"))
+    assert result.returncode != 1, result.stderr
+
+
 def test_ordinary_proof_is_not_marked(tmp_path):
     headers = list_headers(export_job(tmp_path, COST, 8))
     assert [header["has_unreduced_proof"] for header in headers] == [False, False]
