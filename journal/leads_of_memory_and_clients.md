@@ -27,7 +27,3 @@ A second reader checked `allocator.rs`, `out_of_memory.rs` and `restart.rs`:
 - The arrays of `execve` point into strings on the heap, which a move of their owner does not invalidate.
 
 The later handlers of SIGINT and SIGTERM only store a flag or call `_exit`.
-
-## Not followed
-
-The restart of an upgrade completes a pool for at most 60 s, and drops the rest. One solution of 1,300 dense equations took 32 s.

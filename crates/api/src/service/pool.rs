@@ -22,12 +22,13 @@ const POOL_COMPLETION_TIMEOUT: Duration = Duration::from_secs(60);
 impl Service {
     /// Returns the completions of the pool of `record`, whose objectives an earlier version may have got wrong, as
     /// solutions of `spec`. One that beats all `starts` becomes the first of them, and the best of those replaces it.
+    /// Also returns whether all were checked within [`POOL_COMPLETION_TIMEOUT`].
     pub(super) async fn complete_pool(
         &self,
         record: &JobRecord,
         spec: &JobSpec,
         starts: &mut Vec<CheckedStart>,
-    ) -> Result<Vec<Incumbent>, ApiError> {
+    ) -> Result<(Vec<Incumbent>, bool), ApiError> {
         let find_pool = |state: &shunter_coordinator::LedgerMachine| {
             state.0.get_job(record.id).map(|job| job.pool.clone())
         };
@@ -43,7 +44,7 @@ impl Service {
                 run_preparation(move |_| prepare_start(&model, &model.name_solution(&values)));
             let Ok(checked) = timeout_at(deadline, self.check_start(spec, start.await)).await
             else {
-                break;
+                return Ok((completed, false));
             };
             let checked = checked?;
             let Some(solution) = checked.solution.clone() else { continue };
@@ -56,7 +57,7 @@ impl Service {
                 }
             }
         }
-        Ok(completed)
+        Ok((completed, true))
     }
 
     pub async fn get_pool(&self, job_id: &str) -> Result<JobPool, ApiError> {

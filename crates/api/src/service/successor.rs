@@ -207,7 +207,7 @@ impl Service {
         if retired.get_rules() >= Rules::Version5 {
             job.pool_source = self.can_copy_pool(retired.id).then_some(retired.id);
         } else if job.spec.model == retired.spec.model && self.get_rules() >= Rules::Version5 {
-            job.pool = self.complete_pool(retired, &job.spec, &mut job.starts).await?;
+            job.pool = self.complete_pool(retired, &job.spec, &mut job.starts).await?.0;
         }
         metadata.start_index = job.starts.len().saturating_sub(1);
         metadata

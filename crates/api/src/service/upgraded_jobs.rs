@@ -254,7 +254,9 @@ impl Service {
             }
             starts.push(checked);
         }
-        let pool = self.complete_pool(record, &spec, &mut starts).await?;
+        let (pool, true) = self.complete_pool(record, &spec, &mut starts).await? else {
+            return Ok(Err(CHECK_TIMEOUT_MESSAGE.to_owned()));
+        };
         let mut metadata = JobMetadata::decode(record)?;
         metadata.start_blob = metadata.get_start_blob(record);
         metadata.warnings.push(RESTART_WARNING.to_owned());
