@@ -10,6 +10,6 @@
 
 **Fix.** It visits the variables of the active constraints and objectives, so also those of another model. A lock keeps concurrent solves from restoring a shared variable during another's write.
 
-**Cost.** The LP file of 100,000 rows with 8 terms each takes 9.7 s of processor time, of which this walk is 2.2.
+**Cost.** The LP file of 100,000 rows with 8 terms each takes 5.8 s of processor time, of which this walk is 0.9.
 
 **Test.** `test_pyomo_block_keeps_unrounded_fixed_integer`.

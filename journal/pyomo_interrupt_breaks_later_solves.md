@@ -1,4 +1,4 @@
-# After Ctrl-C, each further Pyomo solve raises `AssertionError` (open)
+# After Ctrl-C, each further Pyomo solve raises `AssertionError`
 
 **Found by** the tester of the service and client fixes.
 
@@ -9,4 +9,6 @@ Before commit c00670a2, and so in 0.3.0, only the correction of a side with over
 
 **Cause.** `iterate_used_variables` in `pyomo_fixings.py` calls `identify_variables` for each row. In Pyomo 6.11, that function has one global visitor, whose stack stays filled after an exception.
 
-**Test.** `test_pyomo_interrupt_breaks_later_solves`, which is expected to fail.
+**Fix.** The plugin has its own `iterate_variables`, without global state, also for the sides.
+
+**Test.** `test_pyomo_interrupt_breaks_later_solves`.

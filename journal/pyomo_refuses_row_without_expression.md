@@ -1,4 +1,4 @@
-# The Pyomo plugin raises an exception for a row without an `expr` (open)
+# The Pyomo plugin raises an exception for a row without an `expr`
 
 **Found by** the tester of the service and client fixes.
 
@@ -9,4 +9,6 @@ Both are new with commit c00670a2, so 0.3.0 solves these models.
 
 **Cause.** `iterate_used_variables` in `pyomo_fixings.py` reads `expr` of each constraint. Pyomo's writer reads `to_bounded_expression`, which these rows have.
 
-**Tests.** The two in the file of this name, which are expected to fail.
+**Fix.** It reads `lower`, `body` and `upper`, which every kind of row has in each supported version.
+
+**Tests.** The two in the file of this name.

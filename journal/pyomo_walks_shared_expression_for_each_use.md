@@ -1,4 +1,4 @@
-# The Pyomo plugin walks a named expression once for each use (open)
+# The Pyomo plugin walks a named expression once for each use
 
 **Found by** the tester of the service and client fixes.
 
@@ -10,4 +10,6 @@ One expression of 3,000 mutable parameters in 3,000 rows takes 37 s of processor
 **Cause.** `iterate_used_variables` in `pyomo_fixings.py` calls `identify_variables` for each row without a `named_expression_cache`. Pyomo's writer expands each named expression once.
 `pyomo_sides.py` has the same calls, but only for a row whose side has over three decimal places.
 
-**Test.** `test_pyomo_walks_shared_expression_for_each_use`, which is expected to fail.
+**Fix.** `iterate_variables` expands each named expression once for the whole model.
+
+**Test.** `test_pyomo_walks_shared_expression_for_each_use`.

@@ -1,12 +1,11 @@
 """Gives the integer variables that `Var.fix` has set the tolerance of the option `fix`."""
 
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
 from pyomo.core import Constraint, Objective
-from pyomo.core.expr import identify_variables
 
 INFINITY = 1e20
 INTEGRALITY_TOLERANCE = 1e-5
@@ -24,17 +23,39 @@ def get_fixed_value(variable: Any) -> float:
     return float(round(number)) if is_integer else number
 
 
-def iterate_used_variables(model: Any) -> Iterator[Any]:
-    """Yield the variables in the expressions of `model`, whichever block or model declares them."""
-    for ctype in (Objective, Constraint):
-        for component in model.component_data_objects(ctype, active=True):
-            yield from identify_variables(component.expr)
+def iterate_variables(expressions: Iterable[Any]) -> Iterator[Any]:
+    """Yield each occurrence of a variable, but expand a named expression only once.
+
+    Pyomo's `identify_variables` has one global visitor, which an exception leaves unusable.
+    """
+    # The values keep the ids from being reused.
+    named_expressions: dict[int, Any] = {}
+    for expression in expressions:
+        stack = [expression]
+        while stack:
+            node = stack.pop()
+            if not hasattr(node, "is_expression_type") or id(node) in named_expressions:
+                continue
+            if node.is_expression_type():
+                if node.is_named_expression_type():
+                    named_expressions[id(node)] = node
+                stack.extend(node.args)
+            elif node.is_variable_type():
+                yield node
+
+
+def iterate_expressions(model: Any) -> Iterator[Any]:
+    """Their variables can belong to another block or model."""
+    for objective in model.component_data_objects(Objective, active=True):
+        yield objective.expr
+    for constraint in model.component_data_objects(Constraint, active=True):
+        yield from (constraint.lower, constraint.body, constraint.upper)
 
 
 @contextmanager
 def round_fixed_integers(model: Any) -> Iterator[None]:
     with ROUNDING_LOCK, ExitStack() as stack:
-        for variable in iterate_used_variables(model):
+        for variable in iterate_variables(iterate_expressions(model)):
             if not (variable.fixed and has_finite_value(variable)):
                 continue
             if (rounded := get_fixed_value(variable)) != variable.value:

@@ -15,9 +15,9 @@ from pyomo.core.expr import (
     StreamBasedExpressionVisitor,
     SumExpression,
     UnaryFunctionExpression,
-    identify_variables,
 )
 
+from .pyomo_fixings import iterate_variables
 from .sides import (
     DECIMAL_CONTEXT,
     MAX_ROUNDING_ERROR,
@@ -43,12 +43,12 @@ def correct_side(constraint: Any, coefficients: list[float], relation: str, side
     distance = abs(side - round(side))
     if not (0 < distance < MAX_ROUNDING_ERROR and all(map(float.is_integer, coefficients))):
         return side
-    variables = [*identify_variables(constraint.body), *identify_variables(bound)]
+    variables = iterate_variables([constraint.body, bound])
     continuous_variables = [item for item in variables if item.is_continuous()]
     if not all(item.fixed for item in continuous_variables):
         return side
     terms = list_inexact_terms([constraint.body, bound])
-    if continuous_variables or any(list(identify_variables(term)) for term in terms):
+    if continuous_variables or list(iterate_variables(terms)):
         # With its fixed variables, the row has an allowance. The option `fix` keeps it too.
         magnitude = sum(abs(value(term)) for term in terms) if continuous_variables else 0
         if distance < max(FIXED_TERM_TOLERANCE, RELATIVE_ERROR * magnitude):

@@ -7,13 +7,11 @@ import contextlib
 import signal
 
 import pyomo.environ as pyo
-import pytest
 import shunter.pyomo  # noqa: F401
 from pyomo.core.base.expression import ExpressionData
 from pyomo.core.expr import identify_variables
 
 
-@pytest.mark.xfail(strict=True, reason="the global visitor of identify_variables keeps its stack")
 def test_pyomo_interrupt_breaks_later_solves(is_control, monkeypatch):
     model = pyo.ConcreteModel()
     model.trains = pyo.Var(domain=pyo.NonNegativeIntegers)

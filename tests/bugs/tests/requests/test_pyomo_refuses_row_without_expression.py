@@ -6,7 +6,6 @@ row has a side, and the rows are not compiled.
 
 import pyomo.environ as pyo
 import pyomo.kernel as pmo
-import pytest
 import shunter.pyomo  # noqa: F401
 from pyomo.repn.beta.matrix import compile_block_linear_constraints
 
@@ -17,7 +16,6 @@ def solve_model(model):
     return solver.result.job.status, model.trains.value
 
 
-@pytest.mark.xfail(strict=True, reason="iterate_used_variables reads the expr of each row")
 def test_pyomo_refuses_kernel_row_without_sides(is_control):
     model = pmo.block()
     model.trains = pmo.variable(domain=pmo.NonNegativeIntegers)
@@ -27,7 +25,6 @@ def test_pyomo_refuses_kernel_row_without_sides(is_control):
     assert solve_model(model) == ("optimal", 25)
 
 
-@pytest.mark.xfail(strict=True, reason="iterate_used_variables reads the expr of each row")
 def test_pyomo_refuses_compiled_rows(is_control):
     model = pyo.ConcreteModel()
     model.trains = pyo.Var(domain=pyo.NonNegativeIntegers)

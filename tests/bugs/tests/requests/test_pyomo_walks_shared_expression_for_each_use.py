@@ -4,7 +4,6 @@ The balance of each week uses that of the previous week twice. With --control, i
 """
 
 import pyomo.environ as pyo
-import pytest
 import shunter.pyomo  # noqa: F401
 from pyomo.core.base.expression import ExpressionData
 from pyomo.core.expr import identify_variables
@@ -14,7 +13,6 @@ WEEK_COUNT = 52
 MAX_EXPANSION_COUNT = 100 * WEEK_COUNT**2
 
 
-@pytest.mark.xfail(strict=True, reason="identify_variables expands a named expression at each use")
 def test_pyomo_walks_shared_expression_for_each_use(is_control, monkeypatch):
     model, weeks = pyo.ConcreteModel(), range(WEEK_COUNT)
     model.deposit = pyo.Var(weeks, domain=pyo.Integers, bounds=(0, 10))
