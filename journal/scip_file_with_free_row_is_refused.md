@@ -11,7 +11,7 @@ that MPS cannot state, so state them by linear rows". All rows are linear, and t
 The file equals that of a model with an omitted `xor`, so perhaps only the message and the documents can change. They should name this cause.
 
 **No fix is possible.** A model of three binary variables was written once with `a <= inf` and once with an `xor` of that name. The two MPS files are equal byte for byte, so a reader
-that solves the first [solves the second without its constraint](scip_omits_constraints_silently.md). That wrong answer is worse than this refusal.
+that solves the first [solves the second without its constraint](scip_omits_constraints_silently.md). That wrong answer is worse than this refusal. A second reader repeated this with `a + b + c >= 2` and unit costs: the files are equal, and SCIP finds the optima 2 and 3.
 
 **Changed.** The error names both causes, and recommends LP, where they differ.
 
