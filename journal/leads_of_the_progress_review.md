@@ -6,8 +6,8 @@ All runs used debug builds on a loaded machine.
 
 | Test | Processor time, in s | Limit |
 |---|---|---|
-| `test_total_cost_variants_ruin_large_bound` and its four other variants, 24 runs | 7 to 21 | 80 |
-| `test_free_event_times_weaken_large_bound`, 8 runs | At most 20 to 60, from the wall time on 2 threads | 100 |
+| `test_total_cost_variants_ruin_large_bound` and its four other variants, 184 runs | 7 to 21 | 80 |
+| `test_free_event_times_weaken_large_bound`, 28 runs | 17 to 37 | 100 |
 | `test_change_penalty_leaves_rail_model_without_bound`, 2 runs: the first plan, and the proof of infeasibility | 27 to 52 | 300 |
 | The same: replanning | 6 to 17 | 100 |
 | The same: relaxed rows | 107 to 152 | 300 |

@@ -15,6 +15,7 @@ In a job older than 10 s, a large root shares its thread at once. First tasks pr
 
 | Lifetimes, as a multiple of the test's | Processor time to the gap before, in s | After |
 |---|---|---|
+| 1: the test, with both builds at the same time | 45, 48, 49, 53, 60, 63, 66, 92, 121, and one failure at 240 | 39 to 60 in 14 runs, with a median of 46 |
 | 0.5 | 92 | 34, 64, 78 |
 | 0.35 to 0.4 | 95, 115 | 41, 75 |
 | 0.3 | A gap of 67% after 120 | 63, 64, 78, 92, 121 |
