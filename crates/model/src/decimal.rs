@@ -2,8 +2,6 @@
 //!
 //! An integer value stands for itself, and any other value for the shortest decimal that rounds to it.
 
-use std::io::Write;
-
 use bigdecimal::{BigDecimal, Signed, ToPrimitive};
 
 /// Every integer of smaller magnitude is an `f64`.
@@ -38,19 +36,24 @@ impl Decimal {
         Self::from_shortest(value)
     }
 
-    /// Returns the shortest decimal that rounds to the finite `value`.
+    /// Returns the shortest decimal that rounds to the finite `value`. Of two equally near ones it takes the
+    /// even one, as the writers of model files do. The formatter of `std` would take the larger magnitude.
     pub(crate) fn from_shortest(value: f64) -> Self {
-        let mut buffer = [0; 32];
-        write!(&mut buffer[..], "{:e}", value.abs()).expect("an f64 has at most 24 characters");
-        let text = str::from_utf8(&buffer).expect("a number is ASCII").trim_end_matches('\0');
-        let (digits, exponent) = text.split_once('e').expect("the format has an exponent");
+        let mut buffer = ryu::Buffer::new();
+        let text = buffer.format_finite(value.abs());
+        let (digits, exponent) = text.split_once('e').unwrap_or((text, "0"));
+        let place_count = digits.split_once('.').map_or(0, |(_, places)| places.len());
         let digits = digits.bytes().filter(u8::is_ascii_digit);
-        let magnitude = digits.clone().fold(0, |sum, digit| 10 * sum + i64::from(digit - b'0'));
-        let exponent: i32 = exponent.parse().expect("the exponent is an integer");
-        Self {
-            mantissa: if value < 0.0 { -magnitude } else { magnitude },
-            exponent: exponent + 1 - digits.count() as i32,
+        let mut magnitude = digits.fold(0, |sum, digit| 10 * sum + i64::from(digit - b'0'));
+        if magnitude == 0 {
+            return Self { mantissa: 0, exponent: 0 };
         }
+        let mut exponent =
+            exponent.parse::<i32>().expect("the exponent is an integer") - place_count as i32;
+        while magnitude % 10 == 0 {
+            (magnitude, exponent) = (magnitude / 10, exponent + 1);
+        }
+        Self { mantissa: if value < 0.0 { -magnitude } else { magnitude }, exponent }
     }
 }
 
@@ -180,6 +183,19 @@ mod tests {
             (1.5e19, 15, 18),
         ] {
             assert_eq!(Decimal::from_f64(value), Decimal { mantissa, exponent });
+        }
+    }
+
+    #[test]
+    fn shortest_decimal_is_even_in_a_tie_and_has_no_trailing_zero() {
+        for (value, mantissa, exponent) in [
+            (1e15 + 0.25, 10_000_000_000_000_002, -1),
+            (-1e15 - 0.75, -10_000_000_000_000_008, -1),
+            (0.5f64.powi(25), 29_802_322_387_695_312, -24),
+            (1200.0, 12, 2),
+            (0.0, 0, 0),
+        ] {
+            assert_eq!(Decimal::from_shortest(value), Decimal { mantissa, exponent });
         }
     }
 

@@ -3,7 +3,11 @@
 use shunter_model::{Problem, compute_shortest_residual, is_integer};
 use shunter_tree::{Cutoff, ObjectiveLattice};
 
-use crate::{activity::Sum, number::Decimal, rows::find_integral_scale};
+use crate::{
+    activity::Sum,
+    number::{Decimal, Number},
+    rows::find_integral_scale,
+};
 
 /// A smaller step prunes little more than the optimality tolerance does.
 const MIN_DECIMAL_STEP: f64 = 1e-4;
@@ -33,10 +37,9 @@ fn find_step(costs: &[f64]) -> Option<f64> {
 }
 
 /// Returns an upper bound on the total magnitude of the objective terms that cancel at a point.
-fn compute_cancelling_magnitude(problem: &Problem) -> f64 {
-    let offset = problem.objective_offset;
+fn compute_cancelling_magnitude(problem: &Problem, costs: &[f64], offset: f64) -> f64 {
     let (mut positive, mut negative) = (offset.max(0.0), (-offset).max(0.0));
-    for (column, &cost) in problem.objective.iter().enumerate().filter(|entry| *entry.1 != 0.0) {
+    for (column, &cost) in costs.iter().enumerate().filter(|entry| *entry.1 != 0.0) {
         let (first, second) =
             (cost * problem.column_lower[column], cost * problem.column_upper[column]);
         positive += first.max(second).max(0.0);
@@ -109,13 +112,37 @@ impl ObjectiveIntervals {
     }
 }
 
-/// Returns what the offset of the lattice needs for `costs` that are inexact multiples of `step`, or `None` if no
-/// offset keeps each objective within the slack. `costs` are those of `problem`, moved to its integral columns.
-fn find_offset_correction(problem: &Problem, costs: &[f64], step: f64) -> Option<f64> {
+/// Returns how far the errors of those `costs` that result from a cancellation can move the objective.
+fn bound_cancellation_error(problem: &Problem, costs: &[Number]) -> f64 {
+    let has_cancelled = |cost: &Number| cost.error > 10.0 * MAX_COST_ERROR * cost.value.abs();
+    let get_term_error = |(column, cost): (usize, &Number)| {
+        cost.error * problem.column_lower[column].abs().max(problem.column_upper[column].abs())
+    };
+    costs.iter().enumerate().filter(|entry| has_cancelled(entry.1)).map(get_term_error).sum()
+}
+
+/// Returns what the offset of the lattice needs for costs that are inexact multiples of `step`, or `None` if no
+/// offset keeps each objective within the slack. `moved_costs` and `offset` are the objective of `problem` on its
+/// integral columns.
+fn find_offset_correction(
+    problem: &Problem,
+    moved_costs: &[Number],
+    offset: f64,
+    step: f64,
+) -> Option<f64> {
+    let costs = Vec::from_iter(moved_costs.iter().map(|cost| cost.value));
     let is_decimal = |&cost: &f64| Decimal::from_float(cost).is_some();
+    let is_exact = || {
+        moved_costs.iter().all(|cost| cost.error == 0.0)
+            && costs.iter().chain(&*problem.objective).all(is_decimal)
+    };
     // The slack grows with the objective, so it covers the error of the terms that do not cancel.
-    let step_error = MAX_COST_ERROR * compute_cancelling_magnitude(problem) / step.min(1.0);
-    if step_error <= 1e-8 || costs.iter().chain(&*problem.objective).all(is_decimal) {
+    let magnitude =
+        compute_cancelling_magnitude(problem, &problem.objective, problem.objective_offset)
+            .max(compute_cancelling_magnitude(problem, &costs, offset));
+    let error = MAX_COST_ERROR * magnitude + bound_cancellation_error(problem, moved_costs);
+    let step_error = error / step.min(1.0);
+    if step_error <= 1e-8 || is_exact() {
         return Some(0.0);
     }
     // Moved costs have rounding errors of their own.
@@ -129,11 +156,11 @@ pub fn find_objective_lattice(
     problem: &Problem,
     is_integral: impl Fn(usize) -> bool,
 ) -> Option<ObjectiveLattice> {
-    let mut costs = problem.objective.to_vec();
+    let mut costs = Vec::from_iter(problem.objective.iter().copied().map(Number::from));
     let mut shift = Sum::default();
     let mut work = 0;
     for column in (0..costs.len()).filter(|&column| !is_integral(column)) {
-        if costs[column] == 0.0 {
+        if costs[column].value == 0.0 {
             continue;
         }
         // An equality with only this continuous column moves its cost to integral columns.
@@ -147,14 +174,16 @@ pub fn find_objective_lattice(
                     .iter()
                     .all(|(other, _)| other == column || is_integral(other))
         })?;
-        let multiplier = costs[column] / pivot;
-        problem.get_row(row).iter().for_each(|(other, value)| costs[other] -= multiplier * value);
-        shift.add(multiplier * problem.row_upper[row]);
-        costs[column] = 0.0;
+        let cost = std::mem::take(&mut costs[column]);
+        for (other, value) in problem.get_row(row).iter().filter(|entry| entry.0 != column) {
+            costs[other] = costs[other] - cost * value / pivot;
+        }
+        shift.add_product(cost.value / pivot, problem.row_upper[row]);
     }
-    let step = if costs.iter().all(|&cost| cost == 0.0) { 1.0 } else { find_step(&costs)? };
-    let correction = find_offset_correction(problem, &costs, step)?;
-    let offset = problem.objective_offset + shift.get_value() + correction;
+    let values = Vec::from_iter(costs.iter().map(|cost| cost.value));
+    let step = if values.iter().all(|&cost| cost == 0.0) { 1.0 } else { find_step(&values)? };
+    let offset = problem.objective_offset + shift.get_value();
+    let offset = offset + find_offset_correction(problem, &costs, offset, step)?;
     // An inexact shift must be far more accurate than the slack with which bounds are rounded.
     (shift.get_error() <= 1e-7 * step.min(1.0)).then_some(ObjectiveLattice { step, offset })
 }
@@ -175,6 +204,20 @@ mod tests {
     use shunter_tree::CutoffRule;
 
     use super::*;
+
+    #[test]
+    fn moved_costs_that_cancel_give_a_lattice_only_if_they_are_exact() {
+        for (penalty, expected_step) in [(1.0, Some(0.009)), (1e9, None)] {
+            let mut builder = ProblemBuilder::default();
+            let [first, second] = [0.009, 0.0].map(|cost| builder.add_column(cost, 0.0, 1.0, true));
+            for size in [1_234_567.89, -1_234_567.89] {
+                let slack = builder.add_column(penalty, 0.0, f64::INFINITY, false);
+                builder.add_row(0.0, 0.0, [(first, size), (second, -size), (slack, 1.0)]);
+            }
+            let lattice = find_objective_lattice(&builder.build(), |column| column < 2);
+            assert_eq!(lattice.map(|lattice| lattice.step), expected_step, "penalty={penalty}");
+        }
+    }
 
     #[test]
     fn lowered_threshold_prunes_no_objective_below_the_cutoff() {
