@@ -20,8 +20,16 @@ Now sweeps of overlapping windows cover all rows while the job has no solution, 
 
 **What failed.** One window for each attempt of the heuristic needed 7 to over 30 s for 300 copies. The tree of such a model counts little of its work, so it earns few attempts.
 
-**Still open.** For that reason a sweep over 100,000 nonzeros can take minutes. Branching on a reduced lattice basis of the whole system was not tried.
+**Second fix.** With 5,000 copies, a sweep has about 1,000 windows of 13 ms each. But the root LP satisfies every window without a fractional column.
+So a second sweep, with half of the work, takes its seeds from the fractional columns. Its windows do not grow through integer columns with an integral value. That proves 5,000 copies in 0.5 s.
+
+**What failed there.** Moving those rows to the start of the one sweep, and a second sweep with ordinary windows. Neither gave a proof in 10 s:
+those windows also hold about ten feasible copies, whose integers add branches, and a larger window adds more.
+
+**Still open.** If a further row makes the LP fractional in every copy, it locates nothing, and 5,000 copies have no proof after 120 s. Branching on a reduced lattice basis of the whole system was not tried.
 
 **Cost.** Without a solution, a model with unbounded integers has one more heuristic, whose attempts take up to 0.3 s of counted work in the first sweep.
+The sweep over all rows gets only half of that once the root LP is solved.
 
-**Tests.** `test_large_connected_system_of_unbounded_integers_never_ends` and `test_contradiction_is_found_anywhere_in_large_system`. `test_windows_of_very_large_system_take_minutes` is expected to fail.
+**Tests.** `test_large_connected_system_of_unbounded_integers_never_ends` and `test_contradiction_is_found_anywhere_in_large_system`; for the second fix, `test_windows_of_very_large_system_take_minutes` and
+`test_contradiction_is_found_anywhere_in_very_large_system`. `test_very_large_system_with_fractional_lp_takes_minutes` is expected to fail.

@@ -41,6 +41,9 @@ pub(crate) trait Heuristic: Send + Sync {
     /// Is told after each task that `frontier` may have changed. It runs under the pool's lock.
     fn observe_frontier(&self, _frontier: &Frontier, _search_work: f64) {}
 
+    /// Is told the presolved columns that are fractional in the LP of each root. It runs under the pool's lock.
+    fn observe_fractional_columns(&self, _columns: &[usize]) {}
+
     /// Returns whether this heuristic has evidence that the tree will be finished.
     fn predicts_proof(&self) -> bool {
         false
@@ -173,6 +176,12 @@ impl HeuristicSchedule {
 
     pub fn is_proof_predicted(&self) -> bool {
         self.entries.iter().any(|(heuristic, _)| heuristic.predicts_proof())
+    }
+
+    pub fn record_fractional_columns(&self, columns: &[usize]) {
+        for (heuristic, _) in &self.entries {
+            heuristic.observe_fractional_columns(columns);
+        }
     }
 
     pub fn record_search_work(&mut self, work: f64, frontier: &Frontier) {

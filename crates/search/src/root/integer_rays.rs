@@ -176,13 +176,10 @@ fn list_unbounded_systems(problem: &Problem) -> (Vec<Vec<usize>>, Option<WindowS
     );
     let windows = (!window_rows.is_empty()).then(|| WindowSearch {
         problem: problem.clone(),
-        is_unbounded: (0..problem.column_count()).map(is_unbounded).collect(),
-        sweep: Mutex::new(Sweep {
-            size_factor: 1,
-            seed_rows: window_rows.clone(),
-            is_covered: vec![false; problem.row_count()],
-        }),
-        rows: window_rows,
+        sweeps: Mutex::new([
+            Sweep::new(window_rows, (0..problem.column_count()).map(is_unbounded).collect()),
+            Sweep::default(),
+        ]),
     });
     (systems, windows)
 }
@@ -191,59 +188,70 @@ fn list_unbounded_systems(problem: &Problem) -> (Vec<Vec<usize>>, Option<WindowS
 /// size and their limits, so a contradiction of any position and width gets a window.
 struct WindowSearch {
     problem: Problem,
-    is_unbounded: Vec<bool>,
-    rows: Vec<usize>,
-    sweep: Mutex<Sweep>,
+    /// Over all rows, and over those with a fractional column in the root LP. They get equal work.
+    sweeps: Mutex<[Sweep; 2]>,
 }
 
+#[derive(Default)]
 struct Sweep {
     size_factor: usize,
+    rows: Vec<usize>,
+    /// By column: whether a window grows through it.
+    is_connecting: Vec<bool>,
     /// The rows that the sweep has not visited.
     seed_rows: Vec<usize>,
-    /// By row: whether it was near the seed of a window, so that it needs none of its own.
-    is_covered: Vec<bool>,
+    /// The rows that were near the seed of a window, and so need none of their own.
+    covered_rows: FxHashSet<usize>,
+    work: f64,
+}
+
+impl Sweep {
+    fn new(rows: Vec<usize>, is_connecting: Vec<bool>) -> Self {
+        Self { size_factor: 1, seed_rows: rows.clone(), rows, is_connecting, ..Self::default() }
+    }
 }
 
 impl WindowSearch {
-    /// Returns whether a window is infeasible. Stops at `end_work`, or after the first window of the next sweep.
+    /// Returns whether a window is infeasible. Stops at `end_work`, or after the first window of the next sweep
+    /// over all rows.
     fn continue_sweep(&self, context: &mut ThreadContext, end_work: f64) -> bool {
-        let first_size_factor = self.sweep.lock().size_factor;
-        while !is_search_over(context, end_work) {
-            let (seed_row, size_factor) = self.take_seed();
-            let nonzero_limit = size_factor * WINDOW_NONZERO_COUNT;
-            let rows = grow_window(&self.problem, seed_row, nonzero_limit, |column| {
-                self.is_unbounded[column]
-            });
+        let get_size_factor = || self.sweeps.lock()[0].size_factor;
+        let first_size_factor = get_size_factor();
+        while get_size_factor() == first_size_factor && !is_search_over(context, end_work) {
+            let (sweep_index, rows, size_factor) = self.take_window();
+            let start_work = context.get_work();
             context.add_work(SEED_WORK);
             if rows.is_some_and(|rows| {
                 is_system_infeasible(context, &self.problem, &rows, size_factor)
             }) {
                 return true;
-            } else if size_factor > first_size_factor {
-                break;
             }
+            self.sweeps.lock()[sweep_index].work += context.get_work() - start_work;
         }
         false
     }
 
-    /// Returns the seed and the size factor of the next window.
-    fn take_seed(&self) -> (usize, usize) {
-        let sweep = &mut *self.sweep.lock();
+    /// Returns the sweep, the rows and the size factor of the next window.
+    fn take_window(&self) -> (usize, Option<Vec<usize>>, usize) {
+        let sweeps = &mut *self.sweeps.lock();
+        let [all, fractional] = &*sweeps;
+        let sweep_index = usize::from(!fractional.rows.is_empty() && fractional.work <= all.work);
+        let sweep = &mut sweeps[sweep_index];
         loop {
             match sweep.seed_rows.pop() {
-                Some(row) if sweep.is_covered[row] => {}
+                Some(row) if sweep.covered_rows.contains(&row) => {}
                 Some(row) => {
-                    let nonzero_limit = sweep.size_factor * WINDOW_NONZERO_COUNT / 2;
-                    let near_rows = grow_window(&self.problem, row, nonzero_limit, |column| {
-                        self.is_unbounded[column]
+                    let nonzero_limit = sweep.size_factor * WINDOW_NONZERO_COUNT;
+                    let [near_rows, rows] = [nonzero_limit / 2, nonzero_limit].map(|limit| {
+                        grow_window(&self.problem, row, limit, |column| sweep.is_connecting[column])
                     });
-                    near_rows.into_iter().flatten().for_each(|row| sweep.is_covered[row] = true);
-                    return (row, sweep.size_factor);
+                    sweep.covered_rows.extend(near_rows.into_iter().flatten());
+                    return (sweep_index, rows, sweep.size_factor);
                 }
                 None => {
                     sweep.size_factor = MAX_SIZE_FACTOR.min(2 * sweep.size_factor);
-                    sweep.seed_rows.clone_from(&self.rows);
-                    sweep.is_covered.fill(false);
+                    sweep.seed_rows.clone_from(&sweep.rows);
+                    sweep.covered_rows.clear();
                 }
             }
         }
@@ -257,6 +265,20 @@ impl Heuristic for WindowSearch {
 
     fn is_applicable(&self, has_solution: bool) -> bool {
         !has_solution
+    }
+
+    /// The LP satisfies a window without one of `columns`. These windows do not grow through the other integer
+    /// columns, whose rows would only add branches.
+    fn observe_fractional_columns(&self, columns: &[usize]) {
+        let entries = columns.iter().flat_map(|&column| self.problem.get_column(column).iter());
+        let fractional_rows = FxHashSet::from_iter(entries.map(|(row, _)| row));
+        let [all, fractional] = &mut *self.sweeps.lock();
+        let rows = all.rows.iter().copied().filter(|row| fractional_rows.contains(row));
+        let kinds = all.is_connecting.iter().zip(&*self.problem.is_integer);
+        let mut is_connecting =
+            Vec::from_iter(kinds.map(|(&is_unbounded, &is_integer)| is_unbounded && !is_integer));
+        columns.iter().for_each(|&column| is_connecting[column] = all.is_connecting[column]);
+        *fractional = Sweep { work: all.work, ..Sweep::new(rows.collect(), is_connecting) };
     }
 
     fn run_attempt(&self, context: &mut ThreadContext, _call_index: u64) {

@@ -266,9 +266,11 @@ fn improve_incumbent(
     start_work: f64,
 ) -> Result<RootResult, RootEnd> {
     heuristics::register_lp_heuristics(context.shared, &root);
-    // The point of an integral LP has been submitted, and its dives and neighbourhoods only repeat it.
     let mut fractionals = Vec::new();
     root.relaxation.collect_fractionals(INTEGRALITY_TOLERANCE, &mut fractionals);
+    let columns = fractionals.iter().map(|entry| root.columns.get_full_column(entry.column));
+    context.shared.lock_state().heuristics.record_fractional_columns(&Vec::from_iter(columns));
+    // The point of an integral LP has been submitted, and its dives and neighbourhoods only repeat it.
     let is_point_known =
         fractionals.is_empty() && context.shared.lock_state().incumbent_objective.is_some();
     let lp_work = if is_point_known { 0.0 } else { context.get_work() - start_work };
@@ -366,13 +368,18 @@ fn certify_weaker_bound(lp: &mut Simplex) -> CertifiedBound {
 }
 
 /// Runs heuristics for about as long as the LP took, and for as long again after each improvement.
-/// A pool with more threads leaves that to the others.
+/// A pool with more threads leaves that to the others. On a large model one attempt can take minutes, so
+/// none precedes the tree of a job that has had a root and has a solution.
 fn run_root_heuristics(context: &mut ThreadContext, lp_work: f64) -> Result<(), RootEnd> {
     let budget = 10.0 * context.shared.settings.heuristic_share * lp_work;
     let thread_count = context.shared.thread_count;
     if thread_count >= race::MIN_THREAD_COUNT {
         let credit = budget * thread_count as f64;
         context.shared.update_state(|state| state.heuristics.grant_credit(credit));
+        return check_stop(context);
+    } else if sources::get_unraced_job(context.shared)
+        .is_some_and(|job| job.get_assignment().has_tree && job.get_incumbent().is_some())
+    {
         return check_stop(context);
     }
     let (mut end_work, last_end_work) =
@@ -391,4 +398,55 @@ fn run_root_heuristics(context: &mut ThreadContext, lp_work: f64) -> Result<(), 
 
 fn check_stop(context: &ThreadContext) -> Result<(), RootEnd> {
     if context.should_stop() { Err(RootEnd::Abandoned) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+
+    use shunter_generate::Generator;
+    use shunter_task::{Assignment, Job, Solution};
+
+    use super::*;
+    use crate::pool::Heuristic;
+
+    #[derive(Default)]
+    struct CountingHeuristic(AtomicUsize);
+
+    impl Heuristic for CountingHeuristic {
+        fn get_name(&self) -> &'static str {
+            "counting"
+        }
+
+        fn is_applicable(&self, _has_solution: bool) -> bool {
+            true
+        }
+
+        fn run_attempt(&self, _context: &mut ThreadContext, _call_index: u64) {
+            self.0.fetch_add(1, Relaxed);
+        }
+    }
+
+    #[test]
+    fn no_heuristic_precedes_the_existing_tree_of_a_large_job_with_a_solution() {
+        let generator = Generator::parse_arguments("rail --variables 50000").unwrap();
+        let problem = generator.generate_model().unwrap().problem;
+        let job = Arc::new(Job::new(1, true, |_| {}));
+        let shared = testing::create_pool(&problem, 0, |_| Default::default(), Some(job.clone()));
+        let heuristic = Arc::new(CountingHeuristic::default());
+        shared.update_state(|state| {
+            state.sources = sources::create_sources(&shared, state);
+            state.heuristics.register_heuristic(heuristic.clone());
+        });
+        let count_attempts = |has_tree: bool| {
+            job.set_assignment(Assignment { has_tree, ..job.get_assignment() });
+            assert!(run_root_heuristics(&mut ThreadContext::new(&shared, 0, None), 0.0).is_ok());
+            heuristic.0.swap(0, Relaxed)
+        };
+        assert_eq!(count_attempts(true), MIN_ROOT_ATTEMPT_COUNT);
+        let values = vec![0.0; shared.prepared.get_problem().column_count()].into();
+        job.set_incumbent(Solution { objective: 1e9, values });
+        assert_eq!(count_attempts(false), MIN_ROOT_ATTEMPT_COUNT);
+        assert_eq!(count_attempts(true), 0);
+    }
 }

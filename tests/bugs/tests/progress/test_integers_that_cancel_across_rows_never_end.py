@@ -49,16 +49,20 @@ def solve_chains(
     cpu_seconds=300,
     is_connected=False,
     infeasible_copy=None,
+    has_demands=False,
 ):
     """Returns the status of `copy_count` copies of `CHAINS`, beside a cover with `binary_count` columns.
 
     With `infeasible_copy`, every other copy has only its first chain, and is feasible.
+    `has_demands` adds a row that makes the LP fractional in each copy.
     """
     rows, bounds, integers = [], [], []
     for copy in range(copy_count):
         integers += [f"x{copy}_{index}" for index in range(4)]
         if is_connected and copy > 0:
             rows.append(f" link{copy}: x{copy}_0 - x{copy - 1}_1 <= 5")
+        if has_demands:
+            rows.append(f" demand{copy}: 2 x{copy}_0 + 2 x{copy}_2 + 3 x{copy}_3 >= 3")
         for chain, links in list(CHAINS.items())[: 2 if infeasible_copy in (None, copy) else 1]:
             name = f"{chain}{copy}_"
             bounds += [f" {name}{index} free" for index in range(3)]
@@ -116,9 +120,37 @@ def test_contradiction_is_found_anywhere_in_large_system(directory, is_control, 
     assert status == "infeasible"
 
 
-@pytest.mark.xfail(reason="The windows get only a heuristic's share", raises=AssertionError)
 def test_windows_of_very_large_system_take_minutes(directory, is_control):
     status = solve_chains(
         directory, is_control, 5000, cpu_seconds=8, is_connected=True, infeasible_copy=20
+    )
+    assert status == "infeasible"
+
+
+@pytest.mark.parametrize("infeasible_copy", [0, 1777, 4321])
+def test_contradiction_is_found_anywhere_in_very_large_system(
+    directory, is_control, infeasible_copy
+):
+    status = solve_chains(
+        directory,
+        is_control,
+        5000,
+        cpu_seconds=8,
+        is_connected=True,
+        infeasible_copy=infeasible_copy,
+    )
+    assert status == "infeasible"
+
+
+@pytest.mark.xfail(reason="The LP does not locate the contradiction", raises=AssertionError)
+def test_very_large_system_with_fractional_lp_takes_minutes(directory, is_control):
+    status = solve_chains(
+        directory,
+        is_control,
+        5000,
+        cpu_seconds=8,
+        is_connected=True,
+        infeasible_copy=20,
+        has_demands=True,
     )
     assert status == "infeasible"
