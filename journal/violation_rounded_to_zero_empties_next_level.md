@@ -15,8 +15,9 @@ That alone failed for a model with a guide, whose plan is completed under other 
 **Rejected.** Beginning an empty level again with a margin: a search under the cutoff of its first plan cannot tell an empty model from an optimal plan.
 A margin on every limit 0 would bring back [K2](k2_relaxed_rows_violate_feasible_model.md).
 
-**Limit.** The leader's completion has the timeout of the others, at most 10 s. If that expires for the plan of a guide, the limit stays 0.
+At first that completion had the timeout of the others, a tenth of the remaining time. A job that reached this switch near its time limit kept the limit 0, and was `optimal` at 13 after a resume.
+It now has no timeout, and ends with the job's run. If it exceeds the leader's memory, the status names that, and the switch is retried. A margin after a timeout would make the answer depend on the leader's speed.
 
-**Cost.** One more completion at a switch from such a level.
+**Cost.** One more completion at a switch from such a level. It can need the LP of a large component, and the job neither searches nor takes a start meanwhile. A leader without the memory for it does not begin the next level.
 
-**Tests.** `test_violation_rounded_to_zero_empties_next_level` and `test_violation_of_guided_plan_empties_next_level`.
+**Tests.** `test_violation_rounded_to_zero_empties_next_level` and `test_violation_of_guided_plan_empties_next_level`, whose case `resumed` has the time limits.

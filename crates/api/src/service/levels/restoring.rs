@@ -1,6 +1,6 @@
 //! The limits under which a search that repeats an earlier one keeps that one's plan.
 
-use shunter_client::ApiError;
+use shunter_client::{ApiError, ErrorCode};
 use shunter_ledger::{CheckedStart, JobRecord, LevelSwitch, NewJob, Rules};
 
 use crate::service::Service;
@@ -37,15 +37,17 @@ impl Service {
             }
             // With a plan order, `earlier` has had its feasibility guide before it began this level.
             let switch = if earlier.has_plan_order() {
-                let setup = self.prepare_search(&record, index, false, &blobs).await?;
-                LevelSwitch { index, setup }
+                let setup = self.prepare_search(&record, index, false, &blobs).await;
+                setup.map(|setup| LevelSwitch { index, setup })
             } else {
-                self.prepare_switch(&record, index, false, &blobs).await?
+                self.prepare_switch(&record, index, false, &blobs).await
             };
             match switch {
-                LevelSwitch { setup: Some(_), .. } if switch.index == index => {
+                Ok(switch) if switch.setup.is_some() && switch.index == index => {
                     switches.push(switch)
                 }
+                // Without enough memory, the running job makes the switch later.
+                Err(error) if error.code != ErrorCode::TooLarge => return Err(error),
                 _ => break,
             }
         }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures::future::OptionFuture;
-use shunter_client::ApiError;
+use shunter_client::{ApiError, ErrorCode};
 use shunter_ledger::{
     BlobHash, Incumbent, JobRecord, Level, LevelSetup, LevelSwitch, compare_level_values,
 };
@@ -134,7 +134,7 @@ impl Service {
         let objective = incumbent.as_ref().filter(|_| !is_guide).map(|solution| solution.objective);
         let literal_sides = self.load_model(record).await?.literal_sides.clone();
         let limiting = (objective.zip(values))
-            .map(|plan| self.select_limiting_solution(record, base_model, plan));
+            .map(|plan| self.select_limiting_solution(base_model, plan));
         let limiting = OptionFuture::from(limiting).await.transpose()?;
         let derive_model = move |model: &JobModel| match limiting {
             Some((objective, ref values)) => {
@@ -180,9 +180,9 @@ impl Service {
 
     /// Returns the objective and the values that set the limit of the level of `model`. At the best bounds that
     /// limit has no margin, and `plan` may have been completed only for a guide or another level.
+    /// Its completion has no timeout, because a limit that no exact point meets makes any plan optimal.
     async fn select_limiting_solution(
         &self,
-        record: &JobRecord,
         model: BlobHash,
         plan: (f64, Vec<f64>),
     ) -> Result<(f64, Vec<f64>), ApiError> {
@@ -190,8 +190,7 @@ impl Service {
         if !problem.has_costs_at_best_bounds(&plan.1) {
             return Ok(plan);
         }
-        let timeout = self.compute_completion_timeout(record);
-        let completed = self.complete_values(problem, plan.1.clone(), None, timeout).await;
+        let completed = self.complete_values(problem, plan.1.clone(), None, Duration::MAX).await?;
         let worse = completed.filter(|completed| completed.objective > plan.0);
         Ok(worse.map_or(plan, |completed| (completed.objective, completed.values)))
     }
@@ -299,7 +298,7 @@ impl Service {
         values: Vec<f64>,
     ) -> Result<Option<Incumbent>, ApiError> {
         let (problem, limit) = (search.problem.clone(), search.objective_limit);
-        let Some(start) =
+        let Ok(Some(start)) =
             self.complete_values(problem, values, limit, search.completion_timeout).await
         else {
             return Ok(None);
@@ -307,17 +306,24 @@ impl Service {
         self.verify_plan(search, Some(start.objective), start.values).await
     }
 
+    /// Fails with [`ErrorCode::TooLarge`] if the completion exceeds the available memory.
     async fn complete_values(
         &self,
         problem: Problem,
         values: Vec<f64>,
         objective_limit: Option<f64>,
         timeout: Duration,
-    ) -> Option<CompletedStart> {
+    ) -> Result<Option<CompletedStart>, ApiError> {
         let is_out_of_memory = self.create_completion_guard(&problem);
         let check = move |stop: &AtomicBool| {
             let should_stop = || stop.load(Relaxed) || is_out_of_memory();
-            complete_start(&problem, values, objective_limit, &should_stop)
+            match complete_start(&problem, values, objective_limit, &should_stop) {
+                None if is_out_of_memory() => Err(ApiError::new(
+                    ErrorCode::TooLarge,
+                    "the coordinator has too little memory to complete the plan of the previous level",
+                )),
+                completed => Ok(completed),
+            }
         };
         run_with_timeout(timeout, check).await
     }

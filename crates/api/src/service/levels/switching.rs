@@ -112,9 +112,24 @@ impl Service {
         let _memory = memory?;
         // Frequent improvements would otherwise outdate each new model before its commit.
         let _exclusive = self.coordinator.get_solution_lock(job).write_owned().await;
-        let switch =
-            self.prepare_switch(&self.read_record(job).await?, index, is_guide, &[]).await?;
+        let record = self.read_record(job).await?;
+        let switch = tokio::select! {
+            biased;
+            switch = self.prepare_switch(&record, index, is_guide, &[]) => switch?,
+            () = self.wait_for_run_end(job, run_id) => return Ok(()),
+        };
         self.propose_level_action(run_id, Action::SwitchLevel(job, switch)).await
+    }
+
+    /// Returns once `job` does not run as `run_id`, or this replica does not lead.
+    async fn wait_for_run_end(&self, job: JobId, run_id: RunId) {
+        let find_run_id =
+            |state: &LedgerMachine| Some(state.0.find_running_job(job)?.record.get_run_id());
+        while self.coordinator.get_replica().with_state(find_run_id) == Some(run_id)
+            && self.is_leader()
+        {
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     async fn propose_level_action(&self, run_id: RunId, action: Action) -> Result<(), ApiError> {
