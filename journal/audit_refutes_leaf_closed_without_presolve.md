@@ -14,7 +14,10 @@ Calling a counterexample undecided for every model with such coefficients: that 
 
 **Result.** Before, 5 of 1,105 random models with coefficients from 1e-15 on were refuted. Now none of 4,243 is refuted or unconfirmed, and 28 of their 7,146 sections have the mark.
 
-**Limits.** A job of 0.3.0 has no mark. Nor has the tree of a block, whose search can use such a proof for an empty leaf. No export has shown that.
+**Limit.** A job of 0.3.0 has no mark.
+
+**The tree of a block needs none,** against a first guess. Its search has `is_approximate`, which its own sub-MIPs inherit. With that setting, `solve_leaf` returns before any proof without presolve, and it is the only caller of one.
+So the case cannot be reproduced: a leaf that only presolve admits stays open.
 
 **Cost.** One optional field in a checkpoint and in a job, and one in the header.
 

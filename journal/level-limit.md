@@ -52,5 +52,13 @@ The 9,856 models from 1,950,000 on, with both fixes, had none that is not optima
 under the [charged sides](../docs/guarantees.md#relaxed-rows): with each earlier level limited to its reported value and stated tolerance, and to that plus the optimality tolerance. Every level lay between them, within its own tolerance.
 Both counts therefore come from the margin for ties, which 0.3.0 lacked, and 6 of the worse ones, at the first level, from the charged side.
 
+**The seeds from 3,100,000 and 3,110,000,** 2,500 each, gave 30 worse models and 11 with a spurious row. None is a new bug. The audit checker confirms the levels and limits of all 41, with one timeout in 269 exact searches.
+
+| Count | Category | Cause |
+|---|---|---|
+| 24 | Worse, at the third level | The margin for ties admits a plan that is better at the second level |
+| 6 | The same, as in seed 3,112,466 | A row of only integer variables is charged from the file's side, so more plans tie at the violation, and one is better at the second level |
+| 11 | Spurious row | A later level spends the margin, or moves violation between rows. The total exceeds the level's value by at most 5e-7 |
+
 **The two changed answers of the earlier run.** In seed 705,929 the start is 1e-6 above the optimum, which is the optimality tolerance, and the fuzzer's binary comparison exceeds that by a rounding error.
 In seed 703,008, with the tolerance 0, the plan misses a row by 1e-15, which is within the rounding error of any solution.

@@ -16,6 +16,8 @@ COUNTEREXAMPLE_TOLERANCE = Tolerance(1e-9)
 SCALED_COUNTEREXAMPLE_TOLERANCE = replace(COUNTEREXAMPLE_TOLERANCE, is_scaled=True)
 #: Converts the time limit into a deterministic limit for the counter.
 COUNTING_STEPS_PER_SECOND = 1_000_000
+#: Limits the exact search of a bound that HiGHS has proven, in a model without a tiny number.
+MAX_CONFIRMATION_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
@@ -44,7 +46,7 @@ def check_empty_region(
 ) -> bool:
     """Checks that the region has no point below the threshold.
 
-    An exact search decides if HiGHS finds such a point, or `model` has a tiny coefficient.
+    An exact search decides. After its first timeout, it runs only if HiGHS finds such a point.
     The constant of `model` may be too low by `estimate_error(time_limit)`. A point within that
     error decides nothing.
     """
@@ -57,6 +59,8 @@ def check_empty_region(
         return result.bound >= cutoff
     refuting_cutoff = cutoff - (estimate_error(time_limit) if estimate_error else 0.0)
     statement = f"{claim.description} claims no point below {claim.threshold}"
+    if objective >= cutoff and not model.has_tiny_number:
+        time_limit = min(time_limit, MAX_CONFIRMATION_SECONDS)
     search = ExactSearch(model, result.values, time_limit)
     try:
         if (exact := search.find_objective(box, refuting_cutoff)) is not None:

@@ -181,8 +181,9 @@ class Model:
         terms = zip(self.costs, self.box.lower, self.box.upper, strict=True)
         numbers = [cost for cost, low, high in terms if abs(cost) * (high - low) > HIGHS_TOLERANCE]
         numbers += (value for column in self.columns for _, value in column)
-        #: HiGHS can prove a false bound with a tiny number. The first timeout clears this.
-        self.needs_exact_search = any(abs(number) <= MAX_TINY_COEFFICIENT for number in numbers)
+        self.has_tiny_number = any(abs(number) <= MAX_TINY_COEFFICIENT for number in numbers)
+        #: HiGHS can prove a false bound for any model. The first timeout clears this.
+        self.needs_exact_search = True
 
     def list_rows(self) -> list[Row]:
         sides = zip(self.row_box.lower, self.row_box.upper, strict=True)

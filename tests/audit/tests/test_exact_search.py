@@ -156,15 +156,66 @@ BOUNDS
  UP bound x5 1000000
 ENDATA
 """
+#: HiGHS proves the bound 4.6. The optimum is -1e-8.
+NARROW_RANGE_MPS = """NAME narrow_range
+ROWS
+ N obj
+ G r0
+ L r1
+COLUMNS
+ x0 obj 3
+ x0 r1 -0.5
+ x1 obj 3
+ x1 r0 -0.5
+ x2 obj 1
+ x2 r1 -5
+ MARKER 'MARKER' 'INTORG'
+ x3 obj -7
+ x3 r0 -3
+ MARKER 'MARKER' 'INTEND'
+ MARKER 'MARKER' 'INTORG'
+ x4 obj 5
+ x4 r0 0.5
+ x4 r1 0.5
+ MARKER 'MARKER' 'INTEND'
+ x5 obj -1
+ x5 r0 -1
+RHS
+ rhs r0 -1e-08
+ rhs r1 1e-08
+RANGES
+ range r0 2e-8
+BOUNDS
+ UP bound x0 1000000
+ UP bound x1 1
+ UP bound x2 1000000
+ UP bound x3 1000000
+ UP bound x4 10
+ UP bound x5 1000000
+ENDATA
+"""
 
 
 @pytest.mark.parametrize(
     "text, true_bound, false_bound",
-    [(NARROW_MPS, -5000, -4950), (TINY_COST_MPS, -5.0000005, -4.99998)],
-    ids=["coefficient", "cost"],
+    [
+        (NARROW_MPS, -5000, -4950),
+        (TINY_COST_MPS, -5.0000005, -4.99998),
+        (NARROW_RANGE_MPS, -1e-8, 4),
+    ],
+    ids=["coefficient", "cost", "range"],
 )
 def test_false_bound_of_highs_confirms_no_claim(text, true_bound, false_bound):
     model = read_model(text)
     assert check_empty_region(NO_LATTICE, model, Claim("the job", None, true_bound), 300)
     with pytest.raises(AuditError, match="an exact search found one"):
         check_empty_region(NO_LATTICE, model, Claim("the job", None, false_bound), 300)
+
+
+@pytest.mark.xfail(
+    reason="After a timeout, the bound of HiGHS decides", raises=AssertionError, strict=True
+)
+def test_false_bound_of_highs_passes_after_timeout(monkeypatch):
+    monkeypatch.setattr(ExactSearch, "find_objective", raise_timeout)
+    model = read_model(NARROW_RANGE_MPS)
+    assert not check_empty_region(NO_LATTICE, model, Claim("the job", None, 4), 300)
