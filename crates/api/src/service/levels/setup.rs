@@ -133,8 +133,8 @@ impl Service {
         let plan_blob = OptionFuture::from(plan_blob).await.transpose()?;
         let objective = incumbent.as_ref().filter(|_| !is_guide).map(|solution| solution.objective);
         let literal_sides = self.load_model(record).await?.literal_sides.clone();
-        let limiting = (objective.zip(values))
-            .map(|plan| self.select_limiting_solution(base_model, plan));
+        let limiting =
+            (objective.zip(values)).map(|plan| self.select_limiting_solution(base_model, plan));
         let limiting = OptionFuture::from(limiting).await.transpose()?;
         let derive_model = move |model: &JobModel| match limiting {
             Some((objective, ref values)) => {
