@@ -7,7 +7,7 @@
 **Cause.** A pool of one or two threads runs at least two heuristics before its cuts, and two after them. A dive may take five times the pivots of the root.
 Each process repeated them, although the job had had a root and had a solution. The dives do poll for a stop, and lend their thread to the tasks outside the tree.
 
-**Fix.** From 20,000 rows on, such a job runs no heuristic before its tree. They get their usual share of the tree's work afterwards.
+**Fix.** From 20,000 rows on, such a job runs no heuristic before its tree. They get their usual share of the tree's work afterwards. The same resume has its first node after 52 s.
 
 **Not changed.** A process still solves the cuts of its root before its first node, which took 42 s here. Once a basis is published, a resumed job starts no window tree meanwhile:
 the ledger does not record which engine grew the tree, and the switch from the window tree discards it. The bound and the solution improve during that time.

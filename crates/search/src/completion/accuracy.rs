@@ -5,7 +5,7 @@
 use std::cmp::Ordering;
 
 use shunter_acceptance::compute_rounding_tolerance;
-use shunter_model::Problem;
+use shunter_model::{MAX_ALLOWANCE, Problem};
 use shunter_tree::get_optimality_tolerance;
 
 /// The violation that correctly rounded values can leave, relative to the continuous terms of a row.
@@ -105,7 +105,8 @@ pub(super) fn has_only_rounding_error(problem: &Problem, values: &[f64]) -> bool
     iterate_violations(problem, values).all(|violation| violation.get_excess() == 0.0)
 }
 
-/// Returns whether `values` violates some row by no more than the acceptance test allows.
+/// Returns whether `values` violates some row by no more than the acceptance test allows, plus the allowance
+/// that the rounded fixed values of their job may have given that row.
 pub fn misses_side_by_rounding(problem: &Problem, values: &[f64]) -> bool {
     let is_violated = |row: usize| {
         let compare_side =
@@ -114,7 +115,7 @@ pub fn misses_side_by_rounding(problem: &Problem, values: &[f64]) -> bool {
             || compare_side(problem.row_upper[row]) == Some(Ordering::Greater)
     };
     iterate_possible_violations(problem, values).any(|(violation, is_certain)| {
-        violation.amount <= compute_rounding_tolerance(violation.magnitude)
+        violation.amount <= MAX_ALLOWANCE + compute_rounding_tolerance(violation.magnitude)
             && (is_certain || is_violated(violation.row))
     })
 }

@@ -18,11 +18,6 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="The moved value is long, so it loses the allowance that the solution uses",
-    raises=AssertionError,
-    strict=True,
-)
 def test_solution_with_moved_fixing_cannot_be_fixed(directory, is_control):
     model_path, solution_path = directory / "model.lp", directory / "own.sol"
     model_path.write_text(MODEL)
