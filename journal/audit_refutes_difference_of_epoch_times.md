@@ -1,0 +1,13 @@
+# The audit checker refutes a true result whose objective is a difference of epoch times (open)
+
+**Found by** the tester of the solver fixes, in the exports of the seeded models with levels.
+
+**How it showed.** A model of one row minimizes `arrival - departure`, in epoch milliseconds. The job reports the exact optimum 155.79333, and the checker exits with 1: "the solution gives 155.7932".
+With levels it can also say "a level may worsen by only 2.7e-07, but its tolerance is 0.0".
+
+**Promise.** docs/audit.md: exit code 1 means a refuted export. The checker also refutes exports of 0.3.0 for such models with levels.
+
+**Cause.** The reported objective and a level's limit are those of the exact point, whose values are then rounded to binary64, by up to 1.2e-4 here.
+`check_solution` (tests/audit/auditcheck/conclusions.py) allows only the difference between those binary values and their text, as docs/audit.md states it. `compute_lowest_limit` (levels.py) takes the activity of the rounded values as the level's value.
+
+**Test.** `test_difference_of_epoch_times_is_not_refuted` in `tests/audit`.

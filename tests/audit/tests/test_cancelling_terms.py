@@ -1,0 +1,35 @@
+"""The checker refutes no true result whose objective is a difference of two epoch times."""
+
+import pytest
+from test_levels import export_model, run_checker
+
+SINGLE_OBJECTIVE = """Minimize
+ arrival - departure + 2 delay
+Subject To
+ travel: 3 arrival - 3 release - delay = 2564.38
+Bounds
+ release >= {epoch}
+ departure <= {departure}
+End
+"""
+LEVELS = """Minimize multi-objectives
+ duration: Priority=2
+ arrival - departure
+ cost: Priority=1
+ 2 delay
+Subject To
+ travel: 3 arrival - 3 release - delay = 2894.17
+Bounds
+ release >= {epoch}
+ departure <= {departure}
+End
+"""
+OPEN_BUG = pytest.mark.xfail(strict=True, reason="the checker ignores the rounding of the values")
+
+
+@pytest.mark.parametrize("text", [SINGLE_OBJECTIVE, LEVELS], ids=["objective", "limit"])
+@pytest.mark.parametrize("epoch", [1_700_000, pytest.param(1_700_000_000_000, marks=OPEN_BUG)])
+def test_difference_of_epoch_times_is_not_refuted(tmp_path, text, epoch):
+    records = export_model(tmp_path, text.format(epoch=epoch, departure=epoch + 699))
+    result = run_checker(tmp_path, records)
+    assert result.returncode in (0, 3), result.stderr
