@@ -1,4 +1,4 @@
-# A start makes a successor optimal with a needless violation (open)
+# A start makes a successor optimal with a needless violation
 
 **Found by** the tester of the solver fixes, from the code of the [fix for tiny violations](successor_with_tiny_violation_loses_plan.md).
 
@@ -10,5 +10,7 @@ The bug is new in commit 785a466b.
 
 **Cause.** `prepare_level_switches` (crates/api/src/service/levels/restoring.rs) skips the guide for every earlier job with a plan order. But that job had one only if its own violation was that small.
 Once the cost level has begun, the ledger accepts no guide.
+
+**Fix.** The successor skips the guide only if that level of the earlier job has had one.
 
 **Test.** `test_successor_start_skips_feasibility_guide`.

@@ -6,7 +6,7 @@
 
 **Cause.** The successor begins the later levels in its first log entry. For such a violation, the leader prepared a feasibility guide instead of the next level, and stopped there.
 
-**Fix.** A job of this version has had that guide before it began the next level, so its successor skips it.
+**Fix.** The successor skips that guide if the earlier job has had it. Skipping it for every job of this version [was wrong](successor_start_skips_feasibility_guide.md).
 
 **Limits.** A job of 0.3.0 still gets the guide first, since its later levels can owe their plans to a needless violation. Its plan stays a start.
 The successor does not repeat the guide's proof that no plan is free of violation, although a faulty worker may have taken part in it.

@@ -3,8 +3,6 @@
 With --control, the start arrives after the successor has been created.
 """
 
-import pytest
-
 from support.base import require, wait_until
 from support.cluster import Cluster
 from support.commands import require_success
@@ -25,11 +23,6 @@ def create_model():
     return "\n".join(["Minimize\n 1000 extra\nSubject To", *rows, "Binaries", binaries, "End", ""])
 
 
-@pytest.mark.xfail(
-    reason="The successor begins its cost level without a feasibility guide",
-    raises=AssertionError,
-    strict=True,
-)
 def test_successor_start_skips_feasibility_guide(directory, is_control):
     values = {**FIXED_VALUES, **DEMAND.point}
     start_options = ["--start", write_solution(directory / "start.sol", values)]

@@ -35,8 +35,8 @@ impl Service {
             if index >= record.list_levels().len() {
                 break;
             }
-            // With a plan order, `earlier` has had its feasibility guide before it began this level.
-            let switch = if earlier.has_plan_order() {
+            // A level has at most one feasibility guide, also across a successor.
+            let switch = if earlier.list_levels()[index - 1].has_had_feasibility_guide {
                 let setup = self.prepare_search(&record, index, false, &blobs).await;
                 setup.map(|setup| LevelSwitch { index, setup })
             } else {
