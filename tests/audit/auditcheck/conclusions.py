@@ -5,12 +5,23 @@ import sys
 from dataclasses import replace
 from fractions import Fraction
 
-from .export import SATURATED_COUNT, Export, Lattice, get_optimality_tolerance, parse_value, require
-from .model import LITERAL_MODEL_TOLERANCE, SOLUTION_TOLERANCE, Model
+from .exact_search import ExactSearch
+from .export import (
+    SATURATED_COUNT,
+    DisputedClaimError,
+    Export,
+    Lattice,
+    get_optimality_tolerance,
+    parse_value,
+    require,
+)
+from .model import LITERAL_MODEL_TOLERANCE, SOLUTION_TOLERANCE, Box, Model
 from .replay import Tree
 
 #: Presolve ends a job with one of these if it finds no feasible point.
 EMPTY_STATUSES = ("infeasible", "cutoff", "counted")
+#: Limits the search for the exact point that a solution file rounds.
+UNROUNDED_POINT_SECONDS = 10.0
 
 
 def check_solution(export: Export, original: Model) -> None:
@@ -26,9 +37,31 @@ def check_solution(export: Export, original: Model) -> None:
     actual = original.compute_objective(values)
     tolerance = min(export.get_tolerance(objective), get_optimality_tolerance(objective))
     is_equal = abs(actual - objective) <= tolerance + original.compute_text_error(values)
+    is_equal = is_equal or has_unrounded_point(original, values, objective, tolerance)
     require(is_equal, f"the solution gives {actual}, not {objective}")
     limit = export.get_value("objective_limit", math.inf)
     require(objective <= limit + tolerance, f"the objective {objective} exceeds the limit {limit}")
+
+
+def has_unrounded_point(
+    model: Model, values: list[float], objective: float, tolerance: float
+) -> bool:
+    """Returns whether `objective` is within rounding error, and these integers attain it."""
+    terms = zip(model.costs, values, model.is_integer, strict=True)
+    magnitude = math.fsum(abs(cost * value) for cost, value, is_integer in terms if not is_integer)
+    error = tolerance + SOLUTION_TOLERANCE.relative * magnitude
+    if abs(model.compute_objective(values) - objective) > error:
+        return False
+    lower, upper = list(model.box.lower), list(model.box.upper)
+    for index, value in enumerate(values):
+        if model.is_integer[index]:
+            lower[index] = upper[index] = value
+    search = ExactSearch(model, values, UNROUNDED_POINT_SECONDS)
+    try:
+        return search.find_objective(Box(lower, upper), objective + tolerance) is not None
+    except TimeoutError:
+        message = f"no exact point with the objective {objective} was found in time"
+        raise DisputedClaimError(message) from None
 
 
 def check_user_values(export: Export, original: Model) -> None:

@@ -118,6 +118,10 @@ def check_successor(earlier: Export, first: Model, second: Model) -> None:
     if limit_row.upper == math.inf:
         return
     minimum = compute_lowest_limit(limit_row, second, values, tolerance)
+    # `check_solution` accepts such a difference only if an exact point attains the objective.
+    rounding_error = first.compute_objective(values) - earlier.header["objective"]
+    if rounding_error > get_optimality_tolerance(earlier.header["objective"]):
+        minimum -= rounding_error / scale
     message = f"a level may worsen by only {excess}, but its tolerance is {tolerance}"
     require(limit_row.upper >= minimum, message)
 

@@ -24,12 +24,22 @@ Bounds
  departure <= {departure}
 End
 """
-OPEN_BUG = pytest.mark.xfail(strict=True, reason="the checker ignores the rounding of the values")
 
 
 @pytest.mark.parametrize("text", [SINGLE_OBJECTIVE, LEVELS], ids=["objective", "limit"])
-@pytest.mark.parametrize("epoch", [1_700_000, pytest.param(1_700_000_000_000, marks=OPEN_BUG)])
+@pytest.mark.parametrize("epoch", [1_700_000, 1_700_000_000_000])
 def test_difference_of_epoch_times_is_not_refuted(tmp_path, text, epoch):
     records = export_model(tmp_path, text.format(epoch=epoch, departure=epoch + 699))
     result = run_checker(tmp_path, records)
-    assert result.returncode in (0, 3), result.stderr
+    assert result.returncode == 0, result.stderr
+
+
+def test_objective_below_every_exact_point_is_refuted(tmp_path):
+    epoch = 1_700_000_000_000
+    records = export_model(tmp_path, SINGLE_OBJECTIVE.format(epoch=epoch, departure=epoch + 699))
+    # This is within the rounding error of the values.
+    for fields in records[0], records[0]["job"]:
+        fields["objective"] -= 3e-4
+        fields["bound"] -= 3e-4
+    result = run_checker(tmp_path, records)
+    assert result.returncode == 1 and "the solution gives" in result.stderr, result.stderr
