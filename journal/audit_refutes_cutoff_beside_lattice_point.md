@@ -1,4 +1,4 @@
-# The audit refutes a true `cutoff` whose optimum misses it by a rounding error (open)
+# The audit refutes a true `cutoff` whose optimum misses it by a rounding error
 
 **Found by** the tester of the solver core, together with [a false bound](cutoff_bound_skips_lattice_point.md) of the same job.
 
@@ -6,6 +6,16 @@
 
 **Cause.** The search closes a leaf if it has no point within the cutoff. The export states the next lattice point as that leaf's cutoff, and the checker tests that stronger claim, which the job's result does not need.
 
-**Not attempted.** The checker could weaken the claim to the cutoff itself, if it also limited the bound to that. That loosens it, and so needs a review of its own. A job with a cutoff could instead have no lattice if its costs are long.
+**Fix.** The export states only what the search has proven, and the checker is unchanged. This applies if the search admits the lattice point at the cutoff, and either differs from the other or a number of the objective has over 15 digits:
 
-**Test.** `test_cutoff_beside_lattice_point_is_not_refuted`, which is expected to fail.
+| Job | Export |
+|---|---|
+| `cutoff`, or with `--count` | No lattice, and no refinement's cutoff beyond the job's |
+| With a solution | No refinement's cutoff beyond that lattice point |
+| Any other | `has_unreduced_proof`, since its bound needs the lattice |
+
+**Rejected.** A mark from the worker: three places close a leaf by the cutoff. Dropping the lattice for every cutoff: the check of a tree would then miss a solution that is exactly at a cutoff in cents.
+
+**Result.** Of 524 knapsacks with a cutoff near their optimum, the checker refuted 6, and now none. It leaves 103 unconfirmed, before and after.
+
+**Test.** `test_cutoff_beside_lattice_point_is_not_refuted`.

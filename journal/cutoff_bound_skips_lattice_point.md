@@ -17,6 +17,6 @@ Keeping the next point for a representable lattice was rejected: a cost of 0.750
 
 **Cost.** A `cutoff` job with integer costs reports its cutoff as the bound, instead of the next integer.
 
-**Still open.** The audit checker takes each closed leaf for empty below the next lattice point, so it [refutes the true status](audit_refutes_cutoff_beside_lattice_point.md) of this model.
+The audit of this model [needed its own fix](audit_refutes_cutoff_beside_lattice_point.md).
 
 **Tests.** The case of this name in `tests/numerics/cases`, and `bound_passes_no_point_that_misses_the_limit_by_its_rounding_error`.

@@ -111,17 +111,18 @@ End
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.xfail(
-    reason="The checker takes the lattice point at the cutoff for one within it",
-    raises=AssertionError,
-    strict=True,
-)
-def test_cutoff_beside_lattice_point_is_not_refuted(tmp_path):
+@pytest.mark.parametrize("options", [[], ["--count"]], ids=["cutoff", "count"])
+def test_cutoff_beside_lattice_point_is_not_refuted(tmp_path, options):
     costs = " ".join(f"- {1 / 3} {name}" for name in "wxyz")
     rows = "Subject To\n 2 w + 3 x + 4 y + 5 z <= 10\n"
     text = f"Minimize\n {costs}\n{rows}Binaries\n w x y z\nEnd\n"
-    result = run_checker(tmp_path, export_model(tmp_path, text, "--cutoff=-1"))
-    assert result.returncode != 1, result.stderr
+    records = export_model(tmp_path, text, "--cutoff=-1", *options)
+    result = run_checker(tmp_path, records)
+    assert result.returncode == 0, result.stderr
+    # With this cost, the optimum is within the cutoff.
+    header = records[0]
+    header["original_mps"] = header["original_mps"].replace(str(1 / 3), "0.3333333333333334")
+    assert run_checker(tmp_path, records).returncode == 1
 
 
 def test_ordinary_proof_is_not_marked(tmp_path):

@@ -15,6 +15,7 @@ use tokio::{runtime::Handle, sync::Semaphore};
 use super::{
     Service,
     audit_certificate::convert_certificate,
+    audit_cutoff::find_missable_limit,
     parse_job_id,
     status::{JobMetadata, cap_bound},
     streaming::{KeepAlive, MpsText, stream_output},
@@ -39,6 +40,25 @@ struct AuditSnapshot {
     open_leaves: Vec<(LeafId, f64)>,
     certificate_blob: Option<BlobHash>,
     has_unreduced_proof: bool,
+    /// No exported refinement has a higher cutoff.
+    max_cutoff: f64,
+}
+
+impl AuditSnapshot {
+    /// Restricts the claims of the tree to what holds if a point misses `limit` by its distance from the lattice.
+    fn restrict_claims(&mut self, limit: f64) {
+        let rule = self.record.get_cutoff_rule();
+        if rule.is_counting {
+            (self.record.lattice, self.max_cutoff) = (None, limit.next_up());
+        } else if self.record.status == shunter_ledger::JobStatus::Cutoff {
+            (self.record.lattice, self.max_cutoff) = (None, limit.next_up().max(self.record.bound));
+        } else if self.record.incumbent.is_some() {
+            self.max_cutoff = rule.round_bound(limit);
+        } else {
+            // The bound needs the lattice, with which no solution justifies a lower cutoff.
+            self.has_unreduced_proof = true;
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -128,11 +148,14 @@ impl Service {
         &self,
         format_version: u32,
         job: JobStatus,
-        snapshot: AuditSnapshot,
+        mut snapshot: AuditSnapshot,
     ) -> Result<impl FnOnce(&mut dyn std::io::Write) -> Result<(), ApiError> + use<>, ApiError>
     {
+        let model = self.load_model_blob(snapshot.record.get_search_model()).await?;
+        if let Some(limit) = find_missable_limit(&snapshot.record, &model.linear.problem) {
+            snapshot.restrict_claims(limit);
+        }
         let record = &snapshot.record;
-        let model = self.load_model_blob(record.get_search_model()).await?;
         let mut values = None;
         if let Some(incumbent) = &record.incumbent {
             values = Some(self.load_incumbent(incumbent).await?);
@@ -248,6 +271,7 @@ fn take_snapshot(job: &Job) -> AuditSnapshot {
         open_leaves: tree.iter().flat_map(|tree| tree.iter_leaves()).collect(),
         certificate_blob: job.root.get_certificate(),
         has_unreduced_proof: job.has_unreduced_proof,
+        max_cutoff: f64::INFINITY,
     }
 }
 
@@ -267,7 +291,10 @@ fn encode_lines(
             + snapshot.added_refinements.len(),
         open_leaf_count: snapshot.open_leaves.len(),
     };
-    let convert = |refinement: &Refinement| convert_refinement(refinement, sums);
+    let convert = |refinement: &Refinement| {
+        let cutoff = refinement.cutoff.min(snapshot.max_cutoff);
+        convert_refinement(&Refinement { cutoff, ..refinement.clone() }, sums)
+    };
     let refinements =
         snapshot.refinements.iter_refinements().chain(&snapshot.added_refinements).map(convert);
     let mut write_line = |line: AuditLine| {

@@ -2,6 +2,7 @@
 
 mod audit;
 mod audit_certificate;
+mod audit_cutoff;
 mod change;
 mod cluster;
 mod comparison;

@@ -73,9 +73,14 @@ pub(super) fn may_have_rounded_penalty(
 fn may_exceed_cutoff(record: &JobRecord, problem: &Problem, values: Option<&[f64]>) -> bool {
     let options = &record.spec.options;
     let (Some(limit), Some(values)) = (options.objective_limit, values) else { return false };
+    !problem.is_objective_within(values, limit)
+        || options.is_counting && has_long_objective_number(problem, limit)
+}
+
+/// Returns whether a cost, the objective constant or `limit` has over 15 digits.
+pub(super) fn has_long_objective_number(problem: &Problem, limit: f64) -> bool {
     let is_long = |number: f64| format!("{number:.14e}").parse() != Ok(number);
-    let mut numbers = problem.objective.iter().copied().chain([problem.objective_offset, limit]);
-    !problem.is_objective_within(values, limit) || options.is_counting && numbers.any(is_long)
+    problem.objective.iter().copied().chain([problem.objective_offset, limit]).any(is_long)
 }
 
 /// Returns whether the result of `record`, with the solution `values`, may be wrong although `model` is valid.
