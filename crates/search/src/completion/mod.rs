@@ -219,6 +219,9 @@ fn complete_component(
     {
         return Some(Vertex::from_values(values));
     }
+    if should_stop() {
+        return None;
+    }
     let values = match optimize_component(component, &given, None, should_stop) {
         _ if should_stop() => return None,
         AccurateResult::Infeasible => return None,

@@ -168,6 +168,10 @@ fn minimize_changes(
     residuals: &[Residual],
     should_stop: &dyn Fn() -> bool,
 ) -> Option<Vec<f64>> {
+    // The LP polls only after its construction and first factorization.
+    if should_stop() {
+        return None;
+    }
     let unit = residuals.iter().map(Residual::get_violation).fold(0.0, f64::max);
     let scale_limit = |limit: f64| match limit / unit {
         scaled if scaled.abs() > MAX_SCALED_LIMIT => f64::INFINITY.copysign(scaled),
