@@ -85,9 +85,9 @@ def create_level_history(*values, text=None):
     return records
 
 
-def create_after_history(*records):
+def create_after_history(*records, **options):
     """Job 2 waits for job 1, which has ended at the time 3."""
-    submit = create_submit(1, job_id="2", request_id="b", after="1")
+    submit = create_submit(1, job_id="2", request_id="b", after="1", **options)
     submit.jobs[0] |= WAITING
     return [SUBMIT, submit, create_read(2.5, "optimal", **OPTIMAL), *records]
 
@@ -102,6 +102,7 @@ def create_overtaking_list(start, **fields):
 
 
 SUBMIT = create_submit()
+DEADLINE = "2999-01-01T00:00:00Z"
 WAITING = {"waiting_reason": "queued until job 1 ends"}
 FORBIDDEN_UPDATE = replace(create_update(1, 5, "timeout"), is_permitted=False)
 COUNT_SUBMIT = create_submit(spec=COUNTING, count=True)
@@ -161,7 +162,7 @@ CORRECT_HISTORIES = {
     ),
     "job with a deadline that starts before an older one": create_after_history(
         create_after_list(4),
-        create_submit(5, job_id="3", request_id="c", deadline="2999-01-01T00:00:00Z"),
+        create_submit(5, job_id="3", request_id="c", deadline=DEADLINE),
         create_overtaking_list(6),
     ),
     "release that a fault delays": create_after_history(
@@ -425,6 +426,16 @@ DOCTORED_HISTORIES = {
             create_after_list(4),
             create_submit(5, job_id="3", request_id="c"),
             create_overtaking_list(6),
+        ),
+    ),
+    "job with a deadline that overtakes another": (
+        "check_queue",
+        "status",
+        create_after_history(
+            create_after_list(4),
+            create_submit(5, job_id="3", request_id="c", deadline=DEADLINE),
+            create_overtaking_list(6),
+            deadline=DEADLINE,
         ),
     ),
     "job that waits for an ended one": (

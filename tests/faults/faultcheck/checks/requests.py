@@ -93,8 +93,8 @@ def check_releases(index: HistoryIndex) -> Iterator[Violation]:
 def check_queue(index: HistoryIndex) -> Iterator[Violation]:
     """Checks that no job has started before an older one, without a documented reason.
 
-    The reasons are a deadline, a replacement, another priority, a `resume` of the older job, and
-    a start while the older job waited for its `after`.
+    The reasons are a deadline that the older job lacks, a replacement, another priority, a `resume`
+    of the older job, and a start while the older job waited for its `after`.
     A higher priority of the older job is no reason, unless an update may have set it later.
     """
     moved_ids = {
@@ -108,8 +108,9 @@ def check_queue(index: HistoryIndex) -> Iterator[Violation]:
     ordered_ids = jobs.keys() - resumed_ids - moved_ids
     # A recorded status omits the options.
     exempt_ids = moved_ids | {
-        job.job_id for job in index.jobs if job.request["options"].keys() & {"deadline", "replace"}
+        job.job_id for job in index.jobs if "replace" in job.request["options"]
     }
+    deadline_ids = {job.job_id for job in index.jobs if "deadline" in job.request["options"]}
     priorities = {job.job_id: job.request["options"].get("priority", 0) for job in index.jobs}
     for operation in index.operations:
         for older, newer in combinations(operation.jobs, 2):
@@ -117,6 +118,7 @@ def check_queue(index: HistoryIndex) -> Iterator[Violation]:
                 (older["status"], newer["status"]) == ("queued", "running")
                 and older["job_id"] in ordered_ids
                 and newer["job_id"] not in exempt_ids
+                and (newer["job_id"] not in deadline_ids or older["job_id"] in deadline_ids)
                 and priorities[older["job_id"]] >= priorities.get(newer["job_id"], 0)
                 and (
                     older["job_id"] not in waiting_ids
