@@ -20,6 +20,8 @@ In a job older than 10 s, a large root shares its thread at once. First tasks pr
 | 0.35 to 0.4 | 95, 115 | 41, 75 |
 | 0.3 | A gap of 67% after 120 | 63, 64, 78, 92, 121 |
 
+On slower processors, with four runs at once on 8 cores, 16 of 49 runs failed before. Now all 64 pass, in 42 to 146 s.
+
 **Failed attempts.**
 
 - `Improve` first on its combiner only. Under churn, that role often falls on the combiner of the relaxation, which has no time for it.
