@@ -1,6 +1,6 @@
 //! Objective granularity.
 
-use shunter_model::{Problem, compute_shortest_residual, is_integer};
+use shunter_model::{EXACT_INTEGER_LIMIT, Problem, compute_shortest_residual, is_integer};
 use shunter_tree::{Cutoff, ObjectiveLattice};
 
 use crate::{
@@ -15,6 +15,9 @@ const MIN_DECIMAL_STEP: f64 = 1e-4;
 const MAX_COST_ERROR: f64 = 1e-15;
 /// The part of the lattice's slack of 1e-6 steps that the errors of the offset leave to the costs.
 const MAX_DEVIATION_RANGE: f64 = 8e-7;
+
+/// The rounding error of adding a step up to this size is a tenth of the lattice's slack.
+const MAX_INEXACT_STEP: f64 = 1e9;
 
 /// Returns the greatest common divisor of `costs`, as fractions or as decimal numbers.
 fn find_step(costs: &[f64]) -> Option<f64> {
@@ -185,7 +188,20 @@ pub fn find_objective_lattice(
     let offset = problem.objective_offset + shift.get_value();
     let offset = offset + find_offset_correction(problem, &costs, offset, step)?;
     // An inexact shift must be far more accurate than the slack with which bounds are rounded.
-    (shift.get_error() <= 1e-7 * step.min(1.0)).then_some(ObjectiveLattice { step, offset })
+    (shift.get_error() <= 1e-7 * step.min(1.0))
+        .then(|| limit_step(ObjectiveLattice { step, offset }))
+}
+
+/// Halves the step until the slack covers its rounding error. A cutoff finds its threshold by subtracting the
+/// step from the next point, so a far larger step would lose the digits of a point near the offset.
+fn limit_step(ObjectiveLattice { mut step, offset }: ObjectiveLattice) -> ObjectiveLattice {
+    let is_exact = |step: f64| {
+        is_integer(step) && is_integer(offset) && step + offset.abs() <= EXACT_INTEGER_LIMIT
+    };
+    while step > MAX_INEXACT_STEP.max(offset.abs()) && !is_exact(step) {
+        step /= 2.0;
+    }
+    ObjectiveLattice { step, offset }
 }
 
 /// Returns the lattice with a step of 1, if the costs sum to an integer at each integer point.

@@ -107,14 +107,17 @@ impl WorkingProblem<'_> {
             reduced_blocks.resize(problem.row_count(), None);
         }
         let is_integral = |column: usize| problem.is_integer[column] || is_implied_integer[column];
+        // Even a tiny error lowers the offset by whole ulps, and each bound with it.
+        let offset_shift = self.objective_offset.compute_total().value - problem.objective_offset;
         let lattice = find_objective_lattice(&problem, is_integral).filter(|lattice| {
             !self.has_rounded_fixing
+                && offset_shift <= 0.1 * lattice.step
                 && self.offset_representation_error <= lattice.get_slack(0.0)
                 && self.objective_offset.compute_total().error <= 1e-7 * lattice.step.min(1.0)
         });
         // Without a lattice, the relative optimality tolerance would span many steps of a large objective.
         let is_offset_inexact = lattice.map_or_else(
-            || self.get_offset_error() > MAX_OFFSET_ERROR,
+            || self.get_offset_error().max(offset_shift) > MAX_OFFSET_ERROR,
             |lattice| lattice.offset.abs() > EXACT_LIMIT,
         );
         let lattice = is_offset_inexact.then(|| find_unit_lattice(original)).flatten().or(lattice);

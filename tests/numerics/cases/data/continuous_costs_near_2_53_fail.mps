@@ -1,0 +1,215 @@
+NAME m
+ROWS
+ N obj
+ E r0
+ E r1
+ E r2
+ E r3
+ E r4
+ E r5
+ E r6
+ E r7
+ E r8
+ E r9
+ E r10
+COLUMNS
+ v0_ obj -1999999997000000
+ v0_ r3 1
+ v0_ r4 1
+ v0_ r5 1
+ v0_ r8 -2
+ v0_ r10 0.5
+ v1_ obj 2000000000030002
+ v1_ r3 1
+ v1_ r4 1
+ v1_ r5 1
+ v1_ r7 -1
+ v1_ r8 -2
+ v1_ r10 0.5
+ v2_ obj 5000000003000002
+ v3_ obj 1000000002000000
+ v4_ obj 6000000000030000
+ v4_ r0 -1
+ v4_ r1 -1
+ v4_ r3 1
+ v4_ r4 1
+ v4_ r5 1
+ v4_ r6 -1
+ v4_ r7 -1
+ v4_ r8 -2
+ v4_ r9 0.5
+ v4_ r10 0.5
+ v5_ obj 1000000003000000
+ v5_ r0 1
+ v5_ r1 1
+ v5_ r3 -1
+ v5_ r4 -1
+ v5_ r5 -1
+ v5_ r6 1
+ v5_ r7 1
+ v5_ r8 2
+ v5_ r9 -0.5
+ v5_ r10 -0.5
+ v6_ obj 0
+ v6_ r0 -1
+ v6_ r1 -1
+ v6_ r2 1
+ v6_ r3 1
+ v6_ r4 1
+ v6_ r5 1
+ v6_ r6 -1
+ v6_ r7 -1
+ v6_ r8 -2
+ v6_ r9 0.5
+ v7_ obj -999999999980000
+ v7_ r3 1
+ v7_ r7 -1
+ v7_ r8 -2
+ v8_ obj -1999999999999997
+ v8_ r0 -1
+ v8_ r4 1
+ v8_ r5 1
+ v8_ r9 0.5
+ v9_ obj 3000000000010000
+ v9_ r0 -1
+ M 'MARKER' 'INTORG'
+ v10_ obj 0
+ v10_ r0 12
+ M 'MARKER' 'INTEND'
+ v11_ obj 4000000003000000
+ v11_ r1 -1
+ M 'MARKER' 'INTORG'
+ v12_ obj 0
+ v12_ r1 12
+ M 'MARKER' 'INTEND'
+ v13_ obj 3000000000000003
+ v13_ r2 1
+ M 'MARKER' 'INTORG'
+ v14_ obj 3000000000010000
+ v14_ r2 -12
+ M 'MARKER' 'INTEND'
+ v15_ obj -1999999999970000
+ v15_ r3 -1
+ M 'MARKER' 'INTORG'
+ v16_ obj 3000000000020000
+ v16_ r3 12
+ M 'MARKER' 'INTEND'
+ v17_ obj -1999999999980000
+ v17_ r4 -1
+ M 'MARKER' 'INTORG'
+ v18_ obj 0
+ v18_ r4 12
+ M 'MARKER' 'INTEND'
+ v19_ obj 2000000000020003
+ v19_ r5 -1
+ M 'MARKER' 'INTORG'
+ v20_ obj 0
+ v20_ r5 12
+ M 'MARKER' 'INTEND'
+ v21_ obj 0
+ v21_ r6 1
+ M 'MARKER' 'INTORG'
+ v22_ obj 0
+ v22_ r6 -12
+ M 'MARKER' 'INTEND'
+ v23_ obj -1999999999980000
+ v23_ r7 1
+ M 'MARKER' 'INTORG'
+ v24_ obj 0
+ v24_ r7 -12
+ M 'MARKER' 'INTEND'
+ v25_ obj -1999999999999999
+ v25_ r8 2
+ M 'MARKER' 'INTORG'
+ v26_ obj 0
+ v26_ r8 -24
+ M 'MARKER' 'INTEND'
+ v27_ obj -999999999969998
+ v27_ r9 0.5
+ M 'MARKER' 'INTORG'
+ v28_ obj 0
+ v28_ r9 -6
+ M 'MARKER' 'INTEND'
+ v29_ obj -1000000000000000
+ v29_ r10 0.5
+ M 'MARKER' 'INTORG'
+ v30_ obj 0
+ v30_ r10 -6
+ M 'MARKER' 'INTEND'
+RHS
+ RHS r0 0
+ RHS r1 0
+ RHS r2 0
+ RHS r3 0
+ RHS r4 0
+ RHS r5 0
+ RHS r6 0
+ RHS r7 0
+ RHS r8 0
+ RHS r9 0
+ RHS r10 0
+RANGES
+BOUNDS
+ LO BND v0_ 6
+ UP BND v0_ 8
+ LO BND v1_ 8
+ UP BND v1_ 11
+ LO BND v2_ 0
+ UP BND v2_ 3
+ LO BND v3_ 0
+ UP BND v3_ 3
+ LO BND v4_ 6
+ UP BND v4_ 17
+ LO BND v5_ 9
+ UP BND v5_ 12
+ LO BND v6_ 1
+ UP BND v6_ 5
+ LO BND v7_ 0
+ UP BND v7_ 11
+ LO BND v8_ 8
+ UP BND v8_ 10
+ LO BND v9_ 3
+ UP BND v9_ 6
+ LO BND v10_ -1000000000000
+ UP BND v10_ 9
+ LO BND v11_ 1
+ UP BND v11_ 12
+ LO BND v12_ -1000000000000
+ UP BND v12_ 9
+ LO BND v13_ 10
+ UP BND v13_ 12
+ LO BND v14_ -1000000000
+ UP BND v14_ 1000000000
+ LO BND v15_ 4
+ UP BND v15_ 15
+ LO BND v16_ -1000000000000
+ UP BND v16_ 1000000000000
+ LO BND v17_ -1
+ UP BND v17_ 10
+ LO BND v18_ -9
+ UP BND v18_ 1000000
+ LO BND v19_ -1
+ UP BND v19_ 1
+ LO BND v20_ -1000000000
+ UP BND v20_ 1000000000
+ LO BND v21_ 10
+ UP BND v21_ 14
+ LO BND v22_ -1000000000
+ UP BND v22_ 1000000000
+ LO BND v23_ 9
+ UP BND v23_ 11
+ LO BND v24_ -9
+ UP BND v24_ 9
+ LO BND v25_ 5
+ UP BND v25_ 7
+ LO BND v26_ -9
+ UP BND v26_ 9
+ LO BND v27_ 2
+ UP BND v27_ 5
+ LO BND v28_ -9
+ UP BND v28_ 1000000000
+ LO BND v29_ 8
+ UP BND v29_ 10
+ LO BND v30_ -1000000
+ UP BND v30_ 1000000
+ENDATA

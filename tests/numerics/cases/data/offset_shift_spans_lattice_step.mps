@@ -1,0 +1,59 @@
+NAME m
+ROWS
+ N obj
+ L r0
+ G r1
+ G r2
+ G r3
+ G r4
+COLUMNS
+ M 'MARKER' 'INTORG'
+ v0_ obj 2000003
+ v0_ r0 -10
+ M 'MARKER' 'INTEND'
+ v1_ obj -2999999.97
+ v1_ r1 1.5
+ v1_ r3 30
+ v1_ r4 -15
+ M 'MARKER' 'INTORG'
+ v2_ obj 0
+ v2_ r2 6.666666667
+ v2_ r3 10
+ M 'MARKER' 'INTEND'
+ M 'MARKER' 'INTORG'
+ v3_ obj 0
+ v3_ r2 -0.333333333
+ v3_ r3 -200
+ M 'MARKER' 'INTEND'
+ M 'MARKER' 'INTORG'
+ v4_ obj 5000000.01
+ v4_ r0 -200
+ v4_ r1 0.5
+ v4_ r4 -5
+ M 'MARKER' 'INTEND'
+ v5_ obj 6000000.03
+ v6_ obj 0
+ v6_ r2 2
+RHS
+ RHS r0 5
+ RHS r1 0
+ RHS r2 -33.666666667
+ RHS r3 -250
+ RHS r4 0
+RANGES
+BOUNDS
+ LO BND v0_ 0
+ UP BND v0_ 1
+ LO BND v1_ -1000000000
+ UP BND v1_ 0.333333333
+ LO BND v2_ -9
+ UP BND v2_ 1
+ LO BND v3_ 0
+ UP BND v3_ 1
+ LO BND v4_ 0
+ UP BND v4_ 1
+ LO BND v5_ -1000000000
+ UP BND v5_ 3.333333333
+ LO BND v6_ 0
+ UP BND v6_ 1000000000000
+ENDATA
