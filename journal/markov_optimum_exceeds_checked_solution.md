@@ -1,4 +1,4 @@
-# The optimum of a Markov model exceeds a point that `check` accepts (open)
+# The optimum of a Markov model exceeds a point that `check` accepts
 
 **Found by** the numbers tester.
 
@@ -21,3 +21,5 @@ Reading 9 digits as noise too would change that rule, and put the objective 1% b
 **Workaround.** Omit one balance row, or write the probabilities with all their digits.
 
 **Test.** `test_markov_optimum_exceeds_checked_solution`, which is expected to fail.
+
+**Since then,** that test has become the case of this name in `tests/numerics/cases`. It expects the answer of the [canonical model](canonical-model.md), and passes.
