@@ -17,5 +17,6 @@
 **Rejected.** A mark from the worker: three places close a leaf by the cutoff. Dropping the lattice for every cutoff: the check of a tree would then miss a solution that is exactly at a cutoff in cents.
 
 **Result.** Of 524 knapsacks with a cutoff near their optimum, the checker refuted 6, and now none. It leaves 103 unconfirmed, before and after.
+Of 693 more with the cutoff at the optimum or one unit in the last place beyond it, it refuted 236, one of them `optimal`, and now confirms all.
 
-**Test.** `test_cutoff_beside_lattice_point_is_not_refuted`.
+**Tests.** `test_cutoff_beside_lattice_point_is_not_refuted` and `test_optimum_at_cutoff_is_not_refuted`.

@@ -125,6 +125,27 @@ def test_cutoff_beside_lattice_point_is_not_refuted(tmp_path, options):
     assert run_checker(tmp_path, records).returncode == 1
 
 
+def test_optimum_at_cutoff_is_not_refuted(tmp_path):
+    """Another point at the lattice point of the optimum misses the cutoff."""
+    text = """Maximize
+ 0.08333333333333333 x0 + 0.016666666666666666 x1 + 0.03333333333333333 x2
+ + 0.016666666666666666 x3 + 0.06666666666666667 x4 + 0.05 x5 + 0.016666666666666666 x6
+ + 0.06666666666666667 x7 + 0.05 x8 + 0.05 x9 + 0.016666666666666666 x10
+ + 0.08333333333333333 x11 + 0.7
+Subject To
+ 17 x0 + 3 x1 + 6 x2 + 4 x3 + 13 x4 + 11 x5 + 3 x6 + 12 x7 + 11 x8 + 9 x9 + 3 x10 + 16 x11
+ <= 54
+ x0 - x2 = 0
+Binaries
+ x0 x1 x2 x3 x4 x5 x6 x7 x8 x9 x10 x11
+End
+"""
+    records = export_model(tmp_path, text, "--cutoff=0.9833333333333334")
+    assert records[0]["job"]["status"] == "optimal"
+    result = run_checker(tmp_path, records)
+    assert result.returncode == 0, result.stderr
+
+
 def test_ordinary_proof_is_not_marked(tmp_path):
     headers = list_headers(export_job(tmp_path, COST, 8))
     assert [header["has_unreduced_proof"] for header in headers] == [False, False]
