@@ -1,0 +1,15 @@
+# Under `ulimit -v` or `ulimit -d`, admitted submits still end the coordinator (open)
+
+**Found by** the tester of the service and client fixes.
+
+**How it showed.** Under `ulimit -v` of 512 MiB, three clients repeated a `duals` and a submit of 1.9 million nonzeros. The coordinator exited within 35 s with "memory allocation of 46207936 bytes failed", and the clients got `outcome_unknown`.
+Random mixes of these requests ended it under `ulimit -v` of 400 and 512 MiB, also with one client, and under `ulimit -d` of 352 and 512 MiB (10 of 10 runs). One run of 70 s under `ulimit -v` of 1,024 MiB passed.
+
+Under `ulimit -d` of 352 MiB no `duals` is needed: one client submits four smaller models, and then repeats that one. With 0.3 s between the submits, one run passed. With three clients, 0.3.0 and commit a2d36e4d exit too.
+
+**Promise.** O23: a request that does not fit is refused as `too_large`. [The earlier fix](submit_after_duals_aborts_coordinator.md) is incomplete.
+
+**Cause.** That of the earlier entry: `memory.rs` admits by resident memory, and a large block cannot use the free arenas. Between the submits, the coordinator maps 245 of its 352 MiB, of which 110 are resident.
+The allocation that fails is mostly the blob in `BlobWriter::into_bytes`. If the read of a blob fails instead, the replica advises to repair or empty its intact directory, or logs "replacing a damaged blob".
+
+**Tests.** The two in the file of this name, which are expected to fail.
