@@ -1,4 +1,4 @@
-# A worker with a slow link keeps other jobs from their models (open)
+# A worker with a slow link keeps other jobs from their models
 
 **Found by** the tester of the service and client fixes.
 
@@ -9,4 +9,10 @@ That job takes under a second, but ended as `time_limit` without a solution or a
 
 **Cause.** `receive_blob` and `serve_blob` in `served_blobs.rs` keep their permit for the whole transfer, which needs only 256 KiB in 10 s. An upload takes twice its size, so one above an eighth of the memory takes the whole budget.
 
-**Test.** `test_slow_worker_blocks_other_transfers`, which is expected to fail.
+**Fix.** Short and long transfers have half of the budget each. After 4 s a transfer moves to the long ones. If they have no room and another transfer waits, it is closed, and its worker repeats it.
+
+**Rejected.** Releasing the permit of a long transfer: several slow workers would end the coordinator again. Charging the bytes as they arrive: two half-received uploads can wait for each other.
+
+**Cost.** Each half admits one transfer of any size, so two that exceed it can overlap. A transfer that needs over 4 s itself can still wait for a slow one.
+
+**Tests.** `test_slow_worker_blocks_other_transfers`, and the one in `transfer_budget.rs`.

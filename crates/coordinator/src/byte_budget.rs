@@ -23,10 +23,17 @@ impl ByteBudget {
 
     /// Waits in the order of the calls. A `byte_count` above the capacity takes all of it.
     pub async fn acquire_bytes(&self, byte_count: usize) -> BytePermit {
-        if byte_count < self.unit_bytes {
-            return None;
-        }
+        self.units.clone().acquire_many_owned(self.count_units(byte_count)?).await.ok()
+    }
+
+    /// Returns `None` if [`Self::acquire_bytes`] would wait.
+    pub fn try_acquire_bytes(&self, byte_count: usize) -> Option<BytePermit> {
+        let acquire_units = |unit_count| self.units.clone().try_acquire_many_owned(unit_count);
+        self.count_units(byte_count).map(acquire_units).transpose().ok()
+    }
+
+    fn count_units(&self, byte_count: usize) -> Option<u32> {
         let unit_count = byte_count.div_ceil(self.unit_bytes).min(UNIT_COUNT);
-        self.units.clone().acquire_many_owned(unit_count as u32).await.ok()
+        (byte_count >= self.unit_bytes).then_some(unit_count as u32)
     }
 }

@@ -21,6 +21,7 @@ mod served_blobs;
 mod solution_pool;
 mod solutions;
 mod term;
+mod transfer_budget;
 mod trivial_solution;
 mod vectors;
 

@@ -22,7 +22,7 @@ use tokio::{
 use crate::{
     Coordinator,
     blob_cells::BlobCells,
-    byte_budget::{ByteBudget, BytePermit},
+    transfer_budget::{TransferBudget, TransferPermit},
 };
 
 /// The model, the presolved model, a starting solution, and the latest root states.
@@ -35,7 +35,7 @@ const MAX_HOLD_DURATION: Duration = Duration::from_secs(120);
 const BUDGET_TIMEOUT: Duration = CHUNK_TIMEOUT.saturating_sub(Duration::from_secs(2));
 
 /// The concurrent downloads of one blob share this.
-type Download = OnceCell<(PackedBlob, BytePermit)>;
+type Download = OnceCell<(PackedBlob, TransferPermit)>;
 /// The hash, and whether the blob is compressed.
 type DownloadKey = (BlobHash, bool);
 
@@ -44,7 +44,7 @@ pub(crate) struct ServedBlobs {
     /// See [`Coordinator::hold_blob`].
     held_blobs: Mutex<Vec<Weak<PackedBlob>>>,
     downloads: Mutex<Vec<(DownloadKey, Weak<Download>)>>,
-    transfer_budget: ByteBudget,
+    transfer_budget: TransferBudget,
     sent_byte_count: AtomicU64,
 }
 
@@ -52,7 +52,7 @@ impl ServedBlobs {
     pub fn new(cache_bytes: usize, transfer_bytes: usize) -> Self {
         let (held_blobs, downloads, sent_byte_count) = Default::default();
         let (blobs, transfer_budget) =
-            (BlobCells::new(cache_bytes), ByteBudget::new(transfer_bytes));
+            (BlobCells::new(cache_bytes), TransferBudget::new(transfer_bytes));
         Self { blobs, held_blobs, downloads, transfer_budget, sent_byte_count }
     }
 
@@ -60,11 +60,12 @@ impl ServedBlobs {
     pub async fn receive_blob(
         &self,
         reader: &mut FrameReader,
-    ) -> io::Result<(PackedBlob, Bytes, BytePermit)> {
+    ) -> io::Result<(PackedBlob, Bytes, TransferPermit)> {
         let header = BlobHeader::receive_header(reader).await?;
         let permit = self.transfer_budget.acquire_bytes(header.estimate_memory_bytes());
         let permit = timeout(BUDGET_TIMEOUT, permit).await?;
-        let (packed, blob) = header.receive_contents(reader).await?;
+        let (packed, blob) =
+            self.transfer_budget.run_transfer(&permit, header.receive_contents(reader)).await?;
         Ok((packed, blob, permit))
     }
 
@@ -139,7 +140,10 @@ impl Coordinator {
         let (byte_count, deadline) = (self.get_blob_size(hash), Instant::now() + BUDGET_TIMEOUT);
         let prepare_download = async || {
             if let Some(blob) = held {
-                return Ok((Arc::unwrap_or_clone(blob), None));
+                return Ok((
+                    Arc::unwrap_or_clone(blob),
+                    served.transfer_budget.acquire_bytes(0).await,
+                ));
             }
             let copy_count = 1 + usize::from(is_compressed);
             let permit = served.transfer_budget.acquire_bytes(copy_count * byte_count);
@@ -154,8 +158,8 @@ impl Coordinator {
             io::Result::Ok((blob, permit))
         };
         let download = served.join_download((hash, is_compressed));
-        let (blob, _) = download.get_or_try_init(prepare_download).await?;
-        send_blob(writer, blob).await?;
+        let (blob, permit) = download.get_or_try_init(prepare_download).await?;
+        served.transfer_budget.run_transfer(permit, send_blob(writer, blob)).await?;
         served.sent_byte_count.fetch_add(blob.payload_length() as u64, Relaxed);
         tracing::info!(%hash, bytes = blob.payload_length(), "sent a blob");
         Ok(())

@@ -6,8 +6,6 @@ With --control, its link has no rate limit.
 
 import random
 
-import pytest
-
 from support.base import require_programs, wait_until
 from support.limited_cluster import LimitedCluster
 from support.models import format_terms
@@ -37,7 +35,6 @@ def write_model(cluster, name, objective, row_count):
     return cluster.write_file(name, text)
 
 
-@pytest.mark.xfail(strict=True, reason="a transfer keeps its part of the budget at any rate")
 def test_slow_worker_blocks_other_transfers(directory, is_control, monkeypatch):
     require_programs("prlimit")
     monkeypatch.setenv("SHUNTER_LOG", "info,shunter_worker=debug")
