@@ -1,4 +1,4 @@
-# A restarting worker loses SIGTERM if it is process 1 of a container (open)
+# A restarting worker loses SIGTERM if it is process 1 of a container
 
 **Found by** the tester of the worker fixes, from the code.
 
@@ -13,4 +13,9 @@ so such a container runs until its SIGKILL, and then loses the work since its la
 
 Version 0.3.0 does not restart at the memory limit, so the test does not apply to it. Its other restarts have the same window by the code, and so does the first start of any version.
 
-**Test.** The test of this name, which is expected to fail.
+**Fix.** Process 1 blocks the stop signals before `execve`, and the new program unblocks them once it has its handlers.
+
+**Rejected.** Blocking them in every process: outside a container, the program's file can have been replaced by 0.3.0, which would never unblock them. There the signal ends the process anyway.
+No program can close the window of its first start, which begins before its first instruction.
+
+**Test.** The test of this name.

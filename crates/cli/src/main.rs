@@ -134,6 +134,7 @@ fn watch_stop_signals() -> Result<CancellationToken, ApiError> {
     restart::record_stop_signals().map_err(ApiError::failed)?;
     let mut interrupt = signal(SignalKind::interrupt()).map_err(ApiError::failed)?;
     let mut terminate = signal(SignalKind::terminate()).map_err(ApiError::failed)?;
+    restart::unblock_stop_signals().map_err(ApiError::failed)?;
     let token = CancellationToken::new();
     let trigger = token.clone();
     tokio::spawn(async move {

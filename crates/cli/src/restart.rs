@@ -11,7 +11,7 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::SeqCst},
 };
 
-use nix::sys::signal::{SigHandler, Signal, signal};
+use nix::sys::signal::{SigHandler, SigSet, Signal, signal};
 
 /// Passes a note to the next process only.
 const NOTE_VARIABLE: &str = "SHUNTER_RESTART_NOTE";
@@ -26,6 +26,11 @@ pub fn record_stop_signals() -> io::Result<()> {
         // SAFETY: The action only stores to an atomic.
         unsafe { signal_hook_registry::register(stop_signal as c_int, record_signal) }.map(drop)
     })
+}
+
+/// Delivers a signal that [`Restart::execute_program`] has kept pending. Call it after the handlers are installed.
+pub fn unblock_stop_signals() -> io::Result<()> {
+    Ok(SigSet::from_iter(STOP_SIGNALS).thread_unblock()?)
 }
 
 extern "C" fn exit_process(_: c_int) {
@@ -82,11 +87,18 @@ impl Restart {
         if IS_STOP_REQUESTED.load(SeqCst) {
             exit_process(0);
         }
+        // The kernel discards a signal to process 1 that is neither handled nor blocked. Elsewhere `program`
+        // can have been replaced by a version that does not call `unblock_stop_signals`.
+        if std::process::id() == 1 {
+            _ = SigSet::from_iter(STOP_SIGNALS).thread_block();
+        }
         let [arguments, variables] =
             [&self.arguments, &self.variables].map(|array| array.pointers.as_ptr());
         // SAFETY: All strings and both arrays are null-terminated, and outlive the call.
         unsafe { nix::libc::execve(self.program.as_ptr(), arguments, variables) };
-        io::Error::last_os_error()
+        let error = io::Error::last_os_error();
+        _ = unblock_stop_signals();
+        error
     }
 }
 

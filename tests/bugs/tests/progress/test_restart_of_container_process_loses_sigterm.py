@@ -8,8 +8,6 @@ import signal
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from support.base import require_programs, skip_test, wait_until
 from support.cluster import Cluster
 from support.rail_jobs import generate_rail_model, wait_for_workers
@@ -22,10 +20,6 @@ def has_sigterm_handler(pid):
     return caught_mask >> (signal.SIGTERM - 1) & 1
 
 
-@pytest.mark.xfail(
-    reason="The kernel discards a signal to process 1 until its handler is installed",
-    raises=AssertionError,
-)
 def test_restart_of_container_process_loses_sigterm(directory, is_control):
     require_programs("unshare")
     if subprocess.run([*NAMESPACE_COMMAND, "true"]).returncode:
