@@ -1,4 +1,4 @@
-# A row with a long side still expands a named expression at each use (open)
+# A row with a long side still expands a named expression at each use
 
 **Found by** the tester of the cost fixes, as a variant of [the walk over shared expressions](pyomo_walks_shared_expression_for_each_use.md).
 
@@ -10,4 +10,6 @@ A target of `1000 / 3` has the same effect. With an opening balance of 0 and a t
 **Cause.** `correct_side` in `pyomo_sides.py` runs for each side with over three decimal places. Its `compute_decimal_side` keeps no result for a named expression, so the walk has 2^52 steps.
 `list_inexact_terms`, and its calls of `is_fixed` and `value`, keep none either.
 
-**Test.** `test_pyomo_long_side_expands_shared_expression`, which is expected to fail.
+**Fix.** One function, `fold_expression`, keeps the result of each named expression. It computes the side, and replaces `is_fixed` and `value` of an expression. `list_inexact_terms` expands a named expression once.
+
+**Test.** `test_pyomo_long_side_expands_shared_expression`.

@@ -1,6 +1,7 @@
 """Repeats in decimal how Pyomo's writer sums the constants and the fixed terms of a row."""
 
 import math
+from collections.abc import Callable
 from decimal import Decimal, localcontext
 from fractions import Fraction
 from typing import Any
@@ -50,23 +51,72 @@ def correct_side(constraint: Any, coefficients: list[float], relation: str, side
     terms = list_inexact_terms([constraint.body, bound])
     if continuous_variables or list(iterate_variables(terms)):
         # With its fixed variables, the row has an allowance. The option `fix` keeps it too.
-        magnitude = sum(abs(value(term)) for term in terms) if continuous_variables else 0
+        magnitude = sum(abs(compute_value(term)) for term in terms) if continuous_variables else 0
         if distance < max(FIXED_TERM_TOLERANCE, RELATIVE_ERROR * magnitude):
             return round(side)
     error_unit = decimal_side.error_unit
     return resolve_integer_side(constraint.name, coefficients, relation, side, error_unit)
 
 
+def fold_expression(
+    expression: Any,
+    enter_node: Callable[[Any], tuple[bool, Any]],
+    combine_operands: Callable[[Any, list[Any]], Any],
+) -> Any:
+    """Evaluate `expression` from its leaves. Unlike Pyomo, visit a named expression once."""
+    if not hasattr(expression, "args"):
+        return enter_node(expression)[1]
+    # The nodes keep the ids from being reused.
+    results: dict[int, tuple[Any, Any]] = {}
+
+    def visit_node(node: Any) -> tuple[bool, Any]:
+        return (False, results[id(node)][1]) if id(node) in results else enter_node(node)
+
+    def exit_node(node: Any, operands: list[Any]) -> Any:
+        result = combine_operands(node, operands)
+        if node.is_named_expression_type():
+            results[id(node)] = node, result
+        return result
+
+    visitor = StreamBasedExpressionVisitor(
+        initializeWalker=visit_node,
+        beforeChild=lambda _node, child, _index: visit_node(child),
+        exitNode=exit_node,
+    )
+    return visitor.walk_expression(expression)
+
+
+def is_fixed_expression(expression: Any) -> bool:
+    return bool(
+        fold_expression(
+            expression,
+            lambda node: (True, None) if hasattr(node, "args") else (False, is_fixed(node)),
+            lambda node, operands: node._is_fixed(operands),
+        )
+    )
+
+
+def compute_value(expression: Any) -> Any:
+    """Return Pyomo's `value(expression, exception=False)`."""
+
+    def enter_node(node: Any) -> tuple[bool, Any]:
+        return (True, None) if hasattr(node, "args") else (False, value(node, exception=False))
+
+    try:
+        return fold_expression(
+            expression, enter_node, lambda node, operands: node._apply_operation(operands)
+        )
+    except (TypeError, ValueError):
+        return None
+
+
 def compute_decimal_side(body: Any, bound: Any) -> Operand:
     """Return `bound` minus the constant of `body`, or NaN if a term has no finite value."""
-    visitor = StreamBasedExpressionVisitor(
-        initializeWalker=evaluate_leaf,
-        beforeChild=lambda _node, child, _index: evaluate_leaf(child),
-        exitNode=evaluate_operation,
-    )
     try:
         with localcontext(DECIMAL_CONTEXT):
-            right, left = visitor.walk_expression(bound), visitor.walk_expression(body)
+            right, left = (
+                fold_expression(item, evaluate_leaf, evaluate_operation) for item in (bound, body)
+            )
             return Operand(right.value - left.value, right.error_unit + left.error_unit)
     # Pyomo's writer skips such a term if its factor is 0, or in the unused branch of an `Expr_if`.
     except (ArithmeticError, TypeError, ValueError):
@@ -77,9 +127,9 @@ def evaluate_leaf(node: Any) -> tuple[bool, Operand | None]:
     """Return whether to descend into `node`, and otherwise its value. A free variable is 0."""
     if isinstance(node, MonomialTermExpression) and not node.args[1].fixed:
         return False, Operand(Decimal(0))
-    if hasattr(node, "args") and not (is_discontinuous(node) and is_fixed(node)):
+    if hasattr(node, "args") and not (is_discontinuous(node) and is_fixed_expression(node)):
         return True, None
-    number = float(value(node, exception=False)) if is_fixed(node) else 0.0
+    number = float(compute_value(node)) if is_fixed_expression(node) else 0.0
     fraction = find_fraction(number)
     if fraction is None:
         return False, Operand.convert_float(number)
@@ -128,12 +178,16 @@ def apply_operation(node: Any, operands: list[Decimal]) -> Decimal:
 def list_inexact_terms(expressions: list[Any]) -> list[Any]:
     """Return the fixed terms, except for exact ones such as an epoch time."""
     stack, terms = list(expressions), []
+    named_expressions: dict[int, Any] = {}
     while stack:
         term = stack.pop()
-        if isinstance(term, SumExpression | NegationExpression) or not is_fixed(term):
+        if hasattr(term, "expr"):
+            if id(term) not in named_expressions:
+                named_expressions[id(term)] = term
+                stack.append(term.expr)
+            continue
+        if isinstance(term, SumExpression | NegationExpression) or not is_fixed_expression(term):
             stack.extend(getattr(term, "args", ()))
-        elif hasattr(term, "expr"):
-            stack.append(term.expr)
-        elif (value(term, exception=False) or 0) % EXACT_STEP:
+        elif (compute_value(term) or 0) % EXACT_STEP:
             terms.append(term)
     return terms

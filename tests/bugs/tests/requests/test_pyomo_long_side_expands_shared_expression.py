@@ -5,7 +5,6 @@ a side of 17 digits. With --control, the opening balance is 0.
 """
 
 import pyomo.environ as pyo
-import pytest
 import shunter.pyomo  # noqa: F401
 from pyomo.core.base.expression import ExpressionData
 
@@ -13,11 +12,6 @@ WEEK_COUNT = 52
 MAX_EXPANSION_COUNT = 100 * WEEK_COUNT**2
 
 
-@pytest.mark.xfail(
-    reason="compute_decimal_side expands a named expression at each use",
-    raises=AssertionError,
-    strict=True,
-)
 def test_pyomo_long_side_expands_shared_expression(is_control, monkeypatch):
     model, weeks = pyo.ConcreteModel(), range(WEEK_COUNT)
     model.deposit = pyo.Var(weeks, domain=pyo.Integers, bounds=(0, 10))
