@@ -21,3 +21,5 @@ With 1 MiB, and without any arenas, the last submit still ended it. A limit that
 **Cost.** Under `ulimit -v`, a coordinator counts 80 MiB less, so it refuses the two requests above.
 
 **Test.** `test_submit_after_duals_aborts_coordinator.py`.
+The `duals` of the original sequence may be `too_large` there, which O23 allows: the fix is a lower limit, and that request is above it.
+So the test adds a `duals` and a submit just within the new limit, and requires that both succeed. [Other sequences](submits_beside_duals_abort_coordinator.md) still end the coordinator.

@@ -12,4 +12,8 @@ Under `ulimit -d` of 352 MiB no `duals` is needed: one client submits four small
 **Cause.** That of the earlier entry: `memory.rs` admits by resident memory, and a large block cannot use the free arenas. Between the submits, the coordinator maps 245 of its 352 MiB, of which 110 are resident.
 The allocation that fails is mostly the blob in `BlobWriter::into_bytes`. If the read of a blob fails instead, the replica advises to repair or empty its intact directory, or logs "replacing a damaged blob".
 
+**Tried.** The global allocator passed each block of 128 KiB or more to the C library, with `MALLOC_MMAP_THRESHOLD_=131072`, and copied a block whose `realloc` crosses that size.
+Such a block has a mapping of its exact size, which grows in place and ends with it. Both tests then passed, in one run each. It changes the memory of every process under a limit,
+and is not adopted until the other tests with `prlimit` have run on it. That is the next step.
+
 **Tests.** The two in the file of this name, which are expected to fail.
