@@ -77,6 +77,10 @@ impl ElasticTasks {
         matches!(*self.stage.lock(), Stage::Undetected | Stage::Interrupted(_))
     }
 
+    pub fn is_searching(&self) -> bool {
+        matches!(*self.stage.lock(), Stage::Searching { .. })
+    }
+
     pub fn is_leading(&self) -> bool {
         self.get_request().1 > LEADING_SHARE
     }

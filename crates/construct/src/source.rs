@@ -222,6 +222,8 @@ impl TaskSource for ConstructionSource {
             TaskKind::Construct,
             share.max(elastic_share),
         );
+        let is_incremental = elastic_share > share && self.elastic_tasks.is_searching();
+        self.job.set_claim_incremental(TaskKind::Construct, is_incremental);
         let (demand, running_count) =
             (portfolio.get_demand(status), portfolio.count_running_attempts().iter().sum());
         // A due dive asks for its threads at once, because the other kinds release none for a single task.

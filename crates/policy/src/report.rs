@@ -53,6 +53,9 @@ pub struct Report {
     /// The shares of its threads that its sources claim.
     #[serde(with = "crate::by_kind")]
     pub claims: ByKind<f32>,
+    /// Whether the claim is for short tasks that each publish their result, so that a loss leaves no stage unfinished.
+    #[serde(default, with = "crate::by_kind")]
+    pub is_claim_incremental: ByKind<bool>,
     /// Whether its root has chosen an engine for the tree.
     pub has_tree: bool,
 }

@@ -28,9 +28,9 @@ pub(crate) struct Member<Id> {
     pub thread_count: usize,
     pub claims: ByKind<f32>,
     pub diver: Option<Diver>,
-    /// When each current claim began.
+    /// When each current claim began, unless it is incremental.
     claimed_at: ByKind<Option<Duration>>,
-    /// Whether a claim has ended.
+    /// Whether a claim has ended or become incremental.
     has_finished_stage: ByKind<bool>,
     joined_at: Duration,
     reported_at: Duration,
@@ -70,7 +70,7 @@ impl<Id> Member<Id> {
         // The combiner of the relaxation suspends its dives.
         let is_suspended = has_peers && report.is_combiner[TaskKind::Relax];
         for (kind, claimed_at) in &mut self.claimed_at {
-            if report.claims[kind] > 0.0 {
+            if report.claims[kind] > 0.0 && !report.is_claim_incremental[kind] {
                 claimed_at.get_or_insert(now);
             } else if !is_suspended {
                 self.has_finished_stage[kind] |= claimed_at.take().is_some();

@@ -102,6 +102,7 @@ impl SearchPool {
             is_combiner: job.get_assignment().is_combiner,
             diver: job.get_assignment().diver,
             claims: job.get_claims(),
+            is_claim_incremental: job.get_incremental_claims(),
             has_tree: state.has_final_formulation(),
         })
     }

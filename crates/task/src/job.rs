@@ -75,6 +75,7 @@ struct JobState {
     assignment: Assignment,
     /// By kind, and by the kind of the source that claims it.
     minimum_shares: ByKind<ByKind<f32>>,
+    is_claim_incremental: ByKind<bool>,
     incumbent: Option<Solution>,
     bound: f64,
     committed_bound: f64,
@@ -308,6 +309,7 @@ impl Job {
         let state = JobState {
             assignment: Assignment::for_single_process(thread_count, is_combiner),
             minimum_shares: ByKind::default(),
+            is_claim_incremental: ByKind::default(),
             incumbent: None,
             bound: f64::NEG_INFINITY,
             committed_bound: f64::NEG_INFINITY,
@@ -341,6 +343,16 @@ impl Job {
     pub fn get_claims(&self) -> ByKind<f32> {
         let minimum_shares = self.state.lock().minimum_shares;
         minimum_shares.map(|_, claims| claims.values().fold(0.0, |max, claim| claim.max(max)))
+    }
+
+    /// Sets whether the claim of `kind` is for short tasks that each publish their result.
+    pub fn set_claim_incremental(&self, kind: TaskKind, is_incremental: bool) {
+        self.state.lock().is_claim_incremental[kind] = is_incremental;
+    }
+
+    /// See [`Self::set_claim_incremental`].
+    pub fn get_incremental_claims(&self) -> ByKind<bool> {
+        self.state.lock().is_claim_incremental
     }
 
     /// Reserves a thread for the `kind` that repairs a start. `None` follows the outcome of that start.

@@ -309,6 +309,19 @@ fn one_long_life_does_not_hide_that_no_dive_ends() {
 }
 
 #[test]
+fn an_incremental_claim_is_no_unfinished_dive() {
+    for is_incremental in [false, true] {
+        let mut fixture = Fixture { objective: Some(1000.0), ..Fixture::new() };
+        let mut report = create_report(1, 1.0);
+        (report.claims[Construct], report.is_claim_incremental[Construct]) = (0.6, is_incremental);
+        fixture.run_steps(50, &[(0, report), (1, report), (2, report)]);
+        (0..3).for_each(|id| fixture.policy.remove_process(id, fixture.now));
+        fixture.run_steps(2, &[(3, report)]);
+        assert_eq!(fixture.assignments[0].1.shares[Construct].is_claim_allowed, is_incremental);
+    }
+}
+
+#[test]
 fn the_relaxation_avoids_the_short_lived_process_that_dives() {
     let (mut fixture, report) = lose_diving_processes(&[10, 10, 10]);
     let combiner = fixture.run_steps(1, &[(3, report), (4, report)]);
