@@ -17,6 +17,18 @@ Without that option, these numbers get an allowance, and the models are feasible
 **Cause.** A proof of infeasibility is exact, and the test of a solution is not. It sums a row with twice the working precision, and ignores 1e-28 of its terms.
 A component of over 5,000 nonzeros is accepted with 1e-7 of its rounding error.
 
+**Tried.** Every computed violation counted, without the 1e-28, and each violated component of any size was solved in rational arithmetic unless refinement removed all violations.
+The test then passed, and 11 of 11 systems of 3 or 8 variables were `infeasible` in all three solves. The three systems of 90 variables had no result in 2 s.
+But nearly every rounded vertex violates an equation, so feasible LPs paid for it. Processor time for dense equations, on one thread of a debug build:
+
+| Equations | Before | With the change |
+|---|---|---|
+| 90 | 0.23 s | 1.7 s |
+| 150 | 0.45 s | 11 s |
+| 300 | 1.7 s | `time_limit` after 20 s |
+
+A work limit on the rational solve would only move the size from which a start decides the status.
+
 **Not fixed.** Neither side can be moved to the other:
 
 - An exact test needs a rational solve for each solution with a tight continuous row. Several of the dense systems of 90 variables were undecided after 3 s, and a weekly model has thousands of times as many rows.

@@ -13,7 +13,7 @@ Under `ulimit -d` of 352 MiB no `duals` is needed: one client submits four small
 The allocation that fails is mostly the blob in `BlobWriter::into_bytes`. If the read of a blob fails instead, the replica advises to repair or empty its intact directory, or logs "replacing a damaged blob".
 
 **Tried.** The global allocator passed each block of 128 KiB or more to the C library, with `MALLOC_MMAP_THRESHOLD_=131072`, and copied a block whose `realloc` crosses that size.
-Such a block has a mapping of its exact size, which grows in place and ends with it. Both tests then passed, in one run each. It changes the memory of every process under a limit,
-and is not adopted until the other tests with `prlimit` have run on it. That is the next step.
+Such a block has a mapping of its exact size, which grows in place and ends with it. The first test then passed in 3 of 3 runs, and the second in 2 of 3, whose failure was not examined.
+It is not adopted: it is incomplete, and it changes the memory of every process under a limit, while the other tests with `prlimit` have not run on it.
 
 **Tests.** The two in the file of this name, which are expected to fail.

@@ -7,3 +7,8 @@ The guard stopped the upgrade's checks, which retired the job. The next check of
 The error names the limit. In a new directory, the guard leaves the same start to the worker.
 
 **Wrong guess.** The simplex method polls the guard only between iterations, so a thread-local signal passed it into the factorizations of a completion. The same allocation failed, so that change was dropped.
+
+**Likely cause.** [The free arenas of earlier steps](submits_beside_duals_abort_coordinator.md) count for the limit, while the guard measures resident memory.
+With the allocator that was tried there, and with that signal, the same solve passed its checks and ran until it was stopped after 200 s (one run).
+
+**Test.** None of its own. The two of that entry show that cause.
