@@ -8,6 +8,6 @@
 The threshold is the next point minus the step, which binary64 makes 6.375. That pruned the root with its bound of 6.4.
 
 **Fix.** Presolve halves a step above 1e9 and above the offset, until it is not or its points are exact integers. The finer lattice holds the same points, and its slack covers the rounding.
-The ledger replays the arithmetic of the threshold, so a change there would need a gate, which sub-MIPs do not pass. A job that an earlier version has presolved keeps its lattice.
+The ledger replays the arithmetic of the threshold, so a change there would need a gate, which sub-MIPs do not pass. The [upgrade](upgrade_keeps_result_of_rounded_costs.md) withdraws such a lattice of an earlier version.
 
 **Test.** `huge_lattice_step_rounds_threshold`. **Cost.** Bounds of such an objective are rounded up by less.

@@ -63,6 +63,9 @@ pub(crate) fn solve_leaf(context: &mut ThreadContext, presolved_values: Vec<f64>
         AccurateResult::Optimal(vertex) => vertex.compute_objective(presolved) - vertex.duality_gap,
         _ => f64::NEG_INFINITY,
     };
+    if bound == f64::INFINITY && objective == f64::INFINITY {
+        record_infeasible_leaf(context);
+    }
     if bound >= objective || shared.is_pruned(bound) {
         return true;
     }
@@ -72,6 +75,24 @@ pub(crate) fn solve_leaf(context: &mut ThreadContext, presolved_values: Vec<f64>
     }
     !shared.settings.has_parent
         && (exhaust_mixed_components(context, &values) || exhaust_unreduced_model(context))
+}
+
+/// Counts a leaf that the LP of the tree admits only by a rounding error. If that error makes an infeasible model
+/// feasible, an unbounded integer has endless such leaves, so the search of the whole model follows many of them.
+fn record_infeasible_leaf(context: &mut ThreadContext) {
+    let shared = context.shared;
+    context.infeasible_leaf_count += 1;
+    if context.infeasible_leaf_count == get_max_leaf_count(&shared.original)
+        && !shared.settings.has_parent
+        && shared.lock_state().incumbent_objective.is_none()
+    {
+        exhaust_unreduced_model(context);
+    }
+}
+
+/// Returns the number of leaves after which the search of the whole `problem` replaces their enumeration.
+fn get_max_leaf_count(problem: &Problem) -> usize {
+    MAX_TIED_LEAF_COUNT + 4 * problem.column_count()
 }
 
 /// Returns the unfixed columns that no chain of rows connects to an unfixed continuous column.
@@ -124,7 +145,7 @@ fn exhaust_mixed_components(context: &mut ThreadContext, values: &[f64]) -> bool
         return !has_failed;
     }
     proof.leaf_count += 1;
-    let has_many_ties = proof.leaf_count > MAX_TIED_LEAF_COUNT + 4 * problem.column_count();
+    let has_many_ties = proof.leaf_count > get_max_leaf_count(problem);
     drop(proof);
     if has_many_ties {
         exhaust_unreduced_model(context);

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use shunter_model::{Decimal, Problem};
-use shunter_tree::get_optimality_tolerance;
+use shunter_model::{Decimal, EXACT_INTEGER_LIMIT, Problem};
+use shunter_tree::{ObjectiveLattice, get_optimality_tolerance};
 
 use crate::{complete_start, completion::get_negligible_gap};
 
@@ -24,6 +24,8 @@ const MIN_COUNT_CUTOFF_PLACE_COUNT: i32 = 5;
 /// Presolve capped the magnitude of a column here when it replaced a long coefficient by a fraction.
 const SCALING_MAGNITUDE_CAP: f64 = 1e9;
 const MIN_LONG_PLACE_COUNT: i32 = 13;
+/// The slack of a lattice may not cover the rounding error of a larger step.
+const MAX_INEXACT_STEP: f64 = 1e9;
 const MIN_GREEDY_NONZERO_COUNT: usize = 1_000_000;
 /// The processor time of a completion, so that no verdict depends on the load of the machine.
 const COMPLETION_BASE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -117,6 +119,29 @@ pub fn may_have_hidden_rounding_error(
         })
 }
 
+/// Returns whether `lattice`, which version 0.3.0 stored for `problem`, may have lost the last digits of a cost: beside
+/// its step, or beside a cost that an equation moved from a continuous column.
+pub fn may_have_inexact_lattice(problem: &Problem, lattice: ObjectiveLattice) -> bool {
+    let ObjectiveLattice { step, offset } = lattice;
+    let has_exact_points =
+        step.fract() == 0.0 && offset.fract() == 0.0 && step + offset.abs() <= EXACT_INTEGER_LIMIT;
+    let place_count = problem.objective.iter().copied().map(count_places).fold(0, i32::max);
+    let min_inexact_cost =
+        10f64.powi(MIN_INEXACT_DIGIT_COUNT - place_count.min(MAX_COST_PLACE_COUNT));
+    let moves_inexact_cost = |row: usize| {
+        let entries = problem.get_row(row);
+        let largest_value = entries.values.iter().map(|value| value.abs()).fold(0.0, f64::max);
+        entries.iter().any(|(column, pivot)| {
+            !problem.is_integer[column]
+                && (problem.objective[column] / pivot * largest_value).abs() >= min_inexact_cost
+        })
+    };
+    step > MAX_INEXACT_STEP.max(offset.abs()) && !has_exact_points
+        || (0..problem.row_count())
+            .filter(|&row| problem.row_lower[row] == problem.row_upper[row])
+            .any(moves_inexact_cost)
+}
+
 /// Returns whether continuous or fractional terms cancel in `objective`, or `values` may be a greedy point with a gainful violation.
 fn is_objective_affected(
     problem: &Problem,
@@ -126,8 +151,9 @@ fn is_objective_affected(
 ) -> bool {
     let inexact_columns = (0..values.len())
         .filter(|&column| !problem.is_integer[column] || problem.objective[column].fract() != 0.0);
-    let magnitude: f64 =
-        inexact_columns.map(|column| (problem.objective[column] * values[column]).abs()).sum();
+    let terms = inexact_columns.map(|column| problem.objective[column] * values[column]);
+    let inexact_offset = Some(problem.objective_offset).filter(|offset| offset.fract() != 0.0);
+    let magnitude: f64 = terms.chain(inexact_offset).map(f64::abs).sum();
     f64::EPSILON * magnitude > get_negligible_gap(objective)
         || problem.nonzero_count() >= MIN_GREEDY_NONZERO_COUNT
             && may_gain_from_rounding(problem, values, should_stop)
@@ -156,7 +182,7 @@ pub fn may_gain_from_rounding(
 mod tests {
     use shunter_model::parse_model;
 
-    use super::may_have_hidden_rounding_error;
+    use super::*;
 
     fn is_affected(text: &str, is_counting: bool, solution: Option<&[f64]>) -> bool {
         let problem = parse_model(text.as_bytes(), "model", None).unwrap().model.problem;
@@ -171,6 +197,26 @@ mod tests {
             assert_eq!(
                 may_have_hidden_rounding_error(&problem, true, has_cutoff, None, &|| false),
                 has_cutoff
+            );
+        }
+    }
+
+    #[test]
+    fn lattice_is_inexact_only_with_a_huge_step_or_moved_cost() {
+        for (penalty, step, offset, expected) in [
+            (1e6, 0.01, 0.0, false),
+            (1e10, 0.01, 0.0, true),
+            (1.0, 1e15, 6.0, false),
+            (1.0, 1e15, 6.4, true),
+        ] {
+            let text =
+                format!("min 0.01 x + {penalty} slack\nst\n 5000 x + slack = 9000\ngen\n x\nend");
+            let problem = parse_model(text.as_bytes(), "model", None).unwrap().model.problem;
+            let lattice = ObjectiveLattice { step, offset };
+            assert_eq!(
+                may_have_inexact_lattice(&problem, lattice),
+                expected,
+                "{penalty} {lattice:?}"
             );
         }
     }

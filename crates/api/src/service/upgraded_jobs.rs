@@ -6,7 +6,9 @@ use shunter_client::{ApiError, RESTART_WARNING};
 use shunter_ledger::{Action, JobId, JobRecord, JobUpgrade, SearchRestart};
 use shunter_model::{Array, Problem};
 use shunter_reformulate::JobModel;
-use shunter_search::{may_gain_from_rounding, may_have_hidden_rounding_error};
+use shunter_search::{
+    may_gain_from_rounding, may_have_hidden_rounding_error, may_have_inexact_lattice,
+};
 use shunter_transport::run_blocking;
 use shunter_tree::get_optimality_tolerance;
 use tokio::{sync::MutexGuard, time::timeout};
@@ -68,13 +70,14 @@ pub(super) fn may_have_rounded_penalty(
     model.may_have_rounded_penalty(values, tolerance)
 }
 
-/// Returns whether a job from before 0.3.0 may have admitted a point beyond its cutoff. Those versions allowed for
-/// the rounding error of each number with over 15 digits. A count stores only one of its points, as `values`.
-fn may_exceed_cutoff(record: &JobRecord, problem: &Problem, values: Option<&[f64]>) -> bool {
+/// Returns whether the job may have put a point on the wrong side of its cutoff, by the rounding error of a number with
+/// over 15 digits. Only a solution, `values`, can be checked, and a count stores only one of its points.
+fn may_misjudge_cutoff(record: &JobRecord, problem: &Problem, values: Option<&[f64]>) -> bool {
     let options = &record.spec.options;
-    let (Some(limit), Some(values)) = (options.objective_limit, values) else { return false };
-    !problem.is_objective_within(values, limit)
-        || options.is_counting && has_long_objective_number(problem, limit)
+    let Some(limit) = options.objective_limit else { return false };
+    has_literal_model(record)
+        && values.is_some_and(|values| !problem.is_objective_within(values, limit))
+        || (options.is_counting || values.is_none()) && has_long_objective_number(problem, limit)
 }
 
 /// Returns whether a cost, the objective constant or `limit` has over 15 digits.
@@ -103,7 +106,8 @@ pub(super) fn may_have_wrong_result(
             values,
             is_out_of_memory,
         )
-        || has_literal_model(record) && may_exceed_cutoff(record, problem, values)
+        || record.lattice.is_some_and(|lattice| may_have_inexact_lattice(problem, lattice))
+        || may_misjudge_cutoff(record, problem, values)
         || has_literal_model(record)
             && !options.is_counting
             && values.is_some_and(gains_from_rounding)

@@ -94,6 +94,8 @@ pub(crate) struct ThreadContext<'a> {
     pub fallback_hint: Option<Hint>,
     /// What the thread's gains are credited to.
     pub kind: TaskKind,
+    /// The leaves of this thread that an accurate LP refuted after the LP of the tree had admitted them.
+    pub infeasible_leaf_count: usize,
     /// A heuristic seeks every improvement, even if the gap lets the tree ignore it.
     is_in_heuristic: bool,
     pub(super) long_work: Option<super::slots::LongWork>,
@@ -128,6 +130,7 @@ impl<'a> ThreadContext<'a> {
             columns: None,
             fallback_hint: None,
             kind: TaskKind::Tree,
+            infeasible_leaf_count: 0,
             is_in_heuristic: false,
             long_work: None,
             next_check_at: Instant::now().into(),
