@@ -7,7 +7,7 @@ from fractions import Fraction
 from itertools import pairwise
 
 from .export import AuditError, Export, JsonObject, get_optimality_tolerance, require
-from .model import MIN_INFINITE_SIDE, SOLUTION_TOLERANCE, Model, Row, read_model
+from .model import MIN_INFINITE_SIDE, SOLUTION_TOLERANCE, Model, Row, compute_gcd, read_model
 
 #: These statuses need a search of the last level.
 PROVEN_STATUSES = ("optimal", "gap_limit")
@@ -88,6 +88,8 @@ def select_level(section: Export, index: int) -> Export:
         job["options"] = {**job["options"], "gap": 0.0, "cutoff": None}
         if job["status"] in PROVEN_STATUSES or not level["is_current"]:
             job["status"] = "running"
+    elif job["status"] in UNSOLVED_STATUSES and not level["is_current"]:
+        job["status"] = "running"
     if level["is_proven"]:
         job["status"] = "optimal"
     return replace(section, header={**section.header, "job": job})
@@ -136,10 +138,7 @@ def compute_lowest_limit(row: Row, model: Model, values: list[float], tolerance:
         return 0.0
     if all(model.is_integer[column] for column in costs):
         # The activities are multiples of `step`, and the error may not cover one of them.
-        denominator = math.lcm(*(cost.denominator for cost in costs.values()))
-        step = Fraction(
-            math.gcd(*(int(cost * denominator) for cost in costs.values())), denominator
-        )
+        step = compute_gcd(list(costs.values()))
         limit -= limit % step
         error = min(error, max(float(step) / 2, get_optimality_tolerance(0)))
     return float(limit) - error - 8 * sys.float_info.epsilon * abs(float(limit))

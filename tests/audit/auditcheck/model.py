@@ -115,6 +115,11 @@ def add_range(side: float, width: float) -> float:
     return binary_sum if is_binary else decimal_sum
 
 
+def compute_gcd(values: Sequence[Fraction]) -> Fraction:
+    denominator = math.lcm(*(value.denominator for value in values))
+    return Fraction(math.gcd(*(int(value * denominator) for value in values)), denominator)
+
+
 def split_section(mps_text: str, name: str) -> list[list[str]]:
     """Returns the fields of each line of the section `name`."""
     section = re.split(r"\n(?! )", mps_text.partition(f"\n{name}\n")[2])[0]
@@ -184,6 +189,36 @@ class Model:
         self.has_tiny_number = any(abs(number) <= MAX_TINY_COEFFICIENT for number in numbers)
         #: HiGHS can prove a false bound for any model. The first timeout clears this.
         self.needs_exact_search = True
+        tightened = self._tighten_row_sides()
+        lp.row_lower_, lp.row_upper_ = tightened.lower, tightened.upper
+
+    def _tighten_row_sides(self) -> Box:
+        """Returns row sides for HiGHS that admit the same exact points as `row_box`.
+
+        A row of integer columns and fixed continuous ones can exclude an activity by less than
+        `HIGHS_TOLERANCE`. Its side then moves halfway to the next attainable activity.
+        """
+        lower, upper = list(self.row_box.lower), list(self.row_box.upper)
+        fixed_values = {
+            column: Fraction(str(value))
+            for column, value in enumerate(self.box.lower)
+            if not self.is_integer[column] and value == self.box.upper[column]
+        }
+        for index, row in enumerate(self.list_rows() if fixed_values else []):
+            fixed_columns = row.entries.keys() & fixed_values.keys()
+            free_columns = row.entries.keys() - fixed_columns
+            if not fixed_columns or not all(self.is_integer[column] for column in free_columns):
+                continue
+            terms = {column: Fraction(str(value)) for column, value in row.entries.items()}
+            offset = sum(terms[column] * fixed_values[column] for column in fixed_columns)
+            step = compute_gcd([terms[column] for column in free_columns])
+            if step and math.isfinite(row.lower):
+                count = math.ceil((Fraction(str(row.lower)) - offset) / step)
+                lower[index] = max(row.lower, float(offset + count * step - step / 2))
+            if step and math.isfinite(row.upper):
+                count = math.floor((Fraction(str(row.upper)) - offset) / step)
+                upper[index] = min(row.upper, float(offset + count * step + step / 2))
+        return Box(lower, upper)
 
     def list_rows(self) -> list[Row]:
         sides = zip(self.row_box.lower, self.row_box.upper, strict=True)

@@ -70,6 +70,40 @@ def test_confirmed_tree_passes_no_false_presolve(
     assert main.main() == timeout_exit_code
 
 
+#: With `share` at 0.571427950310559, `extra` = 0 violates the row `cover` by 1e-17.
+FIXED_COLUMN_MPS = """NAME fixed
+ROWS
+ N obj
+ {kind} cover
+COLUMNS
+ MARKER 'MARKER' 'INTORG'
+ extra obj 783
+ extra cover {sign}0.92
+ MARKER 'MARKER' 'INTEND'
+ share cover {sign}1.61
+RHS
+ rhs cover {sign}0.919999
+BOUNDS
+ UP bound extra 1
+ FX bound share {share}
+ENDATA
+"""
+
+
+@pytest.mark.parametrize("kind, sign", [("G", ""), ("L", "-")])
+def test_violation_beside_fixed_column_is_no_counterexample(monkeypatch, kind, sign):
+    def check_bound(share, bound):
+        model = read_model(FIXED_COLUMN_MPS.format(kind=kind, sign=sign, share=share))
+        return check_empty_region(NO_LATTICE, model, Claim("the job", None, bound), 300)
+
+    monkeypatch.setattr(ExactSearch, "find_objective", raise_timeout)
+    assert check_bound("0.571427950310559", 783)
+    with pytest.raises(AuditError, match=r"the objective 783\.0"):
+        check_bound("0.571427950310559", 784)
+    with pytest.raises(AuditError, match=r"the objective 0\.0"):
+        check_bound("0.57142795031056", 783)
+
+
 def test_search_has_a_time_limit():
     model = read_model(MPS.format(coefficient=1, side=4))
     with pytest.raises(TimeoutError):

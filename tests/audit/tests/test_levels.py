@@ -3,6 +3,7 @@
 import copy
 import json
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -261,3 +262,29 @@ def test_limit_must_admit_the_tolerance(train_exports, tmp_path, tolerance, is_r
     records[0]["level"]["tolerances"] = [tolerance, 0.0]
     result = run_checker(tmp_path, records)
     assert (result.returncode, "may worsen by only" in result.stderr) == (is_refuted, is_refuted)
+
+
+def test_only_current_level_must_be_unbounded(tmp_path):
+    """Edits an export into that of a job that resumed its first level after the last had begun."""
+    text = (
+        "Maximize multi-objectives\n a: Priority=1\n x\n b:\n y\n"
+        "Subject To\n x - y >= 1\nBounds\n x <= 5\n y <= 3\nEnd\n"
+    )
+    headers = list_headers(export_model(tmp_path, text))
+    edit_job(headers, status="unbounded", bound=None, gap=None)
+    counts = (
+        "decomposition_count",
+        "dual_certificate_count",
+        "refinement_count",
+        "open_leaf_count",
+    )
+    records = []
+    for index, header in enumerate(headers):
+        edit_job(headers, index, bound=None, is_proven=False, is_current=index == 0)
+        header.update(bound="-inf", presolved_mps=None)
+        records += [header, {"type": "end", **dict.fromkeys(counts, 0)}]
+    assert "HiGHS proves the bound -5" in run_checker(tmp_path, records).stderr
+    for header in headers:
+        header["original_mps"] = re.sub(r"(?m)^ +UP +\S+ +x +5\n", "", header["original_mps"])
+    result = run_checker(tmp_path, records)
+    assert result.returncode == 0, result.stderr
