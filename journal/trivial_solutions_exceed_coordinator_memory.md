@@ -1,4 +1,4 @@
-# The trivial solutions of compressed models end the coordinator (open)
+# The trivial solutions of compressed models end the coordinator
 
 **Found by** the tester of the service and client fixes.
 
@@ -10,4 +10,8 @@
 **Cause.** `try_trivial_solution` in `trivial_solution.rs` takes 8 times the stored size of the blob from its budget. These blobs have 1.2 MB and expand to 62 MB, so six trivial solutions fit into the 64 MiB.
 Each keeps its problem during a completion of up to 5 s. With blobs of 2.4 MB, 2 of 4 runs failed. The header of a compressed blob has its expanded size.
 
-**Test.** `test_trivial_solutions_exceed_coordinator_memory`, which is expected to fail.
+**Fix.** A trivial solution also reads that header, and takes at least twice the expanded size from the budget.
+
+**Cost.** The stored blob is read once more for each attempt.
+
+**Test.** `test_trivial_solutions_exceed_coordinator_memory`.

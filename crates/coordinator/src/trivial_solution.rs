@@ -7,12 +7,12 @@ use std::{
 
 use shunter_acceptance::accept_solution;
 use shunter_heuristics::find_greedy_point;
-use shunter_ledger::{JobId, Ledger};
-use shunter_model::Problem;
+use shunter_ledger::{BlobHash, JobId, Ledger};
+use shunter_model::{Array, Problem, read_compression_header};
 use shunter_search::{CompletedStart, complete_start};
 use shunter_transport::run_blocking;
 
-use crate::Coordinator;
+use crate::{Coordinator, byte_budget::BytePermit};
 
 /// A smaller model has its first tasks within a second (`journal/serial-path.md`).
 pub const MIN_TRIVIAL_NONZERO_COUNT: usize = 1_000_000;
@@ -20,6 +20,8 @@ pub const MIN_TRIVIAL_NONZERO_COUNT: usize = 1_000_000;
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The memory of a problem and its completion, as a multiple of its blob, which may be compressed.
 const BLOB_EXPANSION_FACTOR: usize = 8;
+/// The same as a multiple of the expanded blob. The larger of both estimates counts.
+const EXPANDED_BLOB_FACTOR: usize = 2;
 
 /// Returns true once a completion exceeds the memory budget of this process.
 pub type MemoryGuard = Box<dyn Fn() -> bool>;
@@ -40,6 +42,21 @@ fn find_trivial_solution(problem: &Problem) -> Option<CompletedStart> {
 }
 
 impl Coordinator {
+    async fn acquire_solution_memory(&self, model: BlobHash) -> BytePermit {
+        let budget = &self.shared.trivial_solution_budget;
+        let stored_estimate = BLOB_EXPANSION_FACTOR * self.get_blob_size(model);
+        let permit = budget.acquire_bytes(stored_estimate).await;
+        let blob = self.get_blob(model).await.ok().map(Array::from_owner);
+        let expanded_length =
+            blob.and_then(read_compression_header).map_or(0, |header| header.length);
+        let expanded_estimate = EXPANDED_BLOB_FACTOR * expanded_length;
+        if expanded_estimate <= stored_estimate {
+            return permit;
+        }
+        drop(permit);
+        budget.acquire_bytes(expanded_estimate).await
+    }
+
     /// Runs after a submit, and again before a presolve commits, so that no search depends on its timing.
     pub async fn try_trivial_solution(&self, job_id: JobId) {
         let find_model = |ledger: &Ledger| {
@@ -54,8 +71,7 @@ impl Coordinator {
             .then_some((record.get_run_id(), record.spec.model))
         };
         let Some((_, model)) = self.read_local(find_model) else { return };
-        let byte_count = BLOB_EXPANSION_FACTOR * self.get_blob_size(model);
-        let _permit = self.shared.trivial_solution_budget.acquire_bytes(byte_count).await;
+        let _permit = self.acquire_solution_memory(model).await;
         if let Some((run_id, model)) = self.read_local(find_model)
             && let Ok((problem, _)) = self.load_problem(model).await
             && problem.nonzero_count() >= MIN_TRIVIAL_NONZERO_COUNT
