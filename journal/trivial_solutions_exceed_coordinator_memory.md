@@ -14,4 +14,4 @@ Each keeps its problem during a completion of up to 5 s. With blobs of 2.4 MB, 2
 
 **Cost.** The stored blob is read once more for each attempt.
 
-**Test.** `test_trivial_solutions_exceed_coordinator_memory`.
+**Test.** `test_trivial_solutions_exceed_coordinator_memory` fails without the fix, and passed its one complete run with it, in 65 s on four cores. It may fail until ten runs have confirmed the fix.
