@@ -1,0 +1,15 @@
+# A large decimal offset gives a false bound, a false objective or a failed job (open)
+
+**Found by** the tester of the cost fixes, in a comparison of small timetables with an exact enumeration.
+
+**How it showed.** Four integer times in epoch milliseconds, two of them fixed, have costs such as 12.5 and the constant 0.7. One thread ends as `failed`: "a feasible solution is 1.95e-4 better than the proven bound".
+Where that error is within the optimality tolerance, the job is `optimal` with the objective and the bound 995000.4501953125, although its solution has 995000.45. That also happens in epoch seconds, and with `--cutoff=995000.45`.
+It affected 4 of 150 such models. With the constant 0.5, with small times or with four threads, the model of the test is solved. Version 0.3.0 solves all 150, and commit 4afa3bb6 already has the bug.
+
+**Promise.** A4: a bound passes no feasible point. A3: the reported objective is that of an optimal solution.
+
+**Cause.** The fixed columns give the lattice an offset such as -2549999004999.55, which is exact as a decimal. Its binary value is 1.95e-4 higher, and happens to be a multiple of 1/1024.
+So `is_representable` (crates/tree/src/cutoff.rs) holds, `get_point_error` is 0, and the bound is rounded up to a point with that error. `commit_solution` then raises the objective to the bound, or fails the job.
+`find_unit_lattice` avoids such an offset, but `find_objective_lattice` does not. Version 0.3.0 exports the same lattice. It probably commits the solution before the bound; the change of that order was not traced.
+
+**Test.** The case of this name in `tests/numerics/cases`, which is expected to fail.
