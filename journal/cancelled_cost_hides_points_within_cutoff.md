@@ -1,4 +1,4 @@
-# A merged cost that cancels gives a false `cutoff` and a count of 0 (open)
+# A merged cost that cancels gave a false `cutoff` and a count of 0
 
 **Found by** the tester of the cost fixes, as a variant of [the rounding of merged costs](merged_costs_exclude_own_optimum.md).
 
@@ -10,4 +10,9 @@ and `--count` gives 0 instead of 5,011. With the best point as a start, the job 
 **Cause** (inferred from the code and the node count of 1, not traced). `subtract_with_cancellation` (crates/presolve/src/substitution.rs) rounds the merged cost of -2e-16 to 0. Its error lowers the offset, so the bound is valid.
 But all points now tie in the presolved model, and one that misses the cutoff by its original costs decides for all of them.
 
-**Test.** The case of this name in `tests/numerics/cases`, which is expected to fail.
+**Fix.** Once a merged cost has been rounded, no substitution may cancel a cost, so the search still sees the column and tests its points with their original costs. The cancellation itself can look exact,
+since an earlier substitution has rounded its operand. A count compares the presolved objective with the cutoff, so its presolve merges only exact costs.
+
+**Cost.** Such equations stay in the model, also without a cutoff, which presolve does not know.
+
+**Test.** The case of this name in `tests/numerics/cases`.

@@ -1,4 +1,4 @@
-# A cutoff just below the optimum stalls after a merged cost drops the lattice (open)
+# A cutoff just below the optimum stalled after a merged cost dropped the lattice
 
 **Found by** the tester of the cost fixes, in a comparison of small timetables with an exact enumeration.
 
@@ -7,7 +7,10 @@ With `-0.15` or `-0.1500006`, it ends at the root. Version 0.3.0 and commit 4afa
 
 **Promise.** A small job on healthy workers ends; the [numerical tests](../tests/numerics/README.md) count a solve of over 10 s as a failure.
 
-**Cause** (inferred from those limits, not traced). The [error of the merged cost](merged_costs_exclude_own_optimum.md) drops the lattice. `get_cutoff` then adds `limit_allowance`, 5e-7, which includes the optimum.
+**Cause.** The [error of the merged cost](merged_costs_exclude_own_optimum.md) drops the lattice. `get_cutoff` then adds `limit_allowance`, 5e-7, which includes the optimum.
 `ObjectiveIntervals::lower_threshold` (crates/presolve/src/lattice.rs) starts from that value instead of the limit, although no continuous column has a cost. The tree enumerates the shifts of a plan that it has to refuse.
 
-**Test.** The case of this name in `tests/numerics/cases`, which is expected to fail.
+**Fix.** The threshold is the end of the last interval that begins at or below the limit. Without a lattice, the ledger already keeps the bound at or below the limit, so its rules are unchanged.
+A sub-MIP whose limit is only a threshold keeps the allowance.
+
+**Test.** The case of this name in `tests/numerics/cases`.

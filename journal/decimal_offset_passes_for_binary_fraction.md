@@ -1,4 +1,4 @@
-# A large decimal offset gives a false bound, a false objective or a failed job (open)
+# A large decimal offset gave a false bound, a false objective or a failed job
 
 **Found by** the tester of the cost fixes, in a comparison of small timetables with an exact enumeration.
 
@@ -12,4 +12,9 @@ It affected 4 of 150 such models. With the constant 0.5, with small times or wit
 So `is_representable` (crates/tree/src/cutoff.rs) holds, `get_point_error` is 0, and the bound is rounded up to a point with that error. `commit_solution` then raises the objective to the bound, or fails the job.
 `find_unit_lattice` avoids such an offset, but `find_objective_lattice` does not. Version 0.3.0 exports the same lattice. It probably commits the solution before the bound; the change of that order was not traced.
 
-**Test.** The case of this name in `tests/numerics/cases`, which is expected to fail.
+**Fix.** Under the rules of protocol version 5, a fractional step or offset counts as exact only if its binary value has at most 15 decimal digits, so that no other decimal rounds to it.
+Otherwise the bound is lower by the slack, as for any decimal lattice. Stored jobs of 0.3.0 replay with their own rule.
+
+**Rejected.** Reducing the offset modulo the step, as `find_unit_lattice` does. The slack grows with the offset, and has to cover the binary error of the reduced problem's constant.
+
+**Tests.** The case of this name in `tests/numerics/cases`, and `rounded_decimal_offset_does_not_raise_the_bound`.

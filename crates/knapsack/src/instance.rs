@@ -2,7 +2,7 @@
 
 use num_integer::gcd;
 use shunter_model::Problem;
-use shunter_relax::{CertifiedBound, get_rounding_error_factor};
+use shunter_relax::{CertifiedBound, get_representation_error, get_rounding_error_factor};
 
 /// Sums up to this size leave `f64` a few bits for the margins of the bounds.
 const MAGNITUDE_LIMIT: f64 = (1u64 << 50) as f64;
@@ -165,7 +165,8 @@ impl Instance {
 
     /// Returns the lowest profit of flips whose objective may be at or below `threshold`.
     pub fn convert_to_profit(&self, threshold: f64) -> f64 {
-        let limit = (threshold - self.objective_offset).next_up().floor();
+        let error = get_representation_error(self.objective_offset);
+        let limit = ((threshold - self.objective_offset).next_up() + error).floor();
         (self.greedy_cost - limit).max(-2.0 * MAGNITUDE_LIMIT)
     }
 
@@ -173,7 +174,10 @@ impl Instance {
     pub fn convert_to_bound(&self, profit_bound: f64) -> CertifiedBound {
         let value = self.objective_offset + (self.greedy_cost - profit_bound.floor());
         let error = if self.objective_offset == 0.0 { 0.0 } else { f64::EPSILON * value.abs() };
-        CertifiedBound::from_value_and_error(value, error)
+        CertifiedBound::from_value_and_error(
+            value,
+            error + get_representation_error(self.objective_offset),
+        )
     }
 
     /// Returns the column values of the greedy solution with `flipped_items` flipped.

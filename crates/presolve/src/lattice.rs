@@ -104,11 +104,13 @@ impl ObjectiveIntervals {
         (width < step).then_some(Self { step, offset, width, offset_magnitude })
     }
 
-    /// Lowers the threshold of `cutoff` to the end of the last interval that begins below its value.
-    pub fn lower_threshold(self, cutoff: Cutoff) -> Cutoff {
+    /// Lowers the threshold of `cutoff` to the end of the last interval that begins below its value, and at
+    /// most at `objective_limit`. The value includes an allowance above that limit, which integer terms do not have.
+    pub fn lower_threshold(self, cutoff: Cutoff, objective_limit: Option<f64>) -> Cutoff {
         let Self { step, offset, width, offset_magnitude } = self;
-        let error = 1e-9 * step + 8.0 * f64::EPSILON * (cutoff.value.abs() + offset_magnitude);
-        let step_count = ((cutoff.value + error - offset) / step).floor();
+        let value = objective_limit.map_or(cutoff.value, |limit| limit.min(cutoff.value));
+        let error = 1e-9 * step + 8.0 * f64::EPSILON * (value.abs() + offset_magnitude);
+        let step_count = ((value + error - offset) / step).floor();
         // The margin keeps an objective that is summed in binary from passing the threshold.
         let end = offset + step_count * step + width + error + 0.01 * (step - width);
         Cutoff { threshold: cutoff.threshold.min(end), ..cutoff }
@@ -135,18 +137,20 @@ fn find_offset_correction(
 ) -> Option<f64> {
     let costs = Vec::from_iter(moved_costs.iter().map(|cost| cost.value));
     let is_decimal = |&cost: &f64| Decimal::from_float(cost).is_some();
-    let is_exact = || {
-        moved_costs.iter().all(|cost| cost.error == 0.0)
-            && costs.iter().chain(&*problem.objective).all(is_decimal)
-    };
+    let has_long_cost = !problem.objective.iter().all(is_decimal);
+    if !has_long_cost && moved_costs.iter().all(|cost| cost.error == 0.0 && is_decimal(&cost.value))
+    {
+        return Some(0.0);
+    }
     // The slack grows with the objective, so it covers the error of the terms that do not cancel.
     let magnitude =
         compute_cancelling_magnitude(problem, &problem.objective, problem.objective_offset)
             .max(compute_cancelling_magnitude(problem, &costs, offset));
     let error = MAX_COST_ERROR * magnitude + bound_cancellation_error(problem, moved_costs);
     let step_error = error / step.min(1.0);
-    if step_error <= 1e-8 || is_exact() {
-        return Some(0.0);
+    if step_error <= 1e-8 {
+        // The bound of an optimal job is a lattice point without the slack, so no objective may be below its point.
+        return Some(if has_long_cost { -error } else { 0.0 });
     }
     // Moved costs have rounding errors of their own.
     let correction = (*costs == *problem.objective).then(|| find_min_deviation(problem, step));
@@ -252,7 +256,7 @@ mod tests {
                 shifts.map(|shift| [0.0, 1.0, 2.0].map(|x| compute_objective(shift, x)));
             for &incumbent in objectives.as_flattened() {
                 let cutoff = CutoffRule::default().get_cutoff(Some(incumbent));
-                let lowered = intervals.lower_threshold(cutoff);
+                let lowered = intervals.lower_threshold(cutoff, None);
                 for &objective in objectives.as_flattened() {
                     assert_eq!(lowered.prunes(objective), cutoff.prunes(objective), "{objective}");
                 }

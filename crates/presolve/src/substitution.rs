@@ -241,8 +241,11 @@ impl WorkingProblem<'_> {
         };
         let (offset_error, cost_error) =
             compute_errors(self.columns[column].cost, &|other| self.columns[other].cost);
+        // A count compares the reduced objective with its cutoff, so no two objectives may be rounded to a tie.
+        let cost_error_limit =
+            if self.mode == Mode::CountPreserving { 0.0 } else { TOTAL_COST_ERROR_LIMIT };
         offset_error + cost_error <= OBJECTIVE_ERROR_LIMIT
-            && self.cost_error + cost_error <= TOTAL_COST_ERROR_LIMIT
+            && self.cost_error + cost_error <= cost_error_limit
             && self.iterate_column(column).all(is_target_accurate)
             && self.can_shift_rows(column, constant, row)
             && self.can_shift_offset(column, constant)

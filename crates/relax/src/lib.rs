@@ -20,7 +20,7 @@ pub use certifier::{Certifier, Precision, RayDuals, dual_certificate::DualCertif
 pub use exact::{ExactResult, solve_exactly};
 pub use factor::set_factorization_stop;
 pub use reduced_costs::{ReducedCosts, Tightening};
-pub use shunter_propagate::{ImpliedBounds, get_rounding_error_factor};
+pub use shunter_propagate::{ImpliedBounds, get_representation_error, get_rounding_error_factor};
 pub use simplex::{
     ApproximateSolver, ApproximateSolverFactory, Basis, Certificate, Limits, LockstepProber,
     LpStatus, ProbeResult, Simplex, State,

@@ -73,8 +73,11 @@ pub(crate) fn solve_leaf(context: &mut ThreadContext, presolved_values: Vec<f64>
     if objective == f64::INFINITY {
         return exhaust_unreduced_model(context);
     }
+    // Integer values that tie with `values` in the rounded costs of presolve can be within a limit that these miss.
+    let is_within_limit = shared.get_objective_limit().is_none_or(|limit| objective <= limit);
     !shared.settings.has_parent
-        && (exhaust_mixed_components(context, &values) || exhaust_unreduced_model(context))
+        && (is_within_limit && exhaust_mixed_components(context, &values)
+            || exhaust_unreduced_model(context))
 }
 
 /// Counts a leaf that the LP of the tree admits only by a rounding error. If that error makes an infeasible model

@@ -78,6 +78,14 @@ impl ObjectiveLattice {
     }
 }
 
+/// Returns whether `number` is a binary fraction of at most 15 decimal digits. A longer one may be the rounded
+/// value of another decimal.
+fn is_short_binary_fraction(number: f64) -> bool {
+    (0..=10)
+        .take_while(|&place_count| number.abs() * 10f64.powi(place_count) < 1e15)
+        .any(|place_count| (number * 2f64.powi(place_count)).fract() == 0.0)
+}
+
 /// A lattice, with the arithmetic that separates its points around some value.
 #[derive(Clone, Copy)]
 enum Rounding {
@@ -159,8 +167,8 @@ pub struct CutoffRule {
     /// Whether the job counts feasible points. An incumbent then justifies no cutoff.
     pub is_counting: bool,
     pub tolerances: Tolerances,
-    /// Whether the job has the rules of protocol version 5 in [`Self::compute_job_bound`], [`Self::proves_optimal`]
-    /// and [`Self::admits_objective`].
+    /// Whether the job has the rules of protocol version 5 in [`Self::compute_job_bound`], [`Self::proves_optimal`],
+    /// [`Self::admits_objective`] and the error of a lattice point.
     #[serde(default)]
     pub has_version_5_rules: bool,
 }
@@ -253,13 +261,14 @@ impl CutoffRule {
 
     /// Returns by how much a computed lattice point near `value` can pass the objective that it denotes.
     fn get_point_error(&self, value: f64) -> f64 {
+        let is_exact = |lattice @ ObjectiveLattice { step, offset }| {
+            lattice.is_representable(value, 1.0)
+                || lattice.is_representable(value, 1024.0)
+                    && (!self.has_version_5_rules
+                        || [step, offset].into_iter().all(is_short_binary_fraction))
+        };
         match self.get_lattice(value) {
-            Some(Rounding::Float(lattice))
-                if !lattice.is_representable(value, 1.0)
-                    && !lattice.is_representable(value, 1024.0) =>
-            {
-                lattice.get_slack(value)
-            }
+            Some(Rounding::Float(lattice)) if !is_exact(lattice) => lattice.get_slack(value),
             _ => 0.0,
         }
     }
@@ -358,6 +367,17 @@ mod tests {
             assert!(cutoff.prunes(bound), "{objective}");
             assert!((objective - bound) / objective <= 0.01, "{objective}");
         }
+    }
+
+    #[test]
+    fn rounded_decimal_offset_does_not_raise_the_bound() {
+        let rule =
+            CutoffRule { has_version_5_rules: true, ..make_rule(1.0, -2_549_999_004_999.55) };
+        assert!(rule.compute_job_bound(995_000.0, f64::INFINITY) <= 995_000.45);
+        assert_eq!(rule.compute_optimal_bound(995_000.45), 995_000.45);
+        let rule =
+            CutoffRule { has_version_5_rules: true, ..make_rule(1.0, -2_549_999_004_999.75) };
+        assert_eq!(rule.compute_job_bound(995_000.0, f64::INFINITY), 995_000.25);
     }
 
     #[test]

@@ -124,10 +124,8 @@ impl Shared {
         Submission::Feasible { objective }
     }
 
-    /// Returns the job's objective limit. That of a sub-MIP is only a threshold, unless it keeps every point.
     pub fn get_objective_limit(&self) -> Option<f64> {
-        let is_limit = !self.settings.has_parent || self.settings.keeps_every_point;
-        self.lock_state().cutoff_rule.objective_limit.filter(|_| is_limit)
+        self.lock_state().objective_limit
     }
 
     /// A sub-MIP has no tolerance here, since it must not prune with a solution that its parent ignores.

@@ -79,6 +79,8 @@ pub(crate) struct State {
     pub cutoff_rule: CutoffRule,
     /// Of the original problem, if `cutoff_rule` has no lattice.
     objective_intervals: Option<ObjectiveIntervals>,
+    /// The job's objective limit. That of a sub-MIP is only a threshold, unless it keeps every point.
+    pub(super) objective_limit: Option<f64>,
     pub incumbent_objective: Option<f64>,
     /// The best solution that has values, in the original columns.
     pub best_solution: Option<Solution>,
@@ -107,7 +109,9 @@ impl State {
     /// Returns the cutoff that `gap` and an incumbent with `objective` justify.
     pub(super) fn compute_cutoff(&self, gap: f64, objective: Option<f64>) -> Cutoff {
         let cutoff = CutoffRule { gap, ..self.cutoff_rule }.get_cutoff(objective);
-        self.objective_intervals.map_or(cutoff, |intervals| intervals.lower_threshold(cutoff))
+        let limit = self.objective_limit;
+        self.objective_intervals
+            .map_or(cutoff, |intervals| intervals.lower_threshold(cutoff, limit))
     }
 
     /// Returns the cutoff of a job without a gap.
@@ -303,6 +307,8 @@ impl Shared {
                 && !config.cutoff_rule.is_counting)
                 .then(|| ObjectiveIntervals::find_intervals(&config.original))
                 .flatten(),
+            objective_limit: (config.cutoff_rule.objective_limit)
+                .filter(|_| !config.settings.has_parent || config.settings.keeps_every_point),
             incumbent_objective: None,
             best_solution: None,
             root_bound: f64::NEG_INFINITY.into(),
