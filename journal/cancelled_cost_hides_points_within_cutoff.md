@@ -7,12 +7,13 @@ and `--count` gives 0 instead of 5,011. With the best point as a start, the job 
 
 **Promise.** A7: a count is exact. A31: a start changes no status. `cutoff` means that no solution is within the cutoff.
 
-**Cause** (inferred from the code and the node count of 1, not traced). `subtract_with_cancellation` (crates/presolve/src/substitution.rs) rounds the merged cost of -2e-16 to 0. Its error lowers the offset, so the bound is valid.
-But all points now tie in the presolved model, and one that misses the cutoff by its original costs decides for all of them.
+**Cause.** Presolve rounds the merged cost of -2e-16 to 0. Its error lowers the offset, so the bound is valid, but all points tie in the presolved model. A count compares that objective with the cutoff.
+A solve notices that the one remaining point misses the cutoff, and searches the original model. But `exhaust_mixed_components` kept the pure integer components at that point, which holds only for exact costs.
 
-**Fix.** Once a merged cost has been rounded, no substitution may cancel a cost, so the search still sees the column and tests its points with their original costs. The cancellation itself can look exact,
-since an earlier substitution has rounded its operand. A count compares the presolved objective with the cutoff, so its presolve merges only exact costs.
+**Fix.** If a leaf's point is beyond the cutoff and its presolved bound is not, the whole original model is searched. The presolve of a count merges only exact costs.
 
-**Cost.** Such equations stay in the model, also without a cutoff, which presolve does not know.
+**Failed attempt.** Refusing each substitution that cancels a cost after a rounding. The merge of parallel columns then removed the same difference.
+
+**Cost.** A count keeps an equation whose substitution would round a cost, also without a cutoff, which presolve does not know.
 
 **Test.** The case of this name in `tests/numerics/cases`.

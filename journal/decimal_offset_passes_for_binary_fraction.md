@@ -12,8 +12,12 @@ It affected 4 of 150 such models. With the constant 0.5, with small times or wit
 So `is_representable` (crates/tree/src/cutoff.rs) holds, `get_point_error` is 0, and the bound is rounded up to a point with that error. `commit_solution` then raises the objective to the bound, or fails the job.
 `find_unit_lattice` avoids such an offset, but `find_objective_lattice` does not. Version 0.3.0 exports the same lattice. It probably commits the solution before the bound; the change of that order was not traced.
 
-**Fix.** Under the rules of protocol version 5, a fractional step or offset counts as exact only if its binary value has at most 15 decimal digits, so that no other decimal rounds to it.
+The model of the test has no lattice, and a second cause: the knapsack engine added the binary value of the offset to its bound, and subtracted it from its threshold, without the distance to the decimal.
+
+**Fix.** The knapsack engine includes that distance in both conversions. Under the rules of protocol version 5, a fractional step or offset counts as exact only if its binary value has at most 15 decimal digits, so that no other decimal rounds to it.
 Otherwise the bound is lower by the slack, as for any decimal lattice. Stored jobs of 0.3.0 replay with their own rule.
+
+**Failed attempt.** The rule for the lattice alone, which left the model of the test unchanged.
 
 **Rejected.** Reducing the offset modulo the step, as `find_unit_lattice` does. The slack grows with the offset, and has to cover the binary error of the reduced problem's constant.
 
