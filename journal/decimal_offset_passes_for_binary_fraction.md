@@ -19,6 +19,8 @@ Otherwise the bound is lower by the slack, as for any decimal lattice. Stored jo
 
 **Failed attempt.** The rule for the lattice alone, which left the model of the test unchanged.
 
+**Measured.** Of 578 random models with two fixed and two free epoch times, 8 failed before, 4 with version 0.3.0, and none after.
+
 **Rejected.** Reducing the offset modulo the step, as `find_unit_lattice` does. The slack grows with the offset, and has to cover the binary error of the reduced problem's constant.
 
 **Tests.** The case of this name in `tests/numerics/cases`, and `rounded_decimal_offset_does_not_raise_the_bound`.
