@@ -43,3 +43,16 @@ def test_objective_below_every_exact_point_is_refuted(tmp_path):
         fields["bound"] -= 3e-4
     result = run_checker(tmp_path, records)
     assert result.returncode == 1 and "the solution gives" in result.stderr, result.stderr
+
+
+@pytest.mark.xfail(
+    reason="The exact point need not be near the solution", raises=AssertionError, strict=True
+)
+def test_worse_solution_with_optimal_objective_is_refuted(tmp_path):
+    epoch = 1_700_000_000_000
+    text = SINGLE_OBJECTIVE.format(epoch=epoch, departure=epoch + 699).replace("2564.38", "2565")
+    records = export_model(tmp_path, text)
+    # The optimum 156 has integer values. This feasible point is 12 ulps away, and costs 156.003.
+    header = records[0]
+    header["solution"] = header["solution"].replace(str(epoch + 699), f"{epoch + 698}.997")
+    assert run_checker(tmp_path, records).returncode == 1
