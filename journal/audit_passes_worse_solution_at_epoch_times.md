@@ -1,4 +1,4 @@
-# The audit checker passes a solution that is worse than its reported objective (open)
+# The audit checker passes a solution that is worse than its reported objective
 
 **Found by** the tester of the late solver fixes, from the code of the [fix for epoch times](audit_refutes_difference_of_epoch_times.md).
 
@@ -9,4 +9,6 @@
 **Cause.** `has_unrounded_point` (tests/audit/auditcheck/conclusions.py) searches the continuous columns within their whole bounds, instead of within the rounding error of each value. So any optimum with the same integer values confirms the objective.
 The search also has no lower limit on the objective, so the solution itself confirms one that is too high.
 
-**Test.** `test_worse_solution_with_optimal_objective_is_refuted` in `tests/audit`.
+**Fix.** Each continuous value may move by one ulp plus 1e-11, and the exact point has to be within the tolerance of the objective on both sides.
+
+**Tests.** `test_worse_solution_with_optimal_objective_is_refuted` and `test_objective_above_every_nearby_point_is_refuted` in `tests/audit`.

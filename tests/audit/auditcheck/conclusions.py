@@ -46,7 +46,7 @@ def check_solution(export: Export, original: Model) -> None:
 def has_unrounded_point(
     model: Model, values: list[float], objective: float, tolerance: float
 ) -> bool:
-    """Returns whether `objective` is within rounding error, and these integers attain it."""
+    """Returns whether an exact point within one ulp of each of `values` attains `objective`."""
     terms = zip(model.costs, values, model.is_integer, strict=True)
     magnitude = math.fsum(abs(cost * value) for cost, value, is_integer in terms if not is_integer)
     error = tolerance + SOLUTION_TOLERANCE.relative * magnitude
@@ -54,11 +54,13 @@ def has_unrounded_point(
         return False
     lower, upper = list(model.box.lower), list(model.box.upper)
     for index, value in enumerate(values):
-        if model.is_integer[index]:
-            lower[index] = upper[index] = value
+        distance = 0.0 if model.is_integer[index] else math.ulp(value) + SOLUTION_TOLERANCE.absolute
+        lower[index] = max(lower[index], value - distance)
+        upper[index] = min(upper[index], value + distance)
     search = ExactSearch(model, values, UNROUNDED_POINT_SECONDS)
     try:
-        return search.find_objective(Box(lower, upper), objective + tolerance) is not None
+        box = Box(lower, upper)
+        return search.find_objective(box, objective + tolerance, objective - tolerance) is not None
     except TimeoutError:
         message = f"no exact point with the objective {objective} was found in time"
         raise DisputedClaimError(message) from None

@@ -35,10 +35,10 @@ class ExactSearch:
             self._tableau[len(self._values)] = terms
             self._values.append(Fraction(activity))
 
-    def find_objective(self, box: Box, cutoff: float) -> float | None:
+    def find_objective(self, box: Box, cutoff: float, minimum: float = -math.inf) -> float | None:
         """Returns the objective of a point of `box` below `cutoff`. None proves that it has none.
 
-        Raises TimeoutError.
+        Points with an objective below `minimum` are ignored. Raises TimeoutError.
         """
         if cutoff == -math.inf:
             return None
@@ -46,7 +46,8 @@ class ExactSearch:
         upper: Limit = math.inf
         if math.isfinite(cutoff):
             upper = Fraction(math.nextafter(cutoff, -math.inf)) - offset
-        root = [*convert_limits(box), *convert_limits(self._model.row_box), (-math.inf, upper)]
+        lower: Limit = Fraction(minimum) - offset if math.isfinite(minimum) else -math.inf
+        root = [*convert_limits(box), *convert_limits(self._model.row_box), (lower, upper)]
         pending = [root, narrow_limits(root, {j: (x, x) for j, x in self._hint.items()})]
         while pending:
             if not self._solve_relaxation(limits := pending.pop()):

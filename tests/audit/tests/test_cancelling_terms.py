@@ -45,9 +45,6 @@ def test_objective_below_every_exact_point_is_refuted(tmp_path):
     assert result.returncode == 1 and "the solution gives" in result.stderr, result.stderr
 
 
-@pytest.mark.xfail(
-    reason="The exact point need not be near the solution", raises=AssertionError, strict=True
-)
 def test_worse_solution_with_optimal_objective_is_refuted(tmp_path):
     epoch = 1_700_000_000_000
     text = SINGLE_OBJECTIVE.format(epoch=epoch, departure=epoch + 699).replace("2564.38", "2565")
@@ -56,3 +53,12 @@ def test_worse_solution_with_optimal_objective_is_refuted(tmp_path):
     header = records[0]
     header["solution"] = header["solution"].replace(str(epoch + 699), f"{epoch + 698}.997")
     assert run_checker(tmp_path, records).returncode == 1
+
+
+def test_objective_above_every_nearby_point_is_refuted(tmp_path):
+    epoch = 1_700_000_000_000
+    records = export_model(tmp_path, SINGLE_OBJECTIVE.format(epoch=epoch, departure=epoch + 699))
+    for fields in records[0], records[0]["job"]:
+        fields["objective"] += 3e-3
+    result = run_checker(tmp_path, records)
+    assert result.returncode == 1 and "the solution gives" in result.stderr, result.stderr

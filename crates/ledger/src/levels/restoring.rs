@@ -3,7 +3,7 @@
 //! The earlier plan may have used the tolerance of a level. It stays the plan only under that level's limit, so
 //! the limits apply in the log entry that has the starts.
 
-use crate::{CheckedStart, Job, JobId, JobRecord, LevelSwitch, Levels, NewJob, Rules};
+use crate::{CheckedStart, Job, JobId, JobRecord, LevelSwitch, Levels, NewJob, Reply, Rules};
 
 impl Job {
     /// Commits `starts` and `switches` to a search that has not run. It then begins at its first level.
@@ -14,7 +14,14 @@ impl Job {
         unix_ms: u64,
     ) {
         starts.into_iter().for_each(|start| self.add_checked_start(start, unix_ms));
-        switches.into_iter().for_each(|switch| _ = self.switch_level(switch, unix_ms));
+        for switch in switches {
+            let (index, reply) = (switch.index, self.switch_level(switch, unix_ms));
+            // A switch passes a due feasibility guide only if the earlier search has had it.
+            if let (Some(previous_index), Reply::Done) = (index.checked_sub(1), reply) {
+                let level = &mut self.record.levels.states[previous_index];
+                level.has_had_feasibility_guide |= level.is_feasibility_guide_due();
+            }
+        }
         self.resume_level(0);
     }
 }

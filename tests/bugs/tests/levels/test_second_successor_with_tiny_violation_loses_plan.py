@@ -3,8 +3,6 @@
 With --control, the least violation is 3e-4.
 """
 
-import pytest
-
 from support.base import require
 from support.cluster import Cluster
 from support.commands import require_success
@@ -20,11 +18,6 @@ def create_model(link_count):
     return text.replace("Subject To", "+ 100 z\nSubject To")
 
 
-@pytest.mark.xfail(
-    reason="A successor does not record the feasibility guide that it skips",
-    raises=AssertionError,
-    strict=True,
-)
 def test_second_successor_with_tiny_violation_loses_plan(directory, is_control):
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()
