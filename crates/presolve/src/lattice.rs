@@ -189,11 +189,11 @@ pub fn find_objective_lattice(
     }
     let values = Vec::from_iter(costs.iter().map(|cost| cost.value));
     let step = if values.iter().all(|&cost| cost == 0.0) { 1.0 } else { find_step(&values)? };
-    let offset = problem.objective_offset + shift.get_value();
+    let Number { value: offset, error: offset_error } =
+        Number::from(shift.get_value()).add_error(shift.get_error()) + problem.objective_offset;
     let offset = offset + find_offset_correction(problem, &costs, offset, step)?;
-    // An inexact shift must be far more accurate than the slack with which bounds are rounded.
-    (shift.get_error() <= 1e-7 * step.min(1.0))
-        .then(|| limit_step(ObjectiveLattice { step, offset }))
+    // An inexact offset must be far more accurate than the slack with which bounds are rounded.
+    (offset_error <= 1e-7 * step.min(1.0)).then(|| limit_step(ObjectiveLattice { step, offset }))
 }
 
 /// Halves the step until the slack covers its rounding error. A cutoff finds its threshold by subtracting the
