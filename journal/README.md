@@ -165,9 +165,11 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 
 ## Bugs
 
+- [An abandoned read makes the upgrade retire a running job](abandoned_read_during_restart_stops_job.md)
 - [After a submit without a job, a model that fitted was refused as too large](abandoned_submit_causes_false_space_refusal.md)
 - [Abandoned submits keep their upload permits, and block every submit](abandoned_submits_keep_upload_permits.md)
 - [A delayed cancel of `--absolute-gap` stops a resumed job](absolute_gap_cancel_applies_twice.md)
+- [The command line refuses a coordinator whose host name ends in a period](absolute_host_name_fails_verification.md)
 - [A cheaper start that tied the first level was not kept](accepted_start_is_not_kept_before_its_level.md)
 - [A scenario lost its start on nearly full disks](after_drops_start_on_full_disks.md)
 - [`--after` kept an earlier plan of a job with levels](after_keeps_stale_start_of_job_with_levels.md)
@@ -183,11 +185,16 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A slow audit export never arrived](audit_export_times_out_before_first_byte.md)
 - [`--audit` grew the coordinator's memory with the running time](audit_grows_coordinator_memory.md)
 - [With `--audit`, an early clause proof was dropped, and the job never ended](audit_loses_first_clause_proof.md)
+- [The audit checker passes a false claim if a row has a tiny coefficient](audit_passes_false_claim_with_tiny_coefficient.md)
+- [The audit checker passes a solution that is worse than its reported objective](audit_passes_worse_solution_at_epoch_times.md)
+- [The audit refutes a true `cutoff` with a point that violates a row by 1e-17](audit_refutes_cutoff_beside_fixed_column.md)
+- [The audit refutes a true `cutoff` whose optimum misses it by a rounding error](audit_refutes_cutoff_beside_lattice_point.md)
+- [The audit checker refutes a true result whose objective is a difference of epoch times](audit_refutes_difference_of_epoch_times.md)
 - [The audit checker refuted models with very small or large coefficients](audit_refutes_extreme_coefficients.md)
 - [The audit checker refutes true results with `AbsTol=1e30` or coefficients of 1e-13](audit_refutes_extreme_numbers.md)
 - [The audit checker refuted jobs with a large presolved constant](audit_refutes_large_change_penalty.md)
 - [The audit checker's lattice arithmetic merged or skipped points](audit_refutes_large_decimal_objective.md)
-- [The audit checker refutes a leaf that was closed on the original model (open)](audit_refutes_leaf_closed_without_presolve.md)
+- [The audit checker refutes a leaf that was closed on the original model](audit_refutes_leaf_closed_without_presolve.md)
 - [A level that its lattice proved had no proof in its tree](audit_refutes_level_proven_by_lattice.md)
 - [The audit checker refuted an optimum with Unix timestamps](audit_refutes_optimum_with_epoch_times.md)
 - [audit_refutes_optimum_with_lowered_offset, audit_lattice_offset_hides_wrong_optimum](audit_refutes_optimum_with_lowered_offset.md)
@@ -197,11 +204,13 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The audit checker misread a decimal range row](audit_refutes_solution_at_side_of_range_row.md)
 - [The audit checker refuted a feasible solution with large row terms](audit_refutes_solution_with_large_row.md)
 - [The audit refuted a job of 0.3.0 that stopped at a proven level](audit_refutes_stopped_level_proven_by_lattice.md)
+- [The audit refutes `unbounded` at an earlier level](audit_refutes_unbounded_earlier_level.md)
 - [The cluster's CA can sign for any site](authority_enters_no_trust_store.md)
 - [The check of a backup passed an incomplete copy](backup_check_passes_incomplete_copy.md)
 - [`worker --advertise ::1` disabled transfers between workers](bare_ipv6_advertise_disables_peer_transfer.md)
 - [A big-M of 1e6 beside times in hours repeats the search without presolve, and fails the job](big_m_leaf_repeats_search.md)
 - [Big-M rows with their own slack stall](big_m_rows_with_own_slack_stall.md)
+- [A binary model with a ray stayed undecided](binary_model_with_ray_is_undecided.md)
 - [One flipped bit proves a false optimum](bit_flip_proves_false_optimum.md)
 - [The transfer of one model deposed the leader](blob_on_shared_link_deposes_leader.md)
 - [block_without_solution_starves_proofs](block_without_solution_starves_proofs.md)
@@ -213,6 +222,8 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A worker evicted the model of another worker's running job](cache_evicts_running_job_of_other_process.md)
 - [A worker that was killed during a cache write left a file for ever](cache_keeps_partial_downloads.md)
 - [A job with levels cannot be resumed after a cancel in the queue](cancel_of_resumed_gap_limit_job_is_final.md)
+- [A merged cost that cancels gave a false `cutoff` and a count of 0](cancelled_cost_hides_points_within_cutoff.md)
+- [Two shifts in epoch seconds that cancel left a row inexact](cancelling_shift_leaves_row_inexact.md)
 - [Solution files of CBC and Xpress were misread](cbc_solution_with_rows_reported_infeasible.md)
 - [Shortages whose conflict had all rows](certified_conflict_is_discarded.md)
 - [A change penalty excluded the plan at the cutoff](change_penalty_excludes_plan_at_cutoff.md)
@@ -237,6 +248,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [After a restore, a comparison used another job with the scenario's id](compare_uses_reissued_job_id.md)
 - [A complete fixing beside a total of 1e9 was infeasible](complete_fix_with_margin_and_large_total_is_infeasible.md)
 - [A slow client lowers the stored commit mark](concurrent_client_lowers_commit_mark.md)
+- [Jobs that start together end the coordinator](concurrent_jobs_exceed_coordinator_memory.md)
 - [Two overlapping `replica remove` commands stopped the cluster](concurrent_removals_leave_no_quorum.md)
 - [A repeated submit that overlapped the first one dropped its start](concurrent_repeated_submit_drops_start.md)
 - [A bound that was confirmed just before the leader lost its quorum was lost for good](confirmed_bound_is_lost_with_leader.md)
@@ -274,21 +286,25 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A cutoff excluded an optimum that needs the tolerance](cutoff_above_rounded_optimum_has_no_solution.md)
 - [A cutoff excluded the reported optimum of a model with times near 1.7e9](cutoff_at_optimum_with_epoch_times.md)
 - [A cutoff at the reported optimum had no solution](cutoff_at_reported_optimum_has_no_solution.md)
+- [A cutoff at the optimum stalls a model with long costs and wide ties (open)](cutoff_at_tied_optimum_stalls.md)
 - [A point that moved to the cutoff skipped the strict rule](cutoff_becomes_objective_with_capped_penalties.md)
 - [An unattainable cutoff became the objective](cutoff_becomes_objective_with_relaxed_rows.md)
+- [A cutoff just below the optimum stalled after a merged cost dropped the lattice](cutoff_below_merged_optimum_stalls.md)
 - [A cutoff below the optimum left the strict rule undecided](cutoff_below_optimum_stalls_share_model.md)
+- [The bound of a `cutoff` job passed the optimum by a whole step](cutoff_bound_skips_lattice_point.md)
 - [`--cutoff` excluded a tie if a cost or the constant has over 15 digits](cutoff_excludes_tie_with_long_constant.md)
 - [A cutoff improved the optimum of a model with rounded batch sizes](cutoff_improves_optimum_of_rounded_batches.md)
 - [A cutoff two ulps below the optimum failed the job](cutoff_just_below_optimum_fails_job.md)
 - [A valid cutoff made a lot-sizing model of 5 rows fail](cutoff_quarantines_unbounded_integer_model.md)
 - [A cutoff stalls a model with free columns](cutoff_stalls_model_with_free_columns.md)
 - [`cutoff` rested on an unproven level](cutoff_status_rests_on_unproven_level.md)
-- [A cutoff at the reported optimum excludes it near 1.7e9 (open)](cutoff_still_excludes_optimum_near_1e9.md)
+- [A cutoff at the reported optimum excludes it near 1.7e9](cutoff_still_excludes_optimum_near_1e9.md)
 - [The dashboard and the report misstated jobs](dashboard_and_report_misstate_jobs.md)
 - [The dashboard followed a job id through a restore](dashboard_follows_job_id_through_restore.md)
 - [The dashboard and the report showed what a job no longer claimed](dashboard_shows_outdated_claims.md)
 - [No data directory worked without /proc](data_directory_needs_proc.md)
 - [A job with a deadline got no worker behind 64 others](deadline_job_behind_64_gets_no_worker.md)
+- [A large decimal offset gave a false bound, a false objective or a failed job](decimal_offset_passes_for_binary_fraction.md)
 - [The default penalty left violations that the model can avoid](default_penalty_avoidable_violation.md)
 - [The default penalty delays a solve and its stop](default_penalty_delays_stop.md)
 - [The default penalty depended on the machine's speed](default_penalty_depends_on_machine_speed.md)
@@ -304,7 +320,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The dense engine enumerated a tie](dense_engine_stalls_inside_limits.md)
 - [Directed rounding failed a small LP](directed_rounding_fails_small_lp.md)
 - [Without its objective lattice, a model of six epoch times never ends](dropped_lattice_stalls_epoch_times.md)
-- [Without its objective lattice, a model of five wide integers never ends (open)](dropped_lattice_stalls_wide_integers.md)
+- [Without its objective lattice, a model of five wide integers never ended](dropped_lattice_stalls_wide_integers.md)
 - [The dual correction stalled the conflict search of a full-size shortage](dual_correction_stalls_conflict_search.md)
 - [Drifting duals stalled the first-order bound](dual_drift_stalls_first_order_bound.md)
 - [`duals` called the fixed model of an optimal job infeasible](duals_call_feasible_chain_infeasible.md)
@@ -335,6 +351,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Fixed MPS with a blank column name was refused](fixed_mps_blank_column_name_refused.md)
 - [A strict threshold that `--fix` supplied was undone](fixed_threshold_is_undone.md)
 - [A partial `--fix` lost its strict threshold if the other variables could be 0](fixed_threshold_is_undone_if_zero_is_feasible.md)
+- [Fixing a job's own solution forgives a violation below 1e-6 (open)](fixing_forgives_small_violation.md)
 - [A follower times out a small submit](follower_times_out_small_submit.md)
 - [A follower turned the leader's refusal into `outcome_unknown`](follower_turns_bad_request_into_outcome_unknown.md)
 - [Forbidden deletes use up the space reserve](forbidden_deletes_exhaust_space_reserve.md)
@@ -359,6 +376,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A handshake's estimate of the round trip deposed a slow leader](handshake_estimate_deposes_slow_leader.md)
 - [A header comment changed a bound without a message](header_comment_changes_optimum.md)
 - [A heuristic's proof omitted the margin above a cutoff](heuristic_proof_omits_margin_above_cutoff.md)
+- [A huge lattice step rounded the threshold below the optimum](huge_lattice_step_rounds_threshold.md)
 - [The big-M of an indicator rounded its side](indicator_big_m_gains_from_rounding.md)
 - [Presolve excluded the optimum of an indicator equation](indicator_equation_gives_wrong_optimum.md)
 - [One inexact reduction left a whole count unreduced](inexact_presolve_leaves_count_unreduced.md)
@@ -405,13 +423,17 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The violation of the plan could rise again](later_plan_never_counts_for_earlier_level.md)
 - [A second start ends the repair of the first one](later_start_ends_repair_of_earlier_start.md)
 - [A start within the cutoff was ignored after presolve](lattice_rejects_start_within_cutoff.md)
+- [The slack of a lattice exceeds the optimality tolerance by a rounding error (open)](lattice_slack_exceeds_optimality_tolerance.md)
 - [A leader whose entries did not arrive kept leading](leader_that_cannot_append_keeps_leading.md)
 - [A leader with a closed port kept leading](leader_with_closed_port_keeps_leading.md)
 - [The leads of 0.3.0](leads_of_0_3_0.md)
 - [Leads on answers that were no bug of the solver](leads_of_answers.md)
 - [Leads about levels, guides, starts and the pool](leads_of_levels.md)
+- [Leads in a coordinator's memory, the clients and the allocator](leads_of_memory_and_clients.md)
 - [Leads in replication, the API and the upgrade](leads_of_operations.md)
 - [Leads about the audit, errors and the status](leads_of_reports.md)
+- [Leads of the search that were refuted](leads_of_search.md)
+- [Leads on progress that gave no bug](leads_of_the_progress_review.md)
 - [Leads about upgrades and recovery](leads_of_upgrades.md)
 - [Connected lenders stayed idle while their borrower was cut off from the leader](lenders_wait_for_borrower_without_leader.md)
 - [Workers in separate containers lent their threads to one of them](lending_crosses_container_cgroups.md)
@@ -447,7 +469,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The advice after a lost model could not be followed](lost_model_advice_cannot_be_followed.md)
 - [A lost `BeginTerm` hides a rollback by one command](lost_term_entry_hides_rollback.md)
 - [A rollback that loses a user's token is not noticed](lost_token_hides_rollback.md)
-- [A lot sizing model with a large production rate stalls (open)](lot_sizing_with_large_rate_stalls.md)
+- [A lot sizing model with a large production rate stalls](lot_sizing_with_large_rate_stalls.md)
 - [`free` dropped an upper bound](lp_free_after_upper_bound_drops_bound.md)
 - [A reversed LP inequality absorbed the next row](lp_reversed_row_absorbs_next_row.md)
 - [An LP row with the prefix `#` or `//` stayed active](lp_row_with_comment_prefix_stays_active.md)
@@ -458,15 +480,18 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Eight wagon types made message passing panic](many_vehicle_types_panic_message_passing.md)
 - [Many workers hid that presolve fits into none of them](many_workers_hide_memory_shortage.md)
 - [Hundreds of workers on one machine starved the coordinators](many_workers_starve_coordinators.md)
-- [The optimum of a Markov model exceeds a point that `check` accepts (open)](markov_optimum_exceeds_checked_solution.md)
+- [The optimum of a Markov model exceeds a point that `check` accepts](markov_optimum_exceeds_checked_solution.md)
 - [`--memory-limit` was exceeded without an error](memory_limit_below_minimum_gives_no_error.md)
 - [A job that waited for memory preempted the next job every minute](memory_retries_preempt_other_job_every_minute.md)
 - [A memory shortage passed to another job after a restore](memory_shortage_blocks_other_job_after_restore.md)
 - [A memory test counted the peak of pytest](memory_test_counts_its_parent.md)
+- [The rounding of a merged cost gave a false `cutoff`, a low count or a failed job](merged_costs_exclude_own_optimum.md)
 - [`shunter.milp` differed from SciPy at infinity](milp_differs_from_scipy_at_infinity.md)
 - [A cost total with a minimum spend gets no good solution](minimum_spend_total_prevents_good_solution.md)
 - [A model that fitted only the leader's disk prevented delete](model_that_fits_only_the_leader_prevents_delete.md)
 - [A member address that moves from one live process to another](moved_address_splits_cluster.md)
+- [The objective lattice lost a fractional constant beside a large penalty](moved_penalty_absorbs_objective_constant.md)
+- [The objective lattice lost a small cost beside a large penalty](moved_penalty_absorbs_small_cost.md)
 - [The MPS bound type `PI` was refused as unknown](mps_partial_integer_bound_is_unknown.md)
 - [Presolve panicked on a NaN bound](nan_panic_in_presolve.md)
 - [Negative penalty columns improved the objective](negative_penalty_columns_improve_objective.md)
@@ -479,6 +504,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [objective_charges_violations_that_plan_lacks, tiny_violation_charged_but_not_listed](objective_charges_violations_that_plan_lacks.md)
 - [Long names of objectives aborted a coordinator](objective_names_abort_coordinator.md)
 - [A variable for the total cost left a large model without a usable bound](objective_variable_ruins_large_bound.md)
+- [The error of a merged cost failed a job at an objective of 6e15](offset_shift_spans_lattice_step.md)
 - [One start of an old image pauses a majority with higher terms](old_image_pauses_restarted_majority.md)
 - [An omitted sum column stalled a batch model](omitted_sum_column_stalls_batch_model.md)
 - [A search exceeded a stated `--memory-limit` for seconds](one_search_thread_exceeds_memory_limit.md)
@@ -493,11 +519,12 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The override of an old image leads beside a leader with a quorum](override_of_old_image_ignores_leader.md)
 - [A submit that fitted on no disk stopped a majority of the coordinators](oversized_submit_stops_equal_disks.md)
 - [Shunter refused its own solution file](own_solution_file_refused.md)
-- [A job's own solution cannot be fixed again if its value looks short (open)](own_solution_with_short_value_cannot_be_fixed.md)
+- [A job's own solution could not be fixed again if no allowance covered its rounding error](own_solution_with_short_value_cannot_be_fixed.md)
 - [Valid gzip and bzip2 files were refused](padded_compressed_file_refused.md)
 - [pandas_series_csv_refused, highs_status_line_taken_for_column](pandas_series_csv_refused.md)
 - [Two concurrent removals passed the leadership back and forth](parallel_removals_exchange_leadership.md)
 - [During the transfer of a large model, a small one that fitted was refused](partial_transfer_causes_false_space_refusal.md)
+- [A suspended client reports a lost quorum](paused_client_reports_lost_quorum.md)
 - [A few pauses of their machine ended the lending of threads](paused_machine_ends_thread_lending.md)
 - [A paused replica blocks all writers of the scenario `requests`](paused_replica_blocks_all_test_writers.md)
 - [A paused local solve told the user to start a worker](paused_solve_asks_for_worker.md)
@@ -521,24 +548,31 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A proven optimum in cents ended as `gap_limit`](proven_optimum_in_cents_ends_as_gap_limit.md)
 - [PuLP 3 dropped a decimal side that was no integer](pulp_decimal_side_is_dropped.md)
 - [The decimal subtraction of the PuLP 3 plugin cut off the optimum](pulp_decimal_subtraction_turns_error_into_margin.md)
+- [A failed write of PuLP's `NAME-pulp.sol` names no job](pulp_keep_files_error_names_no_job.md)
 - [PuLP got no duals for a linear program with a stated penalty](pulp_omits_duals_of_relaxed_program.md)
 - [PuLP 4 reported `GapLimit` for a plan beyond the cutoff](pulp_reports_gap_limit_beyond_cutoff.md)
+- [The solve of a Pyomo block does not round the fixed integers of its parent](pyomo_block_keeps_unrounded_fixed_integer.md)
 - [A parameter such as 2/3 cut off the optimum in Pyomo](pyomo_computed_parameter_cuts_off_optimum.md)
 - [Pyomo constraints with equal names were refused](pyomo_constraints_with_equal_names.md)
 - [A count omitted the variables that have no coefficient](pyomo_count_omits_unreferenced_variables.md)
 - [A Pyomo variable with a discrete domain was solved as continuous](pyomo_discrete_domain_solved_as_continuous.md)
 - [Variables that Pyomo's writer omits, and values that the plugins replaced](pyomo_fixed_variables_missing_from_solution.md)
+- [After Ctrl-C, each further Pyomo solve raises `AssertionError`](pyomo_interrupt_breaks_later_solves.md)
 - [A Pyomo variable's label depends on the other variables](pyomo_label_depends_on_other_variables.md)
 - [The Pyomo plugin takes a large computed number as typed](pyomo_large_computed_number_counts_as_typed.md)
+- [A row with a long side still expands a named expression at each use](pyomo_long_side_expands_shared_expression.md)
 - [A Pyomo quotient of timestamps kept its binary error](pyomo_microsecond_quotient_keeps_binary_error.md)
 - [Timestamps with microseconds cut off the optimum in Pyomo](pyomo_microsecond_timestamps_cut_off_optimum.md)
 - [Names that the plugins wrote and the readers refused](pyomo_names_give_bad_file.md)
 - [A quotient of epoch times cut off the optimum in Pyomo](pyomo_quotient_of_epoch_times_cuts_off_optimum.md)
 - [Pyomo refused `fix` after `Var.fix` changed a value](pyomo_refixed_variable_refuses_fix.md)
+- [The Pyomo plugin raises an exception for a row without an `expr`](pyomo_refuses_row_without_expression.md)
+- [The Pyomo plugin computes a side from a fixed integer's unrounded value](pyomo_side_uses_unrounded_fixed_integer.md)
 - [A Pyomo variable with the label of an SOS got no value](pyomo_sos_label_hides_variable.md)
 - [A start gave one Pyomo index the value of another](pyomo_start_guesses_shared_label.md)
 - [Pyomo's `timelimit` lost to the solver's options](pyomo_timelimit_loses_to_solver_options.md)
 - [A Pyomo variable removed the dual of a constraint](pyomo_variable_hides_dual_of_row.md)
+- [The Pyomo plugin walks a named expression once for each use](pyomo_walks_shared_expression_for_each_use.md)
 - [Pyomo patterns were matched against lossy labels](pyomo_wildcard_skips_rows_with_colliding_labels.md)
 - [A Python client forgot a job that it had listed or awaited](python_client_forgets_listed_or_awaited_job.md)
 - [The Python client waited for ever on a silent connection](python_client_hangs_on_silent_connection.md)
@@ -546,10 +580,12 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A Python solve on a cluster lacked the local one's handling of files and options](python_cluster_solve_skips_path_checks.md)
 - [Python mappings that the solution reader misread](python_mapping_misread.md)
 - [The Python client kept commit marks below the working directory](python_marks_use_relative_directory.md)
+- [The check of an output path raises a plain `OSError`](python_path_check_raises_os_error.md)
 - [The Python client held a socket for each request at a paused replica](python_probes_exhaust_file_descriptors.md)
 - [Python refused a `cluster.toml` with a byte order mark](python_refuses_cluster_file_with_bom.md)
 - [A committed write was reported as `unauthorized`](python_reports_committed_write_as_unauthorized.md)
 - [Python reset the mode of a row file](python_row_file_loses_permissions.md)
+- [A local Python solve deletes its solution if the first solution file does not fit](python_solve_deletes_first_solution.md)
 - [A local Python solve deleted its solution after an error](python_solve_deletes_state_after_disk_error.md)
 - [A repeated Python solve with a smaller gap was reported as optimal, without a warning](python_solve_drops_submit_warnings.md)
 - [A standard stream as an output replaced the log file](python_stdout_output_replaces_log_file.md)
@@ -557,6 +593,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Python's `wait_for_job` could return a running job](python_wait_returns_running_job.md)
 - [The files of pzstd were taken for text](pzstd_file_is_not_read.md)
 - [A small LP file kept a parser busy for minutes](quadratic_lp_line_blocks_all_submits.md)
+- [The fault checker reported a job with a deadline as overtaking](queue_check_ignores_deadline.md)
 - [Every attempt of a `replica add` was refused, and the replica became a voter](queued_refusal_overrides_replica_add.md)
 - [A raised cluster version stopped the admission of workers](raised_version_stops_admission.md)
 - [A strict rule solved large components in rational arithmetic](rational_completion_of_large_component_stalls_job.md)
@@ -589,6 +626,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Relaxed demand rows stalled the bound of a lot-sizing model](relaxed_demand_rows_stall_bound.md)
 - [A feasible model with all rows relaxed kept its root bound](relaxed_lot_sizing_keeps_root_bound.md)
 - [An LP with large penalties ended as `failed` at its optimum](relaxed_lp_fails_at_its_optimum.md)
+- [The release of a guest ends the offer of its own job](release_of_guest_ends_offer_of_other_job.md)
 - [Over slow links, the leader with the highest id could not be removed](removed_leader_wins_its_handover.md)
 - [A test required an improvement of a local optimum](repair_test_ends_at_local_optimum.md)
 - [A start whose repair ended the job was reported as `ignored`](repair_that_ends_its_job_is_ignored.md)
@@ -626,8 +664,12 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [All users shared the request ids](request_id_of_other_user_decides_outcome.md)
 - [Writes that took effect twice, or were reported wrongly](request_ids.md)
 - [A space check counted the reserve as free during its resize](reserve_resize_passes_space_check.md)
+- [An infeasible model had endless infeasible leaves](restart_admits_ray_of_infeasible_leaves.md)
+- [A node that restarted itself lost a SIGTERM](restart_loses_sigterm.md)
+- [A restarting worker loses SIGTERM if it is process 1 of a container](restart_of_container_process_loses_sigterm.md)
 - [A restart of an empty replica blocked a restore](restart_of_empty_replica_blocks_restore.md)
 - [A restart of an unemptied replica blocks a restore](restart_of_unemptied_replica_blocks_restore.md)
+- [One restart of three workers stops the elastic dives](restarted_workers_stop_elastic_dives.md)
 - [Restarting followers bypassed the space check](restarting_followers_bypass_space_check.md)
 - [A restore during an election erased a running cluster](restore_during_election_erases_cluster.md)
 - [`recover --restore` failed on a full disk](restore_fails_on_full_disk.md)
@@ -651,8 +693,10 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A reused space check let a model stop both followers](reused_space_check_stops_followers.md)
 - [A revoked token completes a membership change](revoked_token_completes_replica_add.md)
 - [A revoked token gets `no_quorum`, and its `wait` never ends](revoked_token_reports_no_quorum.md)
+- [A job with a very deep tree ran for minutes past its time limit](revoking_leaves_of_deep_tree_hangs.md)
 - [Coordinators that run as root never see a full ext4 disk](root_counts_unusable_ext4_blocks.md)
 - [Root cuts froze the bound of a small timetable](root_cuts_freeze_bound_of_timetable.md)
+- [The root's dives delayed the tree of a resumed job](root_dives_delay_resumed_tree.md)
 - [The write rate of a long job doubled within an hour](root_states_fill_the_disks.md)
 - [`sudo shunter rotate` leaves the old token valid](rotate_as_root_keeps_old_token.md)
 - [The replaced cluster token completes a write after `rotate 3`](rotated_token_completes_write.md)
@@ -664,20 +708,26 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Rounded fixings made a job `infeasible` or `failed`](rounded_fixings.md)
 - [Probabilities with 9 digits ended a Markov model as `failed`](rounded_probabilities_fail_maintenance_job.md)
 - [The re-solve of an inexact solution blocked workers](rounded_start_freezes_every_worker.md)
+- [A small model with large values gets no proof (open)](rounding_at_large_values_prevents_proof.md)
 - [A row with many slacks made each sweep quadratic](row_with_many_slacks_blocks_message_passing.md)
 - [One name in two encodings was two columns](same_name_in_two_encodings_is_two_columns.md)
 - [A row of integer variables that a point missed by 1e-15 kept the root open](scaled_integer_row_never_closes.md)
+- [Two variables of a SCIP file with one name are merged (open)](scip_columns_with_one_name_are_merged.md)
 - [An MPS file of SCIP with a row without a finite side is refused (open)](scip_file_with_free_row_is_refused.md)
 - [A file in which SCIP had omitted a constraint was solved without it](scip_omits_constraints_silently.md)
 - [Workers and a local search aborted under `ulimit -v` or `ulimit -d`](search_aborts_under_address_limit.md)
 - [On a full disk, only the first `delete` frees space](second_delete_frees_nothing_on_full_disk.md)
 - [When the disks filled a second time, a repeated submit was refused](second_full_disk_refuses_existing_job.md)
+- [The second successor of a job with a violation below 1e-9 lacks its later levels](second_successor_with_tiny_violation_loses_plan.md)
 - [PuLP's `sequentialSolve` ended as `infeasible`](sequential_solve_excludes_own_solution.md)
 - [An unbounded job never ended if its ray gained little](shallow_ray_never_ends.md)
 - [A worker waited for a fetch that another had dropped](shared_cache_worker_waits_for_dropped_fetch.md)
 - [Threads that shared a plugin's solver got each other's results](shared_pulp_solver_mixes_results.md)
 - [A fixed 0.5 was violated and amplified beside a long fixing](short_fixing_is_amplified.md)
+- [Short-lived workers kept a trivial schedule for good](short_lived_workers_keep_trivial_schedule.md)
 - [Workers that lived less than 90 s never searched a large job](short_lived_workers_never_start_window_tree.md)
+- [SIGTERM lost up to 40 s of the decomposition](sigterm_loses_decomposition_results.md)
+- [A slow download keeps another job from its next level](slow_download_starves_level_switch.md)
 - [A blob never crossed a link with a low rate](slow_link_never_replicates_blob.md)
 - [Slow links delayed requests beyond 10 s, and `bootstrap` failed](slow_links_delay_requests.md)
 - [Slow links between all replicas refused every write](slow_links_refuse_all_writes.md)
@@ -685,8 +735,10 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A start whose check outlasted its request was ignored](slow_start_check_is_ignored.md)
 - [A solution that took over 4.2 s to send was never committed](slow_uplink_never_commits_solution.md)
 - [One slow upload blocks the duals and reports of other users](slow_upload_blocks_duals.md)
+- [A worker with a slow link keeps other jobs from their models](slow_worker_blocks_other_transfers.md)
 - [A slow worker kept the root while healthy workers had no node](slow_worker_keeps_root_after_other_restarts.md)
 - [A coefficient below 0.001 left the next level empty](small_coefficient_makes_later_level_infeasible.md)
+- [The bound passed the optimum by the uncorrected deviation of long costs](small_cost_deviation_lifts_bound.md)
 - [Tie-breaking costs kept mas74 and mas76 from the dense engine](small_costs_disable_dense_engine.md)
 - [A small start file exhausted the coordinators](small_csv_start_aborts_quorum.md)
 - [A small integer model named no conflict](small_integer_model_names_no_conflict.md)
@@ -700,6 +752,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A flood of solutions held the loop of a worker](solution_flood_blocks_worker_loop.md)
 - [A large coefficient turned the tolerance into a large gain](solution_gains_from_tolerance_in_cost_row.md)
 - [A message above the frame limit was repeated for ever](solution_over_frame_limit_never_commits.md)
+- [The solution of a job that has moved a fixed value could not be fixed again](solution_with_moved_fixing_cannot_be_fixed.md)
 - [A client followed a job id through a restore](solve_prints_other_models_result_after_restore.md)
 - [A solver's name with an unbalanced bracket was refused](solver_name_with_unbalanced_bracket_refused.md)
 - [A line of the MPS section `SOS` was a member if it could be one, and otherwise a header](sos_line_misread_as_header_or_member.md)
@@ -720,14 +773,16 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A start below the bound failed a job whose worker had just started](start_below_bound_fails_resumed_job.md)
 - [A start changed the optimum of a later level](start_changes_optimum_of_later_level.md)
 - [With `--relax-rows`, a start changes the optimum of a feasible model](start_changes_optimum_of_relaxed_feasible_model.md)
+- [A start decides the status of a model that is infeasible by 1e-30 (open)](start_decides_status_of_barely_infeasible_model.md)
 - [A start for an earlier level failed a stopped job](start_fails_stopped_job_with_levels.md)
-- [A start improves the optimum of a model with share limits (open)](start_improves_optimum_of_share_limits.md)
+- [A start improves the optimum of a model with share limits](start_improves_optimum_of_share_limits.md)
 - [A start kept a gain of up to one optimality tolerance](start_keeps_small_gain.md)
 - [A start turned a violation of 1e-16 into 0](start_rounds_violation_to_zero.md)
 - [A start that committed beside a worker's solution skipped the pool](start_skips_pool_during_commit.md)
 - [A start that improved a large integral level by 1 counted as a tie](start_that_improves_large_level_counts_as_tie.md)
 - [`status` exits with 0 for a failed job](status_of_failed_job_exits_with_zero.md)
 - [The command line printed "uncovered: 0 (proven)" for a plan that leaves a train uncovered](status_text_hides_plan_value_of_level.md)
+- [A stopped completion still built two LPs](stopped_completion_builds_two_lps.md)
 - [A stopped replica counted as having space, so the last reserve was used up](stopped_replica_counts_as_having_space.md)
 - [A stopped `up` left `processes.json`](stopped_up_keeps_processes_file.md)
 - [The default penalty of an earlier version keeps a job above the optimum of a new one](stored_default_penalty_raises_cost.md)
@@ -736,15 +791,20 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A strict inequality in an indicator on integer columns was undone](strict_indicator_on_integers_is_undone.md)
 - [A completion of least violation ignored the costs](strict_row_changes_optimum_of_rounded_transport.md)
 - [A strict row kept an unrelated search from ending](strict_row_makes_unrelated_search_endless.md)
+- [Under `ulimit -v`, an admitted submit ends the coordinator after a `duals` (open)](submit_after_duals_aborts_coordinator.md)
+- [Under `ulimit -v` or `ulimit -d`, admitted submits still end the coordinator (open)](submits_beside_duals_abort_coordinator.md)
 - [A submitter could resume the retired job of another user](submitter_resumes_retired_job_of_other_user.md)
 - [A successor proves the wrong optimum for which its job was retired](successor_keeps_wrong_solution.md)
 - [The successor of a refuted job lost its objective levels](successor_of_refuted_job_loses_levels.md)
 - [The successor of a refuted job got allowances a second time](successor_of_refuted_job_widens_rows.md)
 - [The pool of a successor kept the wrong solutions of its retired job](successor_pool_keeps_wrong_solutions.md)
+- [A start makes a successor optimal with a needless violation](successor_start_skips_feasibility_guide.md)
+- [The successor of a job with a violation below 1e-9 lacks its later levels](successor_with_tiny_violation_loses_plan.md)
 - [A solve without `--data-dir` deleted its pool without a warning](temporary_solve_deletes_pool_silently.md)
 - [One start of an old image makes it overrule the majority](term_skip_lets_old_image_overrule_majority.md)
 - [The thread count changed the optimum of a blend](thread_count_changes_optimum_of_blend.md)
 - [A thread that does not fit `ulimit -v` still aborts a worker, or fails its job](thread_start_fails_under_address_limit.md)
+- [A number with two shortest decimals was read as the other one](tie_of_shortest_decimals_changes_number.md)
 - [Root heuristics solved the same point again and again](tied_solutions_stall_root_heuristics.md)
 - [`--time-limit` did not limit the LPs of a default penalty](time_limit_does_not_interrupt_penalty_lp.md)
 - [The time limit ran while the last worker was silent](time_limit_runs_while_workers_are_cut_off.md)
@@ -752,6 +812,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A start with a violation of 2e-10 lowers the optimum of a feasible blend](tiny_violation_of_blend_lowers_optimum.md)
 - [A reservoir plan with integer volumes enumerated its ties](tolerance_cover_stalls_integer_volumes.md)
 - [Further forms of a total cost left a large model without a usable bound](total_cost_variants_ruin_large_bound.md)
+- [The trivial solutions of compressed models end the coordinator](trivial_solutions_exceed_coordinator_memory.md)
 - [`resume` proves a wrong optimum for a job of 0.2.0 that 0.3.0 has retired](twice_upgraded_job_resumes_altered_model.md)
 - [Two tests of processor time once failed in CI](two_ci_failures_without_a_cause.md)
 - [An unbounded job with a cutoff ended undecided](unbounded_job_with_cutoff_between_lattice_points.md)
@@ -770,6 +831,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [`up` deleted the process ids of running nodes](up_deletes_ids_of_running_nodes.md)
 - [`up` cannot start after a submit has filled its disk](up_exits_if_replica_lacks_space.md)
 - [`up` waits silently on a full disk](up_waits_silently_on_full_disk.md)
+- [A change of limits waits for the restarts of an upgrade](update_waits_for_upgrade_restart.md)
 - [The upgrade's check of one solution blocks all jobs of earlier versions](upgrade_check_of_solution_blocks_all_jobs.md)
 - [A level switch deadlocks with the upgrade of its job](upgrade_deadlocks_level_switch.md)
 - [After the rise of the cluster version, `jobs` waited for every stored model](upgrade_delays_job_list.md)
@@ -780,19 +842,23 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The upgrade keeps an optimum of 0.2.0 that gains from rounding errors](upgrade_keeps_optimum_that_gains_from_rounding.md)
 - [The upgrade kept an optimum of 0.2.0 beyond its cutoff](upgrade_keeps_point_beyond_cutoff.md)
 - [The upgrade keeps results that a rounded objective constant made wrong](upgrade_keeps_result_of_rounded_constant.md)
+- [The upgrade kept results that rounded costs made wrong](upgrade_keeps_result_of_rounded_costs.md)
+- [The upgrade of a local solve runs out of memory despite its guard (open)](upgrade_of_local_solve_exhausts_data_limit.md)
 - [After an upgrade on full disks, an active job cannot be read, cancelled or deleted](upgrade_on_full_disks_blocks_delete.md)
 - [A stored job of 0.2.0 with a change penalty refuses its own command](upgrade_refuses_solve_with_change_penalty.md)
 - [An upgrade refuses the unchanged model of a `--data-dir`](upgrade_refuses_unchanged_model.md)
 - [The upgrade replaced an acknowledged plan by that of the first level](upgrade_replaces_plan_within_tolerance.md)
+- [The upgrade's restart drops a pool whose check is slow](upgrade_restart_drops_slow_pool.md)
 - [The upgrade's restart drops a plan that it cannot confirm](upgrade_restart_drops_unconfirmed_plan.md)
 - [The upgrade's restart of a job overwrites what its release has reported](upgrade_restart_overwrites_release.md)
 - [The rule search of an upgrade ignored a stop, and fails a valid job with `--fix`](upgrade_rule_search_blocks_fixed_job.md)
 - [An upgraded job with `--fix` ended as `optimal` with a plan that `check` refused](upgraded_fixed_job_returns_point_that_check_refuses.md)
 - [A file with a further objective was taken for the model of an upgraded job](upgraded_job_ignores_added_objectives.md)
+- [Another request's memory drops the pool of a successor](upload_during_resume_drops_pool.md)
 - [A submit during the upgrade's check withdraws the proof of another job](upload_during_upgrade_withdraws_proof.md)
 - [An upload made the client's own probes fail](upload_starves_leader_probes.md)
 - [Uploads were held whole in the leader's memory](uploads_queue_in_leader_memory.md)
-- [A least violation of 3e-16 is taken as 0, and the cost level keeps its first plan (open)](violation_rounded_to_zero_empties_next_level.md)
+- [A least violation of 3e-16 is taken as 0, and the cost level keeps its first plan](violation_rounded_to_zero_empties_next_level.md)
 - [`wait --solution` took the upgrade of its job for a restore](wait_takes_upgrade_for_restore.md)
 - [`pip install --target` lost the wheel's binary](wheel_in_target_directory_loses_binary.md)
 - [A schedule of 4 jobs in whole seconds was not solved in 11 million nodes](wide_integer_slack_stalls_dense_engine.md)
@@ -809,3 +875,4 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [An unused variable made a multi-objective file of Xpress unreadable](xpress_objectives_with_unused_column_refused.md)
 - [A start in xz bypassed the memory limit of a request](xz_start_exhausts_coordinator_memory.md)
 - [`--cutoff 0` excluded an objective of exactly 0](zero_cutoff_excludes_decimal_tie.md)
+- [A compressed stream that zero bytes had overwritten was skipped](zeroed_stream_is_skipped.md)
