@@ -1,4 +1,4 @@
-# A solution whose fixed value has moved beyond its bound cannot be fixed again (open)
+# A solution whose fixed value has moved beyond its bound could not be fixed again
 
 **Found by** the tester of the late solver fixes, in 1 of 5,623 round trips through `--fix`.
 
@@ -6,6 +6,8 @@
 
 **Promise.** docs/guarantees.md, Fixed values: a job's own solution file can be fixed again. Version 0.3.0 has the bug too.
 
-**Cause.** The file omits its zeros, because `misses_side_by_rounding` (crates/search/src/completion/accuracy.rs) tests only rows. The moved value is long, so its bound gets an allowance of only 1e-8.
+**Cause.** The file omits its zeros, because `misses_side_by_rounding` (crates/search/src/completion/accuracy.rs) tested only rows. The moved value is long, so its bound gets an allowance of only 1e-8.
+
+**Fix.** `build_fixed_problem` also derives the bounds from those of the model file, and the writer lists the zeros if a continuous value violates one.
 
 **Test.** `test_solution_with_fixing_beyond_bound_cannot_be_fixed`.

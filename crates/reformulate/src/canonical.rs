@@ -2,10 +2,8 @@
 
 use std::collections::HashSet;
 
-use shunter_acceptance::{check_solution, compute_rounding_tolerance, find_violations};
-use shunter_model::{
-    AllowanceOptions, LiteralSides, Logic, Model, Problem, ViolationKind, apply_allowances,
-};
+use shunter_acceptance::{NamedViolation, check_solution, compute_rounding_tolerance};
+use shunter_model::{AllowanceOptions, LiteralSides, Logic, Model, Problem, apply_allowances};
 
 use crate::{
     RowPattern,
@@ -50,16 +48,13 @@ pub fn canonicalize_model(
         );
     }
     if let Some(values) = find_fixed_point(&problem, options) {
-        if check_solution(model, logic, &values, options.feasibility_tolerance)
-            .violations
-            .is_empty()
-        {
+        let report = check_solution(model, logic, &values, options.feasibility_tolerance);
+        if report.violations.is_empty() {
             admit_point(&mut problem, &mut canonical_logic, values);
+        } else if are_all_relaxed(&report.violations, model, &rows) {
+            admit_violating_point(&mut problem, &mut canonical_logic, values, &rows);
         } else {
             restrict_to_point(&mut problem, &values);
-            if !rows.is_empty() {
-                admit_rounding_errors(&mut problem, &mut canonical_logic, &values, &rows);
-            }
         }
     }
     (model.problem, *logic) = (problem, canonical_logic);
@@ -136,26 +131,33 @@ fn admit_point(problem: &mut Problem, logic: &mut Logic, values: Vec<f64>) {
     problem.column_upper = problem.column_lower.clone();
 }
 
-/// Makes `values`, at which every column is fixed, satisfy each row other than `relaxed_rows` that the
-/// acceptance test lets it miss. Otherwise presolve could refute a point that is a solution.
-fn admit_rounding_errors(
+/// Returns whether each of `violations` is that of one of `relaxed_rows`.
+fn are_all_relaxed(violations: &[NamedViolation], model: &Model, relaxed_rows: &[usize]) -> bool {
+    let names =
+        HashSet::<_>::from_iter(relaxed_rows.iter().map(|&row| model.row_names[row].as_str()));
+    violations.iter().all(|violation| {
+        matches!(violation.kind, "row" | "indicator") && names.contains(violation.name.as_str())
+    })
+}
+
+/// As [`admit_point`], but the ascending `relaxed_rows` keep their sides, so that they are charged.
+fn admit_violating_point(
     problem: &mut Problem,
     logic: &mut Logic,
-    values: &[f64],
+    values: Vec<f64>,
     relaxed_rows: &[usize],
 ) {
     let enforced = logic.enforce_indicators(problem, |_| true);
-    let violations = find_violations(&enforced, values).into_iter();
-    let violated_rows = violations.filter(|violation| violation.kind == ViolationKind::Row);
-    let kept_rows = HashSet::<_>::from_iter(
-        violated_rows.map(|violation| violation.index).chain(relaxed_rows.iter().copied()),
-    );
-    let get_sides = |row: usize| match kept_rows.contains(&row) {
+    let get_sides = |row: usize| match relaxed_rows.binary_search(&row).is_ok() {
         true => (enforced.row_lower[row], enforced.row_upper[row]),
-        false => extend_sides(&enforced, row, values),
+        false => extend_sides(&enforced, row, &values),
     };
     let (lower, upper) = (0..problem.row_count()).map(get_sides).unzip();
     (problem.row_lower, problem.row_upper) = logic.extract_indicator_sides(problem, lower, upper);
+    logic.sets.clear();
+    logic.semicontinuous.clear();
+    problem.column_lower = values.into();
+    problem.column_upper = problem.column_lower.clone();
 }
 
 /// Returns the sides of `row`, each moved beyond the activity of `values` if that violates it.

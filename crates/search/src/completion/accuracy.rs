@@ -106,7 +106,7 @@ pub(super) fn has_only_rounding_error(problem: &Problem, values: &[f64]) -> bool
 }
 
 /// Returns whether `values` violates some row by no more than the acceptance test allows, plus the allowance
-/// that the rounded fixed values of their job may have given that row.
+/// that the rounded fixed values of their job may have given that row, or violates the bound of a continuous column.
 pub fn misses_side_by_rounding(problem: &Problem, values: &[f64]) -> bool {
     let is_violated = |row: usize| {
         let compare_side =
@@ -114,10 +114,14 @@ pub fn misses_side_by_rounding(problem: &Problem, values: &[f64]) -> bool {
         compare_side(problem.row_lower[row]) == Some(Ordering::Less)
             || compare_side(problem.row_upper[row]) == Some(Ordering::Greater)
     };
-    iterate_possible_violations(problem, values).any(|(violation, is_certain)| {
-        violation.amount <= MAX_ALLOWANCE + compute_rounding_tolerance(violation.magnitude)
-            && (is_certain || is_violated(violation.row))
-    })
+    let exceeds_bound = |column: usize| {
+        !(problem.column_lower[column]..=problem.column_upper[column]).contains(&values[column])
+    };
+    iterate_continuous_columns(problem).any(exceeds_bound)
+        || iterate_possible_violations(problem, values).any(|(violation, is_certain)| {
+            violation.amount <= MAX_ALLOWANCE + compute_rounding_tolerance(violation.magnitude)
+                && (is_certain || is_violated(violation.row))
+        })
 }
 
 /// What each violated component of one solution may add to the error of its objective.

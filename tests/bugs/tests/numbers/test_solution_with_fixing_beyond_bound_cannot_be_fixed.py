@@ -22,9 +22,6 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="The writer tests only the rows of the fixed model", raises=AssertionError, strict=True
-)
 def test_solution_with_fixing_beyond_bound_cannot_be_fixed(directory, is_control):
     model_path, solution_path = directory / "model.lp", directory / "own.sol"
     model_path.write_text(MODEL.format(upper=5 if is_control else 17 / 9))

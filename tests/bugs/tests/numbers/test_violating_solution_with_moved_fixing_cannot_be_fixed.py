@@ -21,11 +21,6 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="A violating point gets no tolerance in its hard rows",
-    raises=AssertionError,
-    strict=True,
-)
 def test_violating_solution_with_moved_fixing_cannot_be_fixed(directory, is_control):
     model_path, solution_path = directory / "model.lp", directory / "own.sol"
     model_path.write_text(MODEL.format(demand=1 if is_control else 3))
