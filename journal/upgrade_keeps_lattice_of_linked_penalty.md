@@ -1,4 +1,4 @@
-# The upgrade keeps a wrong optimum if a second equation links the penalty to the slack (open)
+# The upgrade keeps a wrong optimum if a second equation links the penalty to the slack
 
 **Found by** the tester of the last service fixes, in 1 of 1,215 variants of the [moved penalty](moved_penalty_absorbs_small_cost.md) and the huge lattice step.
 
@@ -10,4 +10,9 @@ Version 0.3.0 stores `optimal` with an objective and a bound of 0.003. This vers
 **Cause.** `may_have_inexact_lattice` in `stored_result.rs` multiplies a cost only by the coefficients of the equations of its own column in the original model, which gives 1e8 here.
 Presolve first substitutes one of the two columns, so the moved cost is 2.5e13.
 
-**Test.** The test of this name, which is expected to fail.
+**Fix.** The check multiplies the largest cost of a continuous column in any equation by the largest coefficient of any equation with such a column.
+It does not follow a chain of three or more equations that each scale the cost; no such wrong result is known.
+
+**Cost.** A model with a huge penalty and a large coefficient in unrelated equations loses a correct result.
+
+**Test.** The test of this name.

@@ -1,4 +1,4 @@
-# A rolling upgrade keeps a lattice that 0.3.0 commits after the verdict (open)
+# A rolling upgrade keeps a lattice that 0.3.0 commits after the verdict
 
 **Found by** the tester of the last service fixes, from the code.
 
@@ -11,4 +11,6 @@ If the same worker presolves the first model before the leader is upgraded, the 
 
 **Cause.** `may_have_wrong_result` now reads `record.lattice`, but `VerdictKey` in `upgrade_verdicts.rs` has only the submit time, the model and the plan. So the verdict from before the presolve still matches.
 
-**Test.** The test of this name, which is expected to fail. It is skipped unless `SHUNTER_EARLIER_BINARY` names the program of 0.3.0.
+**Fix.** The key has the presolved model, with which the lattice is committed.
+
+**Test.** The test of this name. It is skipped unless `SHUNTER_EARLIER_BINARY` names the program of 0.3.0.

@@ -128,18 +128,20 @@ pub fn may_have_inexact_lattice(problem: &Problem, lattice: ObjectiveLattice) ->
     let place_count = problem.objective.iter().copied().map(count_places).fold(0, i32::max);
     let min_inexact_cost =
         10f64.powi(MIN_INEXACT_DIGIT_COUNT - place_count.min(MAX_COST_PLACE_COUNT));
-    let moves_inexact_cost = |row: usize| {
+    // Linked equations pass a cost on, so the largest cost may meet the largest coefficient of another one.
+    let (mut largest_unit_cost, mut largest_value) = (0.0f64, 0.0f64);
+    for row in
+        (0..problem.row_count()).filter(|&row| problem.row_lower[row] == problem.row_upper[row])
+    {
         let entries = problem.get_row(row);
-        let largest_value = entries.values.iter().map(|value| value.abs()).fold(0.0, f64::max);
-        entries.iter().any(|(column, pivot)| {
-            !problem.is_integer[column]
-                && (problem.objective[column] / pivot * largest_value).abs() >= min_inexact_cost
-        })
-    };
+        let row_value = entries.values.iter().map(|value| value.abs()).fold(0.0, f64::max);
+        for (column, pivot) in entries.iter().filter(|entry| !problem.is_integer[entry.0]) {
+            largest_unit_cost = largest_unit_cost.max((problem.objective[column] / pivot).abs());
+            largest_value = largest_value.max(row_value);
+        }
+    }
     step > MAX_INEXACT_STEP.max(offset.abs()) && !has_exact_points
-        || (0..problem.row_count())
-            .filter(|&row| problem.row_lower[row] == problem.row_upper[row])
-            .any(moves_inexact_cost)
+        || largest_unit_cost * largest_value >= min_inexact_cost
 }
 
 /// Returns whether continuous or fractional terms cancel in `objective`, or `values` may be a greedy point with a gainful violation.

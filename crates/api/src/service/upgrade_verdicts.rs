@@ -13,8 +13,8 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// How long one request waits for restarts, before it shows their jobs without a bound.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The time of the submit, the model and the solution. The other inputs of a verdict never change.
-type VerdictKey = (u64, BlobHash, Option<BlobHash>);
+/// The time of the submit, the model, the presolved model and the solution. The other inputs of a verdict never change.
+type VerdictKey = (u64, BlobHash, Option<BlobHash>, Option<BlobHash>);
 
 pub(super) struct Verdict {
     key: VerdictKey,
@@ -25,7 +25,7 @@ pub(super) struct Verdict {
 pub(super) type Verdicts = HashMap<JobId, Verdict>;
 
 fn compute_verdict_key(record: &JobRecord) -> VerdictKey {
-    (record.submitted_unix_ms, record.spec.model, record.get_plan_key())
+    (record.submitted_unix_ms, record.spec.model, record.presolved_blob, record.get_plan_key())
 }
 
 /// Returns the argument of [`Service::check_shown_record`] for a request that begins now.

@@ -14,11 +14,6 @@ from support.commands import run_shunter
 ARCHIVE_PATH = Path(__file__).with_name("data") / "upgrade_keeps_lattice_of_linked_penalty.tar.xz"
 
 
-@pytest.mark.xfail(
-    reason="may_have_inexact_lattice moves a cost through only one equation",
-    raises=AssertionError,
-    strict=True,
-)
 def test_upgrade_keeps_lattice_of_linked_penalty(directory, is_control):
     with tarfile.open(ARCHIVE_PATH) as archive:
         archive.extractall(directory)

@@ -36,7 +36,6 @@ class ConnectionDelayProxy(DelayProxy):
 
 
 @pytest.mark.skipif(not EARLIER_BINARY, reason="needs SHUNTER_EARLIER_BINARY")
-@pytest.mark.xfail(reason="the key of a verdict lacks the lattice", raises=AssertionError)
 def test_upgrade_verdict_ignores_later_lattice(directory, is_control):
     with Cluster(directory, binary=EARLIER_BINARY) as cluster:
         cluster.listen_ports = {index: cluster.ports[index + 3] for index in cluster.replica_ids}
