@@ -752,6 +752,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A flood of solutions held the loop of a worker](solution_flood_blocks_worker_loop.md)
 - [A large coefficient turned the tolerance into a large gain](solution_gains_from_tolerance_in_cost_row.md)
 - [A message above the frame limit was repeated for ever](solution_over_frame_limit_never_commits.md)
+- [A solution whose fixed value has moved beyond its bound could not be fixed again](solution_with_fixing_beyond_bound_cannot_be_fixed.md)
 - [The solution of a job that has moved a fixed value could not be fixed again](solution_with_moved_fixing_cannot_be_fixed.md)
 - [A client followed a job id through a restore](solve_prints_other_models_result_after_restore.md)
 - [A solver's name with an unbalanced bracket was refused](solver_name_with_unbalanced_bracket_refused.md)
@@ -812,7 +813,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A start with a violation of 2e-10 lowers the optimum of a feasible blend](tiny_violation_of_blend_lowers_optimum.md)
 - [A reservoir plan with integer volumes enumerated its ties](tolerance_cover_stalls_integer_volumes.md)
 - [Further forms of a total cost left a large model without a usable bound](total_cost_variants_ruin_large_bound.md)
-- [The trivial solutions of compressed models end the coordinator](trivial_solutions_exceed_coordinator_memory.md)
+- [The trivial solutions of compressed models end the coordinator (open)](trivial_solutions_exceed_coordinator_memory.md)
 - [`resume` proves a wrong optimum for a job of 0.2.0 that 0.3.0 has retired](twice_upgraded_job_resumes_altered_model.md)
 - [Two tests of processor time once failed in CI](two_ci_failures_without_a_cause.md)
 - [An unbounded job with a cutoff ended undecided](unbounded_job_with_cutoff_between_lattice_points.md)
@@ -837,6 +838,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [After the rise of the cluster version, `jobs` waited for every stored model](upgrade_delays_job_list.md)
 - [The upgrade discarded the tree of a job with a scaled row](upgrade_discards_tree_of_scaled_row.md)
 - [The upgrade of a job discarded valid results, and missed an indicator's side](upgrade_discards_valid_rounded_solution.md)
+- [The upgrade keeps a wrong optimum if a second equation links the penalty to the slack](upgrade_keeps_lattice_of_linked_penalty.md)
 - [A job of 0.2.0 stays `optimal` beyond an integer's bound (open)](upgrade_keeps_optimum_beyond_integer_bound.md)
 - [A job of 0.2.0 stays `optimal` although its file has allowances](upgrade_keeps_optimum_of_model_with_allowances.md)
 - [The upgrade keeps an optimum of 0.2.0 that gains from rounding errors](upgrade_keeps_optimum_that_gains_from_rounding.md)
@@ -852,12 +854,14 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The upgrade's restart drops a plan that it cannot confirm](upgrade_restart_drops_unconfirmed_plan.md)
 - [The upgrade's restart of a job overwrites what its release has reported](upgrade_restart_overwrites_release.md)
 - [The rule search of an upgrade ignored a stop, and fails a valid job with `--fix`](upgrade_rule_search_blocks_fixed_job.md)
+- [A rolling upgrade keeps a lattice that 0.3.0 commits after the verdict](upgrade_verdict_ignores_later_lattice.md)
 - [An upgraded job with `--fix` ended as `optimal` with a plan that `check` refused](upgraded_fixed_job_returns_point_that_check_refuses.md)
 - [A file with a further objective was taken for the model of an upgraded job](upgraded_job_ignores_added_objectives.md)
 - [Another request's memory drops the pool of a successor](upload_during_resume_drops_pool.md)
 - [A submit during the upgrade's check withdraws the proof of another job](upload_during_upgrade_withdraws_proof.md)
 - [An upload made the client's own probes fail](upload_starves_leader_probes.md)
 - [Uploads were held whole in the leader's memory](uploads_queue_in_leader_memory.md)
+- [A solution with a moved fixed value and a violated relaxed row could not be fixed again](violating_solution_with_moved_fixing_cannot_be_fixed.md)
 - [A least violation of 3e-16 is taken as 0, and the cost level keeps its first plan](violation_rounded_to_zero_empties_next_level.md)
 - [`wait --solution` took the upgrade of its job for a restore](wait_takes_upgrade_for_restore.md)
 - [`pip install --target` lost the wheel's binary](wheel_in_target_directory_loses_binary.md)
