@@ -251,6 +251,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Jobs that start together end the coordinator](concurrent_jobs_exceed_coordinator_memory.md)
 - [Two overlapping `replica remove` commands stopped the cluster](concurrent_removals_leave_no_quorum.md)
 - [A repeated submit that overlapped the first one dropped its start](concurrent_repeated_submit_drops_start.md)
+- [The solutions of four concurrent jobs end a small coordinator (open)](concurrent_solutions_exceed_coordinator_memory.md)
 - [A bound that was confirmed just before the leader lost its quorum was lost for good](confirmed_bound_is_lost_with_leader.md)
 - [One conflict analysis blocked a thread for minutes](conflict_analysis_blocks_workers.md)
 - [Naming a conflict delayed `infeasible`](conflict_delays_infeasible.md)

@@ -7,7 +7,7 @@
 **Promise.** docs/guarantees.md, Checking one answer: the solution has the reported objective. docs/audit.md allows only the exact point that its values round. The checker refuted this export before commit 6c043451.
 
 **Cause.** `has_unrounded_point` (tests/audit/auditcheck/conclusions.py) searches the continuous columns within their whole bounds, instead of within the rounding error of each value. So any optimum with the same integer values confirms the objective.
-The search also has no lower limit on the objective, so the solution itself confirms one that is too high.
+The search also has no lower limit, so a `gap_limit` export passes with the objective 156.003 for a solution of cost 156.
 
 **Fix.** Each continuous value may move by one ulp plus 1e-11, and the exact point has to be within the tolerance of the objective on both sides.
 

@@ -25,3 +25,4 @@ The `duals` of the original sequence may be `too_large` there, which O23 allows:
 So the test adds a `duals` and a submit just within the new limit, and requires that both succeed. [Other sequences](submits_beside_duals_abort_coordinator.md) still end the coordinator.
 
 So does this one, rarely: after 8 passes in runs of the whole suite, the submit ended the coordinator in a run on a heavily loaded machine. The lower limit makes the failure rarer without removing its cause, so the test is expected to fail, not strictly.
+`test_admission_subtracts_idle_mappings_from_address_limit` keeps the lower limit itself under test.

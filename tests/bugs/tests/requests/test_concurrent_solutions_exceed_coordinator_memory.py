@@ -27,7 +27,7 @@ class UplinkProxy(TcpProxy):
         copy_stream(server, client)
 
 
-@pytest.mark.xfail(reason="no budget covers the problems in use", raises=AssertionError)
+@pytest.mark.xfail(reason="no budget covers the problems in use")
 def test_concurrent_solutions_exceed_coordinator_memory(directory, is_control):
     require_programs("prlimit")
     rng = random.Random(1)

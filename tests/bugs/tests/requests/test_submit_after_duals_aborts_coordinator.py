@@ -49,3 +49,13 @@ def test_submit_after_duals_aborts_coordinator(directory, is_control):
         require_success(run_request("submit", *write_covering_model(cluster, 10_000, 190)))
         for row_length in [220, 270]:
             run_request("submit", *write_covering_model(cluster, 10_000, row_length))
+
+
+def test_admission_subtracts_idle_mappings_from_address_limit(directory):
+    require_programs("prlimit")
+    with LimitedCluster(directory, ADDRESS_LIMIT_MIB) as cluster:
+        cluster.prefix = ["prlimit", "--core=0", f"--as={ADDRESS_LIMIT_MIB << 20}"]
+        cluster.bootstrap_cluster()
+        # This submit fits into half of the limit, but not into half of what an idle coordinator leaves.
+        reply = cluster.run_command("submit", *write_covering_model(cluster, 10_000, 270))
+        assert reply.get("error") == "too_large"
