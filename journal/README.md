@@ -840,6 +840,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The upgrade discarded the tree of a job with a scaled row](upgrade_discards_tree_of_scaled_row.md)
 - [The upgrade of a job discarded valid results, and missed an indicator's side](upgrade_discards_valid_rounded_solution.md)
 - [The upgrade keeps a wrong optimum if a second equation links the penalty to the slack](upgrade_keeps_lattice_of_linked_penalty.md)
+- [The upgrade keeps a wrong optimum if a scaled equation or an inequality links the penalty (open)](upgrade_keeps_lattice_of_scaled_penalty.md)
 - [A job of 0.2.0 stays `optimal` beyond an integer's bound (open)](upgrade_keeps_optimum_beyond_integer_bound.md)
 - [A job of 0.2.0 stays `optimal` although its file has allowances](upgrade_keeps_optimum_of_model_with_allowances.md)
 - [The upgrade keeps an optimum of 0.2.0 that gains from rounding errors](upgrade_keeps_optimum_that_gains_from_rounding.md)

@@ -11,7 +11,7 @@ Version 0.3.0 stores `optimal` with an objective and a bound of 0.003. This vers
 Presolve first substitutes one of the two columns, so the moved cost is 2.5e13.
 
 **Fix.** The check multiplies the largest cost of a continuous column in any equation by the largest coefficient of any equation with such a column.
-It does not follow a chain of three or more equations that each scale the cost; no such wrong result is known.
+That misses [a link that scales the cost, or is an inequality](upgrade_keeps_lattice_of_scaled_penalty.md).
 
 **Cost.** A model with a huge penalty and a large coefficient in unrelated equations loses a correct result.
 
