@@ -874,6 +874,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [After an outage, a worker did not log that it was refused](worker_hides_refusal_after_outage.md)
 - [A restart of the idle worker changed the result of a one-thread job](worker_restart_changes_one_thread_result.md)
 - [Workers and clients never learned of new replicas](workers_orphaned_after_replica_replacement.md)
+- [A worse completion gave a feasible model a violation of 1.85](worse_completion_widens_limit_of_feasible_model.md)
 - [wrong_optimum_uncertified_bound, false_infeasible_ray, wrong_optimum_huge_value](wrong_optimum_uncertified_bound.md)
 - [A replica on XFS loses its space reserve](xfs_loses_space_reserve.md)
 - [The tolerances of Xpress and CPLEX got Gurobi's meaning](xpress_objective_tolerances_misread.md)

@@ -1,0 +1,12 @@
+# A worse completion gave a feasible model a violation of 1.85
+
+**Found by** `fuzz_levels`, in 1 of 10,000 seeds (5071269). [The fix for a violation that rounds to 0](violation_rounded_to_zero_empties_next_level.md) caused it, so no release has it.
+
+**How it showed.** A chain of equations with the factor 0.01 is feasible only from 1.9e14 on. With `--relax-rows '*'`, the violation was proven at 0, and the job was `optimal` at 140 with a plan that violates a row by 1.85.
+
+**Cause.** The level switch completes a plan without violation once more, and took any worse result as the limit. Here that result is the best point of ordinary size, which has the violation 1.85.
+Why the completion ends there was not examined.
+
+**Fix.** The completion sets the limit only within the optimality tolerance of the plan, which is the rule for every limit.
+
+**Test.** The case of this name. **Cost.** None.
