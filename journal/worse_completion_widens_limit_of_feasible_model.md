@@ -9,4 +9,6 @@ Why the completion ends there was not examined.
 
 **Fix.** The completion sets the limit only within the optimality tolerance of the plan, which is the rule for every limit.
 
-**Test.** The case of this name. **Cost.** None.
+**Limit.** A completion that is truly worse by more than that tolerance is discarded too, so the limit then has no exact point. No such model is known.
+
+**Test.** The case of this name.

@@ -15,6 +15,7 @@ use shunter_model::{Array, Problem, decode_row_blocks, decode_solution, encode_s
 use shunter_reformulate::{JobModel, LevelSolution};
 use shunter_search::{CompletedStart, complete_start, has_exact_completion};
 use shunter_transport::run_blocking;
+use shunter_tree::is_bound_undercut;
 
 use crate::service::{Service, error::convert_error, start_checks::run_with_timeout};
 
@@ -133,8 +134,8 @@ impl Service {
         let plan_blob = OptionFuture::from(plan_blob).await.transpose()?;
         let objective = incumbent.as_ref().filter(|_| !is_guide).map(|solution| solution.objective);
         let literal_sides = self.load_model(record).await?.literal_sides.clone();
-        let limiting = (objective.zip(values))
-            .map(|plan| self.select_limiting_solution(record, base_model, plan));
+        let limiting =
+            (objective.zip(values)).map(|plan| self.select_limiting_solution(base_model, plan));
         let limiting = OptionFuture::from(limiting).await.transpose()?;
         let derive_model = move |model: &JobModel| match limiting {
             Some((objective, ref values)) => {
@@ -183,7 +184,6 @@ impl Service {
     /// Its completion has no timeout, because a limit that no exact point meets makes any plan optimal.
     async fn select_limiting_solution(
         &self,
-        record: &JobRecord,
         model: BlobHash,
         plan: (f64, Vec<f64>),
     ) -> Result<(f64, Vec<f64>), ApiError> {
@@ -193,9 +193,8 @@ impl Service {
         }
         let completed = self.complete_values(problem, plan.1.clone(), None, Duration::MAX).await?;
         // A limit exceeds its level's value by at most the optimality tolerance.
-        let rule = record.get_cutoff_rule();
         let worse = completed.filter(|completed| {
-            completed.objective > plan.0 && rule.proves_optimal(completed.objective, plan.0)
+            completed.objective > plan.0 && !is_bound_undercut(completed.objective, plan.0)
         });
         Ok(worse.map_or(plan, |completed| (completed.objective, completed.values)))
     }
