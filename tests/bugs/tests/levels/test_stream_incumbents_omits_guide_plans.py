@@ -10,11 +10,13 @@ import subprocess
 import pytest
 import shunter
 
-from support.base import get_binary, wait_until
+from support.base import SetupError, get_binary, wait_until
 from support.cluster import Cluster
-from support.level_jobs import read_plan, write_levels, write_plan
+from support.level_jobs import create_odd_split, read_plan, write_levels, write_plan
 
 FIRST_PLAN = {"skip": 1, "spare": 1, "agency": 1}
+#: A slow machine can exceed the 13 s for which a job stays at a stalled level.
+MAX_ATTEMPT_COUNT = 10
 
 
 @pytest.fixture
@@ -45,6 +47,41 @@ def test_stream_incumbents_omits_guide_plans(cluster, is_control):
     plan = add_better_plan(cluster, is_control)
     cluster.run_command("cancel", 1)
     assert list(map(list_nonzeros, stream)) == [plan]
+
+
+def write_guided_model(directory):
+    """Returns the arguments of a job with a guide. Its start is optimal only at the first level."""
+    split = create_odd_split()
+    groups = [[f"duty{row}_{index}" for index in range(100)] for row in range(500)]
+    duties = [name for group in groups for name in group]
+    rows = [f"cover{row}: {' + '.join(group)} >= 1" for row, group in enumerate(groups)]
+    objectives = {"slack": split.total_slack, "cost": " + ".join(duties)}
+    path = directory / "guided.lp"
+    write_levels(path, objectives, split.format_rows() + rows, split.names + duties)
+    start = split.point | dict.fromkeys(duties, 1)
+    return path, "--start", write_plan(directory / "all_duties.sol", start)
+
+
+def test_stream_ends_with_the_plan_of_a_guide(directory):
+    with Cluster(directory, replica_count=1) as cluster:
+        cluster.bootstrap_cluster()
+        client, arguments = shunter.Client(cluster.config_path), write_guided_model(directory)
+        for _ in range(MAX_ATTEMPT_COUNT):
+            job_id = cluster.submit_job(*arguments)
+            stream = client.stream_incumbents(job_id)
+            first = next(stream)
+            cluster.start_worker()
+            wait_until(
+                lambda: client.get_solution(job_id).values != first.values, 300, "a new plan"
+            )
+            cluster.run_command("cancel", job_id)
+            cluster.stop_node("worker")
+            best = client.get_solution(job_id)
+            if [level["objective"] for level in best.job.levels] == [3, None]:
+                assert first.job.levels[0]["objective"] == 3
+                assert [result.values for result in stream] == [best.values]
+                return
+    raise SetupError("no job was cancelled at its first level")
 
 
 def test_restore_replaces_no_plan_that_won_a_tie(cluster, directory, is_control):
