@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use shunter_ledger::{Action, BlobHash, Job, JobClock};
 use shunter_policy::TaskKind;
-use shunter_protocol::{JobDescription, RunId, SharingUpdate, SingleThreadRun, ToWorker};
+use shunter_protocol::{JobDescription, RunId, SingleThreadRun, ToWorker};
 
 use crate::{
     Output, SchedulerConfig, SchedulerMetrics, Time,
@@ -145,15 +145,11 @@ impl JobScheduler {
     pub fn move_outputs(&mut self, target: &mut Outbox) {
         while let Some(output) = self.outbox.pop_output() {
             match output {
-                Output::Send(_, ToWorker::EvaluateAsGuest(_)) => {}
+                Output::Send(_, ToWorker::EvaluateAsGuest(_) | ToWorker::ReleaseGuest(..)) => {}
                 // A guest, or a worker that has left, would apply the message to its own job.
-                Output::Send(connection, ref message)
+                Output::Send(connection, _)
                     if self.members.get_member_thread_count(connection).is_none() =>
                 {
-                    if let ToWorker::Sharing(SharingUpdate::ReleaseCertificate(blob)) = *message {
-                        let release = ToWorker::ReleaseGuest(self.get_run_id().job_id, blob);
-                        target.push_output(Output::Send(connection, release));
-                    }
                     continue;
                 }
                 Output::Propose(..) | Output::Refine(..) => self.propose_log(target),

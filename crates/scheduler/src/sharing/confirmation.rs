@@ -33,6 +33,8 @@ struct Claim {
     certificate: CertificateBound,
     /// The workers that have not answered their request.
     pending: BTreeSet<ConnectionId>,
+    /// The workers that got a request as guests. They may have joined the job since.
+    guests: BTreeSet<ConnectionId>,
     /// The confirmer whose result was below the claim, and that result.
     dissent: Option<(ConnectionId, f64)>,
     /// `None` while a request is due.
@@ -90,9 +92,14 @@ impl Confirmations {
 
     pub fn handle_claim(&mut self, author: ConnectionId, certificate: CertificateBound) {
         if self.claims.get(&author).is_none_or(|claim| claim.certificate != certificate) {
-            let (pending, backup_delay) = (BTreeSet::new(), FIRST_BACKUP_DELAY);
-            let claim =
-                Claim { certificate, pending, dissent: None, backup_at: None, backup_delay };
+            let claim = Claim {
+                certificate,
+                pending: BTreeSet::new(),
+                guests: BTreeSet::new(),
+                dissent: None,
+                backup_at: None,
+                backup_delay: FIRST_BACKUP_DELAY,
+            };
             self.claims.insert(author, claim);
         }
     }
@@ -124,6 +131,12 @@ impl Confirmations {
             if is_decided {
                 for &connection in claim.pending.iter().filter(|&&other| other != author) {
                     release_certificate(connection, result.blob, outbox);
+                    if let Some(run_id) = outbox.run_id
+                        && claim.guests.contains(&connection)
+                    {
+                        let release = ToWorker::ReleaseGuest(run_id.job_id, result.blob);
+                        outbox.send_message(connection, release);
+                    }
                 }
                 self.pending_releases.insert(author, CertificateBound { bound: *known, ..result });
             }
@@ -188,6 +201,7 @@ impl Confirmations {
                 claim.pending.iter().filter(|&&other| confirmer.is_none_or(|new| new == other))
             {
                 let is_member = self.members.contains_key(&connection);
+                claim.guests.extend((!is_member).then_some(connection));
                 outbox.send_message(connection, claim.create_request(record, is_member));
             }
             claim.backup_at = Some(now + claim.backup_delay);

@@ -1,6 +1,6 @@
 //! Bounds on the whole problem, with confirmers that are lost, slow or wrong. Worker 0 is the author.
 
-use shunter_ledger::{Action, BlobHash, ChangeKind, JobOptions, Operation};
+use shunter_ledger::{Action, BlobHash, ChangeKind, JobChange, JobOptions, LimitChange, Operation};
 use shunter_policy::Report;
 use shunter_protocol::{
     CertificateBound, MemberStatus, SharingReport, SharingUpdate, ToCoordinator, ToWorker,
@@ -252,6 +252,26 @@ fn author_of_a_refused_bound_gets_a_new_run() {
     let is_new_run =
         |message: &ToWorker| matches!(message, ToWorker::SetJob(Some(job)) if job.run_id != RUN);
     assert!(fixture.inboxes[&0].iter().any(is_new_run));
+}
+
+#[test]
+fn guest_that_has_joined_the_job_is_released_from_its_evaluation() {
+    let mut fixture = Fixture::create_team_with_guests(3);
+    fixture.claim_bound(5.0);
+    let slow_guest = fixture.take_guest();
+    fixture.advance_time(2, &[0, 1, 2]);
+    let guest = fixture.take_guest();
+    // The job takes the workers of its new limit.
+    let change = JobChange { max_thread_count: LimitChange::Set(None), ..Default::default() };
+    let update = Operation::create_change(RUN.job_id, ChangeKind::Update, change);
+    apply_action(&mut fixture.ledger, update.into());
+    fixture.advance_time(1, &[0, 1, 2]);
+    let is_job = |message: &ToWorker| matches!(message, ToWorker::SetJob(Some(_)));
+    assert!(fixture.inboxes[&slow_guest].iter().any(is_job));
+    fixture.join_team(slow_guest);
+    assert_eq!(fixture.send_evaluation(guest, 5.0), 5.0);
+    let expected = ToWorker::ReleaseGuest(RUN.job_id, get_certificate_hash());
+    assert!(fixture.inboxes[&slow_guest].contains(&expected));
 }
 
 /// The job of the guest can have the same model, and so an offer with the same certificate.
