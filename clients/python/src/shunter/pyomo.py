@@ -2,14 +2,16 @@
 
 import math
 import re
+import shlex
 import subprocess
 import tempfile
 import time
 import warnings
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
+from numbers import Number
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, get_args, get_type_hints
 
 from pyomo.common.collections import Bunch
 from pyomo.common.tempfiles import TempfileManager
@@ -31,8 +33,8 @@ from .errors import convert_os_errors
 from .plugins import get_exact_duals, has_explicit_start, solve_with_row_names
 from .pyomo_labels import LabelledValues, attach_names, translate_labels, withhold_start_labels
 from .pyomo_model import ModelFile
-from .solver import StopReason, find_binary, get_stop_reason
-from .types import Duals, Result, StrPath, include_listed_zeros
+from .solver import StopReason, find_binary, get_stop_reason, solve
+from .types import Duals, JobOptions, Result, StrPath, include_listed_zeros
 
 SUFFIX_NAMES = {"dual", "rc"}
 TERMINATION_BY_STATE = {
@@ -126,7 +128,7 @@ class Shunter:
             **self.options,
             **{name: item for name, item in arguments.items() if item is not None},
             **(options or {}),
-            **OptSolver._options_string_to_dict(options_string),
+            **parse_options_string(options_string),
         }
         if executable is not None:
             solve_options["executable"] = executable
@@ -185,6 +187,20 @@ class Shunter:
                     model.solutions.load_from(results)
             results.solution.clear()
         return results
+
+
+def parse_options_string(text: str) -> dict[str, Any]:
+    """Parse `text` as Pyomo does, but convert no job id, name or path to a number."""
+    options: dict[str, Any] = OptSolver._options_string_to_dict(text)
+    option_types = get_type_hints(JobOptions) | get_type_hints(solve)
+    tokens = shlex.split(text)
+    if len(tokens) == 1 and text.lstrip().startswith(("'", '"')):
+        tokens = shlex.split(tokens[0])
+    for name, value in dict(token.partition("=")[::2] for token in tokens).items():
+        option_type = option_types.get(name)
+        if isinstance(options.get(name), Number) and str in (option_type, *get_args(option_type)):
+            options[name] = value
+    return options
 
 
 def select_suffixes(model: Any, requested: Sequence[str]) -> set[str]:
