@@ -5,7 +5,7 @@
 use std::{
     fs::Permissions,
     num::NonZeroUsize,
-    os::unix::fs::PermissionsExt,
+    os::{fd::AsFd, unix::fs::PermissionsExt},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -19,6 +19,7 @@ use shunter_replication::{
 };
 use shunter_transport::{ClusterId, Endpoint, Member, MemoryNetwork, Role, run_blocking};
 use shunter_worker::{SolverBackend, run_worker};
+use tokio::{io::Interest, net::unix::pipe};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -41,6 +42,8 @@ const SYNC_DELAY: Duration = Duration::from_secs(1);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// A submit that ends this soon after a stop signal still leads to the result `cancelled`.
 const SUBMIT_STOP_TIMEOUT: Duration = Duration::from_secs(2);
+/// The Python client sets it, because a process that is killed cannot stop its solve.
+const STOP_WITHOUT_READER_VARIABLE: &str = "SHUNTER_STOP_WITHOUT_READER";
 
 pub async fn solve_locally(arguments: SolveArguments, output: Output) -> CommandResult {
     arguments.threads.inspect(|count| shunter_parallel::set_thread_limit(count.get()));
@@ -49,6 +52,9 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
     let disk = directory.open_disk()?;
     let model_file = arguments.job.model.clone();
     let stop = crate::watch_stop_signals()?;
+    if std::env::var_os(STOP_WITHOUT_READER_VARIABLE).is_some() {
+        tokio::spawn(stop_without_reader(stop.clone()));
+    }
     let network = Arc::new(MemoryNetwork::default());
     let startup = async {
         let read_submission = async {
@@ -134,6 +140,15 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
     directory.is_removable = directory.is_temporary && !job.is_resumable;
     coordinator.shutdown().await;
     Ok(exit_code)
+}
+
+/// Cancels `stop` once stdout is a pipe without a reader. Fails for a regular file.
+async fn stop_without_reader(stop: CancellationToken) -> std::io::Result<()> {
+    let descriptor = std::io::stdout().as_fd().try_clone_to_owned()?;
+    // The checked conversion would make the writes to stdout non-blocking.
+    pipe::Sender::from_owned_fd_unchecked(descriptor)?.ready(Interest::ERROR).await?;
+    stop.cancel();
+    Ok(())
 }
 
 /// Fails if the job on `disk` refuses `submission`. Does not write to `disk`.

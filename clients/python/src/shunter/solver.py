@@ -318,9 +318,11 @@ def run_command(arguments: list[str], log: SolverLog) -> dict[str, Any]:
     """Run a `shunter --json` command, and return the object that it prints."""
     # With the inherited stderr, a terminal gets the live line.
     stderr = None if log.streams in ([], [sys.__stderr__]) else subprocess.PIPE
+    # The pipe of stdout closes if this process is killed.
+    environment = {**os.environ, "SHUNTER_STOP_WITHOUT_READER": "1"}
     # A file for the output could lose the error of a full disk.
     with subprocess.Popen(
-        arguments, stdout=subprocess.PIPE, stderr=stderr, encoding="utf-8"
+        arguments, stdout=subprocess.PIPE, stderr=stderr, env=environment, encoding="utf-8"
     ) as process:
         assert process.stdout is not None
         output_future = run_in_background(process.stdout.read)
