@@ -12,6 +12,6 @@
 **Not chosen.** `PR_SET_PDEATHSIG` needs `preexec_fn`, which is unsafe with threads, and does not pass through an `executable` that is a wrapper script.
 A signal could also count as the second one, which exits without a commit.
 
-**Limits.** A process that Python has forked without `exec` during the solve holds the pipe until it ends. The temporary directory stays, since it can have the only solution.
+**Limits.** A process that Python has forked without `exec` during the solve holds the pipe until it ends. The temporary directory stays, since it can have the only solution. A running `duals` continues to its time limit.
 
 **Test.** `test_killed_python_leaves_solver_running`.
