@@ -1,4 +1,4 @@
-# A backslash or a space in a name changes the optimum of a solver's LP file (open)
+# A backslash or a space in a name changed the optimum of a solver's LP file
 
 **Found by** the tester of the clients, from the refusals among random models with unusual names.
 
@@ -15,6 +15,12 @@ SCIP's file of the first model gives 41.6, with a warning about unused columns. 
 
 **Cause.** Since [a name may have an unbalanced bracket](solver_name_with_unbalanced_bracket_refused.md), `check_new_name` (crates/model/src/read/lp/ambiguity.rs) accepts the parts of a cut name.
 The lexer starts a comment at a backslash inside a word, although in a solver's file only white space ends a name. `check_stated_column_count` accepts more columns than SCIP's header states, here 5 for 3.
-Those two checks would also cover names without brackets, such as `Berlin - Hamburg`, which were not run.
+Version 0.3.0 misreads such names too if they have no bracket, such as `Berlin - Hamburg`.
 
-**Tests.** `test_backslash_in_name_changes_optimum` and `test_spaced_hyphen_in_name_changes_optimum`, which are expected to fail.
+**Fix.** Under a solver's header comment, a backslash directly after a name is refused. Under SCIP's, so is a sign without a coefficient after a term such as `+1 x`, which SCIP never writes between terms.
+
+**Rejected.** Refusing more columns than SCIP's header states. It would refuse each file to which somebody has added a variable, and miss `A - B` beside `B - A`.
+
+**Cost.** In such a file, a typed comment needs a space before it, and a term that is appended to one of SCIP needs a coefficient.
+
+**Tests.** `test_backslash_in_name_changes_optimum`, `test_spaced_hyphen_in_name_changes_optimum` and `test_typed_comments_and_terms`.

@@ -124,6 +124,13 @@ impl ModelDraft {
         Ok(())
     }
 
+    /// Returns the entries of a column or a row, whichever `layout` lists.
+    pub fn list_entries(&self, vector: usize) -> impl Iterator<Item = (usize, f64)> {
+        let end = self.starts.get(vector + 1).map_or(self.indices.len(), |&start| start as usize);
+        (self.starts[vector] as usize..end)
+            .map(|entry| (self.indices[entry] as usize, self.values[entry]))
+    }
+
     pub fn count_nonzeros(&self) -> usize {
         self.indices.len()
             + self.objectives.iter().map(|objective| objective.entries.len()).sum::<usize>()

@@ -28,28 +28,19 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="the part of a name before the backslash is accepted despite its open bracket",
-    raises=AssertionError,
-    strict=True,
-)
 def test_backslash_in_name_changes_optimum(directory, is_control):
     path = directory / "model.lp"
     path.write_text(GUROBI_MODEL.replace("DB\\", "DB_") if is_control else GUROBI_MODEL)
     assert solve_model(directory, path)[0] in (35, REFUSED)
 
 
-@pytest.mark.xfail(
-    reason="both parts of a name are accepted as columns despite their unbalanced brackets",
-    raises=AssertionError,
-    strict=True,
-)
-def test_spaced_hyphen_in_name_changes_optimum(directory, is_control):
+@pytest.mark.parametrize("template", ["flow[{}{}{}]", "{}{}{}"])
+def test_spaced_hyphen_in_name_changes_optimum(directory, is_control, template):
     model, path = pyscipopt.Model(), directory / "model.lp"
     model.hideOutput()
     separator = "_" if is_control else " - "
     direct, detour = (
-        model.addVar(f"flow[{origin}{separator}{destination}]", obj=cost)
+        model.addVar(template.format(origin, separator, destination), obj=cost)
         for origin, destination, cost in [("Berlin", "Hamburg", 3), ("Leipzig", "Bremen", 5)]
     )
     trains = model.addVar("trains", vtype="I", obj=100)
@@ -58,3 +49,19 @@ def test_spaced_hyphen_in_name_changes_optimum(directory, is_control):
     model.addCons(direct + detour <= 40 * trains, "load")
     model.writeProblem(str(path), verbose=False)
     assert solve_model(directory, path)[0] in (210, REFUSED)
+
+
+@pytest.mark.parametrize(
+    ("header", "terms", "expected"),
+    [
+        (r"\* plan *\ ", r"bus\north + taxi", REFUSED),
+        (r"\* plan *\ ", r"taxi + bus \remark", 9),
+        ("", r"taxi + bus\remark", 9),
+        (r"\ SCIP STATISTICS", "2 taxi + bus", 9),
+        (r"\ SCIP STATISTICS", "+2 taxi +1 bus", 9),
+    ],
+)
+def test_typed_comments_and_terms(directory, header, terms, expected):
+    path = directory / "model.lp"
+    path.write_text(f"{header}\nMinimize\n {terms}\nSubject To\n r: bus + taxi >= 9\nEnd\n")
+    assert solve_model(directory, path)[0] == expected

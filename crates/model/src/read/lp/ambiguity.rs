@@ -8,6 +8,7 @@ use crate::read::{
     names::NameTable,
     text::{
         check_name_length, decode_text, is_invisible, parse_number, quote_text, reject_character,
+        split_words,
     },
 };
 
@@ -38,6 +39,33 @@ pub(super) fn describe_hyphenated(word: &[u8]) -> String {
          rename the column, or use MPS",
         quote_text(word)
     )
+}
+
+/// Refuses the first word of `text`. Solvers keep a backslash in a name, although it starts a comment.
+pub(super) fn reject_backslash(text: &[u8]) -> ParseResult {
+    bail!(
+        "{} is either a name with a backslash or a name and a comment; put a space before the comment, \
+         rename the column or row, or use MPS",
+        quote_text(split_words(text).next().unwrap_or_default())
+    )
+}
+
+/// Checks the sign at the start of `rest`, which follows the name at the end of `head`. SCIP keeps the spaces of
+/// a name, and writes each term as `+1 name`.
+pub(super) fn check_scip_sign(head: &[u8], rest: &[u8]) -> ParseResult {
+    let is_signed_number = |text: &[u8]| matches!(text, [b'+' | b'-', b'0'..=b'9', ..]);
+    let mut words = head.rsplit(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+    if !is_signed_number(rest)
+        && let (Some(name), Some(coefficient)) = (words.next(), words.next())
+        && is_signed_number(coefficient)
+    {
+        bail!(
+            "the sign after {} either continues a name with spaces or starts a typed term; rename the \
+             column, or write the term as SCIP does, such as -1 x",
+            quote_text(name)
+        );
+    }
+    Ok(())
 }
 
 /// Splits `text` at the `separators` that are outside brackets.

@@ -3,7 +3,9 @@
 use std::cell::Cell;
 
 use super::{
-    ambiguity::{check_new_name, describe_hyphenated, is_hyphenated},
+    ambiguity::{
+        check_new_name, check_scip_sign, describe_hyphenated, is_hyphenated, reject_backslash,
+    },
     keywords::{
         KEYWORD_WITH_COLON, Keyword, Section, find_keyword, find_keyword_with_colon, strip_comment,
         strip_words,
@@ -243,12 +245,24 @@ impl<'a, 'b> Lexer<'a, 'b> {
                 if token == Token::Label && !self.has_writer_comment {
                     check_label_prefix(&rest[..text_length])?;
                 }
+                if self.writer == Some(Writer::Scip)
+                    && matches!((self.token, token), (Token::Name, Token::Sign(_)))
+                {
+                    check_scip_sign(&line[..start], rest)?;
+                }
                 self.has_compact_sum |= token == Token::Name && rest.get(length) == Some(&b'+');
                 self.token = token;
                 self.text_start = start;
                 self.text_end = self.text_start + text_length;
                 self.position = self.text_start + length;
                 self.keyword = if self.starts_line { find_keyword(line) } else { None };
+                if rest.get(length) == Some(&b'\\')
+                    && token == Token::Name
+                    && self.has_writer_comment
+                    && self.keyword.is_none()
+                {
+                    return reject_backslash(rest);
+                }
                 return Ok(());
             }
             if let (0, [_, comment @ ..]) = (self.text_end, rest) {

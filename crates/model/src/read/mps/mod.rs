@@ -9,6 +9,7 @@ mod bounds;
 mod columns;
 mod fields;
 mod logic;
+mod stated_constraints;
 
 use self::{
     fields::{Fields, Section, strip_sequence_number},
@@ -369,27 +370,6 @@ impl MpsParser {
             self.draft.add_warning(OTHER_SET_WARNING, self.line_number, set_name);
         }
         Ok(is_first)
-    }
-
-    /// SCIP omits each constraint that MPS cannot state, and writes the same file for a row without a finite side.
-    /// It counts an indicator constraint and its row separately.
-    fn check_stated_constraint_count(&self) -> ParseResult {
-        let ModelDraft { logic, free_rows, .. } = &self.draft;
-        let count = self.rows.len()
-            + free_rows.count_names().saturating_sub(1)
-            + logic.indicators.len()
-            + logic.sets.len();
-        match self.stated_constraint_count {
-            Some((stated_count, line_number)) if stated_count > count => {
-                let message = format!(
-                    "SCIP's header states {stated_count} constraints, but the file has {count}; SCIP omits rows \
-                     without a finite side, which have no effect, and constraints that MPS cannot state, such as xor; \
-                     write LP, which shows the difference, or remove this line to solve without them"
-                );
-                Err(ParseError::new(message).with_line_number(line_number))
-            }
-            _ => Ok(()),
-        }
     }
 
     fn finish_draft(mut self) -> ParseResult<ModelDraft> {
