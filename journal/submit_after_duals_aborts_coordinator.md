@@ -1,4 +1,4 @@
-# Under `ulimit -v`, an admitted submit ends the coordinator after a `duals` (open)
+# Under `ulimit -v`, an admitted submit ends the coordinator after a `duals`
 
 **Found by** the tester of the operator's tools.
 
@@ -22,7 +22,7 @@ With 1 MiB, and without any arenas, the last submit still ended it. A limit that
 
 **Test.** `test_submit_after_duals_aborts_coordinator.py`.
 The `duals` of the original sequence may be `too_large` there, which O23 allows: the fix is a lower limit, and that request is above it.
-So the test adds a `duals` and a submit just within the new limit, and requires that both succeed. [Other sequences](submits_beside_duals_abort_coordinator.md) still end the coordinator.
+So the test adds a `duals` and a submit just within the new limit, and requires that both succeed. [Other sequences](submits_beside_duals_abort_coordinator.md) still ended the coordinator.
 
-So does this one, rarely: after 8 passes in runs of the whole suite, the submit ended the coordinator in a run on a heavily loaded machine. The lower limit makes the failure rarer without removing its cause, so the test is expected to fail, not strictly.
+So did this one, rarely: after 8 passes in runs of the whole suite, the submit ended the coordinator in a run on a heavily loaded machine. The lower limit made the failure rarer, and [another allocator](submits_beside_duals_abort_coordinator.md) removed its cause.
 `test_admission_subtracts_idle_mappings_from_address_limit` keeps the lower limit itself under test.

@@ -1,4 +1,4 @@
-# Under `ulimit -v` or `ulimit -d`, admitted submits still end the coordinator (open)
+# Under `ulimit -v` or `ulimit -d`, admitted submits still ended the coordinator
 
 **Found by** the tester of the service and client fixes.
 
@@ -14,6 +14,19 @@ The allocation that fails is mostly the blob in `BlobWriter::into_bytes`. If the
 
 **Tried.** The global allocator passed each block of 128 KiB or more to the C library, with `MALLOC_MMAP_THRESHOLD_=131072`, and copied a block whose `realloc` crosses that size.
 Such a block has a mapping of its exact size, which grows in place and ends with it. The first test then passed in 3 of 3 runs, and the second in 2 of 3, whose failure was not examined.
-It is not adopted: it is incomplete, and it changes the memory of every process under a limit, while the other tests with `prlimit` have not run on it.
 
-**Tests.** The two in the file of this name, which are expected to fail.
+**Fix.** Under either limit, a coordinator uses only the allocator of the C library, with that fixed threshold. It selects it at its first allocation, from a variable that it sets when it executes itself again.
+A large block then ends with its mapping and grows without a copy, and the free space of small blocks merges. Workers and processes without a limit keep mimalloc.
+
+| Peak of the mapped data in MiB, one run each | The C library from 128 KiB on | The C library alone |
+|---|---:|---:|
+| Submits after smaller ones, under 352 | 314 | 194 |
+| Submits beside `duals`, under 512 of address space | 379 | 288 |
+| [A submit after `duals`](submit_after_duals_aborts_coordinator.md), likewise | 310 | 201 |
+
+So the attempt above was incomplete because mimalloc's arenas for the small blocks alone take about 100 MiB.
+
+**Cost.** Under a limit, a coordinator allocates more slowly, and faults in each large block anew. The C library took 13% of a loaded leader when it was the only allocator, and kept [more resident memory](soak.md).
+The three tests above took the same time with both variants. A process without a limit has one more branch in each call of its allocator.
+
+**Tests.** The two in the file of this name.

@@ -5,13 +5,17 @@ use std::{env, os::unix::process::CommandExt, process::Command};
 
 use rustix::process::{Resource, getrlimit};
 
-/// By default, mimalloc reserves arenas of 1 GiB, and the C library 64 MiB for each thread. An arena is never
-/// unmapped, so a large block gets a mapping of its own.
-const ALLOCATOR_SETTINGS: [(&str, &str); 3] = [
-    ("MIMALLOC_ARENA_RESERVE", "32MiB"),
-    ("MIMALLOC_ARENA_MAX_OBJECT_SIZE", "8MiB"),
-    ("MALLOC_ARENA_MAX", "1"),
-];
+use crate::allocator::SYSTEM_ALLOCATOR_VARIABLE;
+
+/// By default, mimalloc reserves arenas of 1 GiB. An arena is never unmapped, so a large block gets a mapping of
+/// its own.
+const MIMALLOC_SETTINGS: [(&str, &str); 2] =
+    [("MIMALLOC_ARENA_RESERVE", "32MiB"), ("MIMALLOC_ARENA_MAX_OBJECT_SIZE", "8MiB")];
+/// A coordinator admits a request by the memory in use, so freed blocks must not count toward its limit. The C
+/// library unmaps each block from this size on, and resizes it without a copy. Its default threshold rises.
+const MMAP_THRESHOLD_SETTING: (&str, &str) = ("MALLOC_MMAP_THRESHOLD_", "131072");
+/// Each further arena of the C library reserves 64 MiB. By default, each thread gets one.
+const BYTES_PER_ARENA: u64 = 1 << 30;
 /// A search thread and the helper of a parallel step have stacks of up to 16 MiB each. With this share for
 /// each thread, they take at most a quarter of the limit.
 const BYTES_PER_THREAD: u64 = 128 << 20;
@@ -22,11 +26,18 @@ fn find_address_limit() -> Option<u64> {
 
 /// Under a limit, executes this program again with allocators that reserve little more than they use. Their
 /// first reservation precedes `main`.
-pub fn limit_reservations() {
-    let settings = ALLOCATOR_SETTINGS.into_iter().filter(|(name, _)| env::var_os(name).is_none());
+pub fn limit_reservations(is_coordinator: bool) {
+    let Some(limit) = find_address_limit() else { return };
+    let system_variable = SYSTEM_ALLOCATOR_VARIABLE.to_string_lossy();
+    let (arena_count, allocator_settings) = match is_coordinator {
+        true => (limit / BYTES_PER_ARENA, [(&*system_variable, "1"), MMAP_THRESHOLD_SETTING]),
+        false => (1, MIMALLOC_SETTINGS),
+    };
+    let arena_count = arena_count.max(1).to_string();
+    let settings = (allocator_settings.into_iter().chain([("MALLOC_ARENA_MAX", &*arena_count)]))
+        .filter(|(name, _)| env::var_os(name).is_none());
     let mut arguments = env::args_os();
-    if find_address_limit().is_some()
-        && settings.clone().next().is_some()
+    if settings.clone().next().is_some()
         && let (Ok(program), Some(name)) = (env::current_exe(), arguments.next())
     {
         // After an error, the process continues with the default reservations.

@@ -5,10 +5,11 @@
 #![allow(unsafe_code)]
 
 use std::{
-    alloc::{GlobalAlloc, Layout},
+    alloc::{GlobalAlloc, Layout, System},
     cell::Cell,
+    ffi::CStr,
     sync::{
-        OnceLock,
+        LazyLock, OnceLock,
         atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -18,6 +19,8 @@ use mimalloc::MiMalloc;
 use shunter_worker::ResidentMemory;
 use tokio::sync::Notify;
 
+/// If this environment variable is set, the process uses the allocator of the C library instead of mimalloc.
+pub const SYSTEM_ALLOCATOR_VARIABLE: &CStr = c"SHUNTER_SYSTEM_ALLOCATOR";
 /// A thread adds up its allocations to this size before it charges them.
 const BATCH_BYTES: usize = 64 << 10;
 /// The event loop has to end the session of an exhausted worker, so it never waits for a smaller allocation.
@@ -32,6 +35,11 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// Exceeds the time of a shutdown, which cannot end if the waiting thread holds a lock that it needs.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(8);
 
+/// The first allocation reads it, so each block returns to the allocator that it came from.
+static USES_SYSTEM_ALLOCATOR: LazyLock<bool> = LazyLock::new(|| {
+    // SAFETY: The name is null-terminated, and nothing changes the environment.
+    !unsafe { nix::libc::getenv(SYSTEM_ALLOCATOR_VARIABLE.as_ptr()) }.is_null()
+});
 /// The resident memory that allocations may reach, or 0 without a limit.
 static LIMIT_BYTES: AtomicU64 = AtomicU64::new(0);
 /// What may be charged before the next measurement.
@@ -75,6 +83,18 @@ pub fn has_failed() -> bool {
     HAS_FAILED.get()
 }
 
+/// Returns the free pages of the allocator to the system.
+pub fn release_free_pages() {
+    if !*USES_SYSTEM_ALLOCATOR {
+        return mimalloc::collect(true);
+    }
+    #[cfg(target_env = "gnu")]
+    // SAFETY: It changes no allocated block.
+    unsafe {
+        nix::libc::malloc_trim(0);
+    }
+}
+
 #[inline]
 fn charge_allocation(byte_count: usize) -> bool {
     if LIMIT_BYTES.load(Relaxed) == 0 {
@@ -111,7 +131,7 @@ fn allocate_within_limit(byte_count: usize, allocate: impl Fn() -> *mut u8) -> *
 fn retry_allocation(byte_count: usize, allocate: &dyn Fn() -> *mut u8) -> *mut u8 {
     if may_wait(byte_count) {
         for _ in 0..RETRY_COUNT {
-            mimalloc::collect(true);
+            release_free_pages();
             if renew_credit(byte_count)
                 && let pointer = allocate()
                 && !pointer.is_null()
@@ -142,32 +162,43 @@ pub fn record_failure(byte_count: usize) {
     HAS_FAILED.set(true);
 }
 
+/// Calls a method of the selected allocator, without dynamic dispatch.
+macro_rules! call_allocator {
+    ($method:ident $arguments:tt) => {
+        if *USES_SYSTEM_ALLOCATOR { System.$method $arguments } else { MiMalloc.$method $arguments }
+    };
+}
+
 pub struct LimitedAllocator;
 
-// SAFETY: Each method passes its arguments to `MiMalloc`, and returns a result of that or null. A failed
+// SAFETY: Each method passes its arguments to the selected allocator, and returns a result of that or null. A failed
 // `realloc` leaves the block unchanged, so it can be repeated.
 unsafe impl GlobalAlloc for LimitedAllocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: The caller keeps the same contract.
-        allocate_within_limit(layout.size(), move || unsafe { MiMalloc.alloc(layout) })
+        allocate_within_limit(layout.size(), move || unsafe { call_allocator!(alloc(layout)) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: The caller keeps the same contract.
-        allocate_within_limit(layout.size(), move || unsafe { MiMalloc.alloc_zeroed(layout) })
+        allocate_within_limit(layout.size(), move || unsafe {
+            call_allocator!(alloc_zeroed(layout))
+        })
     }
 
     #[inline]
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         // SAFETY: The caller keeps the same contract.
-        allocate_within_limit(size, move || unsafe { MiMalloc.realloc(pointer, layout, size) })
+        allocate_within_limit(size, move || unsafe {
+            call_allocator!(realloc(pointer, layout, size))
+        })
     }
 
     #[inline]
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
         // SAFETY: The caller keeps the same contract.
-        unsafe { MiMalloc.dealloc(pointer, layout) }
+        unsafe { call_allocator!(dealloc(pointer, layout)) }
     }
 }

@@ -55,7 +55,6 @@ const PURGE_DELAY_MS: std::ffi::c_long = 100;
 
 fn main() -> ExitCode {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
-    address_limit::limit_reservations();
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {
@@ -64,6 +63,7 @@ fn main() -> ExitCode {
         }
         Err(error) => error.exit(),
     };
+    address_limit::limit_reservations(matches!(cli.command, Command::Coordinator(_)));
     let output = Output { is_json: cli.json, is_quiet: cli.quiet };
     out_of_memory::install_handler(output);
     // A coordinator restarts after a panic.

@@ -202,7 +202,7 @@ fn release_free_memory(is_memory_low: bool) {
     let delay_ms = if is_memory_low { 0 } else { crate::PURGE_DELAY_MS };
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, delay_ms);
     if is_memory_low {
-        mimalloc::collect(true);
+        allocator::release_free_pages();
     }
 }
 

@@ -27,15 +27,15 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     LedgerMachine, LedgerReplica, MarkKey, audit_archives, blob_cells::BlobCells,
-    byte_budget::ByteBudget, cluster_version, connections, lost_blobs, problem_cache::ProblemCache,
-    served_blobs::ServedBlobs, term,
+    blob_sizes::BlobSizes, byte_budget::ByteBudget, cluster_version, connections, lost_blobs,
+    problem_cache::ProblemCache, served_blobs::ServedBlobs, term,
 };
 
 /// The model, the presolved model, a solution base and a starting solution.
 const CACHED_BLOB_COUNT: usize = 4;
 /// Each of the three caches keeps this fraction of the memory limit beside its latest entry.
 const CACHE_DIVISOR: usize = 16;
-/// The transfers of blobs have this fraction of the memory limit, and so have the trivial solutions.
+/// The transfers of blobs have this fraction of the memory limit, and so have the trivial solutions and the problems in use.
 const BUDGET_DIVISOR: usize = 4;
 /// A reading that is older belongs to a leader that was paused.
 const MAX_CLOCK_AGE: Duration = Duration::from_secs(1);
@@ -110,6 +110,7 @@ pub(crate) struct Shared {
     pub job_clocks: Mutex<BTreeMap<JobId, (JobClock, Option<Instant>)>>,
     /// The jobs whose level switch waits for this replica's memory.
     pub memory_waits: Mutex<BTreeSet<JobId>>,
+    pub blob_sizes: BlobSizes,
     pub problems: ProblemCache,
     pub served_blobs: ServedBlobs,
     pub trivial_solution_budget: ByteBudget,
@@ -156,7 +157,8 @@ impl Coordinator {
             summary: Mutex::default(),
             job_clocks: Mutex::default(),
             memory_waits: Mutex::default(),
-            problems: ProblemCache::new(cache_bytes),
+            blob_sizes: BlobSizes::default(),
+            problems: ProblemCache::new(cache_bytes, budget_bytes),
             served_blobs: ServedBlobs::new(cache_bytes, budget_bytes),
             trivial_solution_budget: ByteBudget::new(budget_bytes),
             solution_locks: Mutex::default(),

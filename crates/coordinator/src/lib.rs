@@ -9,6 +9,7 @@
 
 mod audit_archives;
 mod blob_cells;
+mod blob_sizes;
 mod byte_budget;
 mod cluster_version;
 mod commit_marks;

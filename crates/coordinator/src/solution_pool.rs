@@ -24,11 +24,12 @@ impl Coordinator {
         }) else {
             return Ok(());
         };
-        let (values, (problem, _)) =
-            (self.get_solution_values(&incumbent).await?, self.load_problem(model).await?);
+        let values = self.get_solution_values(&incumbent).await?;
+        // A copy does not keep the blob of the problem in memory.
+        let is_integer = self.load_problem(model).await?.0.is_integer.to_vec();
         for other in &pool {
             let other_values = self.get_solution_values(other).await?;
-            if count_integer_differences(&problem.is_integer, &values, &other_values)
+            if count_integer_differences(&is_integer, &values, &other_values)
                 < options.min_distance as usize
             {
                 return Ok(());

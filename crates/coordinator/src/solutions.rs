@@ -110,10 +110,12 @@ impl Coordinator {
         offered_objective: Option<f64>,
         mut values: Vec<f64>,
     ) -> Result<Result<Incumbent, Vec<Violation>>, CoordinatorError> {
-        let (problem, ObjectiveParts { penalties, levels }) = self.load_problem(model).await?;
+        let (problem, ObjectiveParts { penalties, levels }, permit) =
+            self.load_problem(model).await?;
         let stores_levels = self.read_local(Ledger::get_rules) >= Rules::Version5;
         let is_small = problem.nonzero_count() + problem.column_count() <= MAX_INLINE_NONZERO_COUNT;
         let verify = move || {
+            let (_permit, problem, penalties, levels) = (permit, problem, penalties, levels);
             let objective = accept_solution(&problem, &mut values)?;
             let objective = select_objective(
                 &problem,

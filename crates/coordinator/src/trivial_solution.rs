@@ -8,7 +8,7 @@ use std::{
 use shunter_acceptance::accept_solution;
 use shunter_heuristics::find_greedy_point;
 use shunter_ledger::{BlobHash, JobId, Ledger};
-use shunter_model::{Array, Problem, read_compression_header};
+use shunter_model::Problem;
 use shunter_search::{CompletedStart, complete_start};
 use shunter_transport::run_blocking;
 
@@ -43,18 +43,10 @@ fn find_trivial_solution(problem: &Problem) -> Option<CompletedStart> {
 
 impl Coordinator {
     async fn acquire_solution_memory(&self, model: BlobHash) -> BytePermit {
-        let budget = &self.shared.trivial_solution_budget;
         let stored_estimate = BLOB_EXPANSION_FACTOR * self.get_blob_size(model);
-        let permit = budget.acquire_bytes(stored_estimate).await;
-        let blob = self.get_blob(model).await.ok().map(Array::from_owner);
-        let expanded_length =
-            blob.and_then(read_compression_header).map_or(0, |header| header.length);
-        let expanded_estimate = EXPANDED_BLOB_FACTOR * expanded_length;
-        if expanded_estimate <= stored_estimate {
-            return permit;
-        }
-        drop(permit);
-        budget.acquire_bytes(expanded_estimate).await
+        let expanded_estimate = EXPANDED_BLOB_FACTOR * self.measure_blob(model).await.unwrap_or(0);
+        let budget = &self.shared.trivial_solution_budget;
+        budget.acquire_bytes(stored_estimate.max(expanded_estimate)).await
     }
 
     /// Runs after a submit, and again before a presolve commits, so that no search depends on its timing.
@@ -72,11 +64,17 @@ impl Coordinator {
         };
         let Some((_, model)) = self.read_local(find_model) else { return };
         let _permit = self.acquire_solution_memory(model).await;
-        if let Some((run_id, model)) = self.read_local(find_model)
-            && let Ok((problem, _)) = self.load_problem(model).await
-            && problem.nonzero_count() >= MIN_TRIVIAL_NONZERO_COUNT
-            && let Some(CompletedStart { objective, values, .. }) =
-                run_blocking(move || find_trivial_solution(&problem)).await
+        let Some((run_id, model)) = self.read_local(find_model) else { return };
+        let Ok((problem, _, permit)) = self.load_problem(model).await else { return };
+        if problem.nonzero_count() < MIN_TRIVIAL_NONZERO_COUNT {
+            return;
+        }
+        // The commit loads the problem again, so it must not wait for this permit.
+        let find_solution = move || {
+            let (_permit, problem) = (permit, problem);
+            find_trivial_solution(&problem)
+        };
+        if let Some(CompletedStart { objective, values, .. }) = run_blocking(find_solution).await
             && let Err(error) = self.commit_values(run_id, Some(objective), values).await
         {
             tracing::debug!(job = job_id.0, %error, "cannot commit the trivial solution");

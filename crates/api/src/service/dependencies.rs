@@ -153,7 +153,7 @@ impl Service {
             metadata.warnings.push(warning);
             return Ok(None);
         };
-        let source_bytes = self.measure_blob(plan.model).await.unwrap_or(0);
+        let source_bytes = self.coordinator.measure_blob(plan.model).await.unwrap_or(0);
         let peak_bytes = self.estimate_demand(record, JobPart::Names).await.peak_bytes
             + SOURCE_COPY_COUNT * source_bytes;
         // The submit has admitted both models.

@@ -1,11 +1,10 @@
 //! The memory of the ledger, and of the requests that read a job.
 //! `journal/duals_request_aborts_coordinators.md` has the measurements.
 
-use std::{collections::HashMap, time::Duration};
+use std::time::Duration;
 
 use shunter_client::{ApiError, ErrorCode};
-use shunter_ledger::{BlobHash, HistoryPoint, Job, JobRecord, LogLine, Rules};
-use shunter_model::{Array, read_compression_header};
+use shunter_ledger::{HistoryPoint, Job, JobRecord, LogLine, Rules};
 use tokio::time::{Instant, sleep};
 
 use super::{Service, parse_job_id, status::JobMetadata};
@@ -20,7 +19,6 @@ const STATUS_BYTES: usize = 2048;
 const PROGRESS_BYTES: usize = 2 << 20;
 /// A blob has its matrix by row and by column.
 const STORED_NONZERO_BYTES: usize = 24;
-const MAX_CACHED_SIZE_COUNT: usize = 1024;
 /// A request that waits for a task may hold the memory that the task needs. Both then fail, and are repeated.
 const TASK_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// After that time, a task that only queries block ends them. Their threads get this long to stop.
@@ -30,9 +28,6 @@ const EVICTION_INTERVAL: Duration = Duration::from_millis(100);
 const LEVEL_MODEL_COUNT: usize = 4;
 /// With the problem that verifies its solutions, and the compressed blobs.
 const PEAK_DERIVED_MODEL_COUNT: usize = 6;
-
-/// The expanded length of each model blob.
-pub(super) type BlobSizes = HashMap<BlobHash, usize>;
 
 /// What a request reads of a job, beside its status.
 #[derive(Clone, Copy, Debug)]
@@ -182,7 +177,7 @@ impl Service {
             JobPart::Names => 1,
             JobPart::Audit => 2 * record.list_levels().len().max(1),
         };
-        let blob_bytes = self.measure_blob(record.spec.model).await.unwrap_or(0);
+        let blob_bytes = self.coordinator.measure_blob(record.spec.model).await.unwrap_or(0);
         let nonzero_count = JobMetadata::decode(record).map_or(0, |data| data.model.nonzero_count);
         // The names, and some tens of bytes for each row and column.
         let name_bytes = blob_bytes.saturating_sub(STORED_NONZERO_BYTES * nonzero_count);
@@ -194,20 +189,5 @@ impl Service {
         let required_bytes = model_count * blob_bytes + name_bytes;
         let peak_bytes = required_bytes + REPLY_COPY_COUNT * name_bytes + status_bytes;
         Demand { required_bytes, peak_bytes }
-    }
-
-    /// Loads one blob at a time, and none twice.
-    pub(super) async fn measure_blob(&self, hash: BlobHash) -> Option<usize> {
-        let mut sizes = self.blob_sizes.lock().await;
-        if sizes.len() >= MAX_CACHED_SIZE_COUNT {
-            sizes.clear();
-        }
-        if !sizes.contains_key(&hash) && self.contains_blob(hash) {
-            let blob = Array::from_owner(self.get_blob(hash).await.ok()?);
-            let length =
-                read_compression_header(blob.clone()).map_or(blob.len(), |header| header.length);
-            sizes.insert(hash, length);
-        }
-        sizes.get(&hash).copied()
     }
 }

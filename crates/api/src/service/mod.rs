@@ -91,7 +91,6 @@ pub struct Service {
     /// The replicas that a bootstrap starts the cluster with.
     initial_members: Arc<[Member]>,
     cached_model: Arc<tokio::sync::Mutex<model_cache::ModelCache>>,
-    blob_sizes: Arc<tokio::sync::Mutex<memory_estimates::BlobSizes>>,
     cached_plans: Arc<Mutex<plan::PlanCache>>,
     start_checks: Arc<start_checks::StartChecks>,
     release_failures: Arc<dependencies::ReleaseFailures>,
@@ -135,7 +134,6 @@ impl Service {
             memory: None,
             completion_memory: Default::default(),
             is_local,
-            blob_sizes: Arc::default(),
             cached_plans: Arc::default(),
             start_checks: Arc::default(),
             release_failures: Arc::default(),

@@ -43,6 +43,8 @@ impl Service {
         if let Some(model) = entry.and_then(|(_, model)| model.upgrade()) {
             return Ok(model);
         }
+        // No reservation covers the previous model beside the new one.
+        cache.last_model = None;
         let blob = Array::from_owner(self.get_blob(hash).await?);
         // The lock moves into the task, which outlives a request whose client leaves.
         run_blocking(move || {

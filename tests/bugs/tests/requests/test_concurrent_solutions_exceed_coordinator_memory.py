@@ -6,8 +6,6 @@ With --control, one worker runs the jobs in sequence.
 
 import random
 
-import pytest
-
 from support.base import require_programs, wait_until
 from support.limited_cluster import LimitedCluster
 from support.models import format_terms
@@ -27,7 +25,6 @@ class UplinkProxy(TcpProxy):
         copy_stream(server, client)
 
 
-@pytest.mark.xfail(reason="no budget covers the problems in use")
 def test_concurrent_solutions_exceed_coordinator_memory(directory, is_control):
     require_programs("prlimit")
     rng = random.Random(1)

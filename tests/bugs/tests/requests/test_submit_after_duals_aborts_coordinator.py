@@ -5,8 +5,6 @@ With --control, no `duals` precedes the submit.
 
 import random
 
-import pytest
-
 from support.base import require_programs
 from support.commands import require_success
 from support.limited_cluster import LimitedCluster
@@ -27,7 +25,6 @@ def write_covering_model(cluster, size, row_length):
     return cluster.write_file("model.lp", model), "--start", cluster.write_file("start.sol", start)
 
 
-@pytest.mark.xfail(reason="free arenas can exhaust the address limit")
 def test_submit_after_duals_aborts_coordinator(directory, is_control):
     require_programs("prlimit")
     with LimitedCluster(directory, ADDRESS_LIMIT_MIB) as cluster:

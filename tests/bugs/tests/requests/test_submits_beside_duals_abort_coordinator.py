@@ -6,8 +6,6 @@ With --control, the first test has no `duals`, and the second one submits only t
 import random
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from support.base import require_programs
 from support.limited_cluster import LimitedCluster
 
@@ -30,7 +28,6 @@ def write_covering_model(cluster, size, row_length):
     return cluster.write_file(f"{size}-{row_length}.lp", text), "--start", start
 
 
-@pytest.mark.xfail(reason="the admission does not count the arenas that `duals` leaves mapped")
 def test_submits_beside_duals_abort_coordinator(directory, is_control):
     require_programs("prlimit")
     with LimitedCluster(directory, 512) as cluster:
@@ -52,7 +49,6 @@ def test_submits_beside_duals_abort_coordinator(directory, is_control):
         assert cluster.list_exited_replicas() == []
 
 
-@pytest.mark.xfail(reason="the admission does not count the arenas of earlier submits")
 def test_submits_after_smaller_ones_abort_coordinator(directory, is_control):
     require_programs("prlimit")
     with LimitedCluster(directory, 352) as cluster:

@@ -4,8 +4,6 @@ The coordinator counts 256 MiB. Each model has 62 MB, and about 1 MB when it is 
 With --control, the jobs have a cutoff, so that the coordinator tries no trivial solution.
 """
 
-import pytest
-
 from support.base import require_programs, wait_until
 from support.limited_cluster import LimitedCluster
 from support.models import format_terms
@@ -14,7 +12,6 @@ JOB_COUNT = 12
 NAMES = [f"x{index}" for index in range(1000)]
 
 
-@pytest.mark.xfail(reason="free arenas count for the limit, so the fix may not hold in every run")
 def test_trivial_solutions_exceed_coordinator_memory(directory, is_control):
     require_programs("prlimit")
     rows = "".join(
