@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use shunter_model::{Logic, Problem, is_integer};
+use shunter_model::{Logic, Problem, is_integer, multiply_decimals_exactly};
 use shunter_propagate::{ImpliedBounds, Slack, derive_bound};
 
 use crate::derivations::{BoundId, BoundStep, PairBound};
@@ -113,7 +113,14 @@ impl ColumnBounds {
         let terms = terms.chain([-direction * side]);
         let error =
             (entries.len() + 3) as f64 * f64::EPSILON * terms.clone().map(f64::abs).sum::<f64>();
-        let is_exact = error < 0.5 && terms.clone().all(is_integer);
+        // A product such as 6 * 7.666666666666667 is an integer only after its rounding.
+        let is_product_exact = |&(column, value): &(usize, f64)| {
+            let (factor, extent) = (value.abs(), self.get_extent(column, direction * value));
+            is_integer(factor) && is_integer(extent)
+                || multiply_decimals_exactly(factor, extent) == Some(factor * extent)
+        };
+        let is_exact =
+            error < 0.5 && terms.clone().all(is_integer) && entries.iter().all(is_product_exact);
         (terms.sum::<f64>() + if is_exact { 0.0 } else { error }).ceil()
     }
 }
