@@ -105,6 +105,7 @@ impl Bounding {
     /// `lp_values` is a solution of the root relaxation, which serves as a control variate for a sample.
     pub fn compute_estimates(&mut self, bundle: &Bundle, lp_values: Option<&[f64]>) -> Estimates {
         self.evaluation.update_best_values(bundle);
+        let problem = &bundle.structure.problem;
         let proofs = self.iter_blocks().map(|block| &self.evaluation.proofs[block]);
         let results = proofs.clone().filter(|proof| proof.has_result);
         let open_gap: f64 = results.clone().map(|proof| proof.get_gap()).sum();
@@ -116,7 +117,8 @@ impl Bounding {
                 self.first_pass_seconds * self.evaluation.proofs.len() as f64 / result_count;
             self.pass_seconds = self.pass_seconds.max(seconds);
             if !self.is_sampling() {
-                self.initial_bound.get_or_insert(self.evaluation.compute_bound().get_value());
+                self.initial_bound
+                    .get_or_insert(self.evaluation.compute_bound(problem).get_value());
             }
         }
         let get_size = |block: usize| bundle.structure.blocks[block].get_size();
@@ -131,7 +133,7 @@ impl Bounding {
             result_fraction,
             bound: match lp_values.filter(|_| self.is_sampling() && result_fraction >= 0.5) {
                 Some(values) => self.extrapolate_sample(&bundle.structure, values),
-                None => self.evaluation.compute_bound().get_value(),
+                None => self.evaluation.compute_bound(problem).get_value(),
             },
             multiplier_gain: multiplier_gain.max(0.0),
             open_gap,

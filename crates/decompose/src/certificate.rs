@@ -61,7 +61,8 @@ pub struct TreeRecord {
 /// Sums the terms in `payload`. Returns `None` unless it is a certificate of this kind.
 pub fn evaluate_certificate(payload: &[u8], problem: &Problem) -> Option<CertifiedBound> {
     let (structure, evaluation) = decode_certificate(payload, problem)?;
-    let sum = evaluation.sum_terms(structure.compute_constant_term(&evaluation.multipliers));
+    let sum =
+        evaluation.sum_terms(problem, structure.compute_constant_term(&evaluation.multipliers));
     Some(sum.min(CertifiedBound::from_remote_bound(structure.cuts.objective_limit)))
 }
 
@@ -100,7 +101,7 @@ pub fn read_certificate(
         }
     };
     Some(Certificate {
-        bound: evaluation.compute_bound().get_value().min(objective_limit),
+        bound: evaluation.compute_bound(problem).get_value().min(objective_limit),
         objective_limit,
         cuts,
         column_bounds: list_tightened_bounds(&structure),

@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shunter_model::Problem;
 use shunter_relax::CertifiedBound;
 use shunter_tree::GuardedBound;
 
 use crate::{
     block_tree::{BlockTree, LeafSet},
     bundle::Bundle,
-    costs::sum_bounds,
+    costs::{bound_offset_residual, sum_bounds},
     proof::{ProofRequest, ProofResult},
     protocol::{ContentHash, encode_value},
     structure::Block,
@@ -190,13 +191,14 @@ impl Evaluation {
         }
     }
 
-    pub fn compute_bound(&self) -> CertifiedBound {
-        self.sum_terms(CertifiedBound::from_remote_bound(self.constant_term.get_value()))
+    pub fn compute_bound(&self, problem: &Problem) -> CertifiedBound {
+        self.sum_terms(problem, CertifiedBound::from_remote_bound(self.constant_term.get_value()))
     }
 
-    pub fn sum_terms(&self, constant_term: CertifiedBound) -> CertifiedBound {
+    pub fn sum_terms(&self, problem: &Problem, constant_term: CertifiedBound) -> CertifiedBound {
         let bounds = self.proofs.iter().map(|proof| proof.bound.get_value());
-        sum_bounds(bounds.map(CertifiedBound::from_remote_bound).chain([constant_term]))
+        let outer_terms = [constant_term, bound_offset_residual(problem)];
+        sum_bounds(bounds.map(CertifiedBound::from_remote_bound).chain(outer_terms))
     }
 
     /// Only the audit export reads the trees of a certificate.

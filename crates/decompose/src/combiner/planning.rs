@@ -148,7 +148,7 @@ impl Combiner {
             && self
                 .bounding
                 .evaluation
-                .compute_bound()
+                .compute_bound(&self.bundle.structure.problem)
                 .reaches(self.bounding.best_bound.get_value());
         let is_sample_passed = has_raised_job_bound
             || (rating == Rating::SampleStronger && self.bounding.is_sampling())

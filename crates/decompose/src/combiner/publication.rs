@@ -39,7 +39,12 @@ impl Combiner {
     /// Takes the bound of the evaluation if it is the best so far.
     pub(super) fn update_bound(&mut self) {
         let limit = CertifiedBound::from_remote_bound(self.bundle.structure.cuts.objective_limit);
-        let bound = self.bounding.evaluation.compute_bound().min(limit).get_value();
+        let bound = self
+            .bounding
+            .evaluation
+            .compute_bound(&self.bundle.structure.problem)
+            .min(limit)
+            .get_value();
         if bound > self.bounding.best_bound.get_value() {
             self.budget.record_gain(bound - self.bounding.best_bound.get_value(), self.get_gap());
             self.has_raised_bound |=
@@ -57,8 +62,13 @@ impl Combiner {
         if !std::mem::replace(&mut self.is_certificate_offered, true)
             && let Some(terms) = self.certificate.clone()
         {
-            let encode =
-                move || (terms.evaluation.compute_bound().get_value(), encode_certificate(&terms));
+            let structure = self.bundle.structure.clone();
+            let encode = move || {
+                (
+                    terms.evaluation.compute_bound(&structure.problem).get_value(),
+                    encode_certificate(&terms),
+                )
+            };
             context.offer_bound(BoundOffer::new(self.get_bound().get_value(), encode));
         }
         // An empty block proves only the limit of the cuts, which may exceed every attainable objective.
