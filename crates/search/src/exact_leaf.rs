@@ -42,10 +42,9 @@ pub(crate) fn solve_leaf(context: &mut ThreadContext, presolved_values: Vec<f64>
             && is_single_point;
     }
     let values = shared.prepared.restore_solution(presolved_values.clone());
+    let get_limit = |objective| shared.compute_pruning_limit(objective);
     let optimize_values = |problem, values| {
-        optimize_completion_at_limit(problem, values, shared.get_objective_limit(), &|| {
-            shared.is_finished()
-        })
+        optimize_completion_at_limit(problem, values, &get_limit, &|| shared.is_finished())
     };
     let result = optimize_values(&shared.original, values.clone());
     let objective = match &result {

@@ -101,21 +101,21 @@ pub(crate) fn optimize_completion(
     optimize_within_gap(problem, values, get_negligible_gap, should_stop)
 }
 
-/// As [`optimize_completion`], without a duality gap if that gap leaves the optimum on either side of `limit`.
+/// As [`optimize_completion`], without a duality gap if that gap leaves the optimum on either side of a limit.
+/// `get_limit` returns the highest objective that is still of interest after a solution with the given objective.
 pub(crate) fn optimize_completion_at_limit(
     problem: &Problem,
     values: Vec<f64>,
-    limit: Option<f64>,
+    get_limit: &dyn Fn(f64) -> f64,
     should_stop: &dyn Fn() -> bool,
 ) -> AccurateResult {
-    let is_undecided = |vertex: &Vertex, limit: f64| {
-        let bound = vertex.certify_bound(problem).get_value();
-        vertex.duality_gap > 0.0 && (bound..vertex.compute_objective(problem)).contains(&limit)
+    let is_undecided = |vertex: &Vertex| {
+        let (bound, objective) =
+            (vertex.certify_bound(problem).get_value(), vertex.compute_objective(problem));
+        vertex.duality_gap > 0.0 && (bound..objective).contains(&get_limit(objective))
     };
     match optimize_completion(problem, values, should_stop) {
-        AccurateResult::Optimal(vertex)
-            if limit.is_some_and(|limit| is_undecided(&vertex, limit)) =>
-        {
+        AccurateResult::Optimal(vertex) if is_undecided(&vertex) => {
             optimize_within_gap(problem, vertex.values, |_| 0.0, should_stop)
         }
         result => result,

@@ -80,6 +80,14 @@ impl Shared {
             || self.get_objective_limit().is_some_and(|limit| bound > limit)
     }
 
+    /// Returns the highest bound that [`Self::is_pruned`] refuses once a point with `objective` is offered.
+    pub fn compute_pruning_limit(&self, objective: f64) -> f64 {
+        let state = self.lock_state();
+        let limit = state.objective_limit.unwrap_or(f64::MAX);
+        let cutoff = state.compute_cutoff(0.0, (objective <= limit).then_some(objective));
+        cutoff.threshold.min(self.signals.threshold.load()).min(limit)
+    }
+
     /// See [`shunter_task::SolverLog::add_line`].
     pub fn add_log_line(&self, text: std::fmt::Arguments, value: Option<f64>) {
         self.job.iter().for_each(|job| job.log.add_line(text.to_string(), value));
