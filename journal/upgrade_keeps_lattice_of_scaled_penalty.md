@@ -1,4 +1,4 @@
-# The upgrade keeps a wrong optimum if a scaled equation or an inequality links the penalty (open)
+# The upgrade kept a wrong optimum if a scaled equation or an inequality linked the penalty
 
 **Found by** the tester of the final fixes, from the code of the [last fix](upgrade_keeps_lattice_of_linked_penalty.md).
 
@@ -10,4 +10,14 @@ Version 0.3.0 stores `optimal` with an objective and a bound of 0.003. This vers
 **Cause.** `may_have_inexact_lattice` in `stored_result.rs` omits the factor of the linking equation, so it computes 2.5e10 for a moved cost of 2.5e13. Two equations suffice for that.
 It also ignores the cost of a column that is only in inequalities, although presolve evidently moves that cost too.
 
-**Test.** The test of this name, which is expected to fail.
+**Fix.** The check no longer predicts what presolve does with a cost. It decodes the presolved model that 0.3.0 stored, and derives the lattice from it with the present code.
+A job keeps its result only if that gives the stored lattice, or if the integer costs of the original model do (`confirm_lattice`). So each guard of `find_objective_lattice` also applies to stored jobs.
+
+**Rejected.** Presolving the stored model again. The leader has neither the memory nor the time, and other reductions could give another valid lattice.
+
+**Measured.** Of 750 stored results of generated models with linked penalties, 9 were wrong. The old check kept 4 of them, and this one keeps none. It withdraws 74 instead of 194 correct ones.
+Both keep 107 of 107 stored jobs of public and generated instances.
+
+**Cost.** The check of a job with a lattice also reads its presolved model, before the original one.
+
+**Tests.** The test of this name, and `lattice_is_inexact_if_a_moved_penalty_absorbs_a_cost_or_the_constant`.

@@ -21,4 +21,4 @@
 
 **Cost.** All three are bounds, so some jobs with such numbers lose a correct result. That includes a job with costs in thirds and a cutoff that has no solution yet.
 
-**Tests.** `test_upgrade_keeps_result_of_rounded_costs` and `lattice_is_inexact_only_with_a_huge_step_or_moved_cost`.
+**Tests.** `test_upgrade_keeps_result_of_rounded_costs` and `lattice_is_inexact_with_a_huge_step_or_a_rounded_offset`.

@@ -18,3 +18,4 @@ pub use service::{
     Service, Submission, compute_gap, describe_job, format_solution, judge_converted_job,
     judge_upgraded_job,
 };
+pub use shunter_search::derive_stored_lattice;

@@ -3,7 +3,9 @@
 use std::{path::Path, sync::Arc};
 
 use serde::Serialize;
-use shunter_api::{describe_job, format_solution, judge_converted_job, judge_upgraded_job};
+use shunter_api::{
+    derive_stored_lattice, describe_job, format_solution, judge_converted_job, judge_upgraded_job,
+};
 use shunter_client::{ApiError, ErrorCode, JobStatus, format_objective};
 use shunter_coordinator::LedgerMachine;
 use shunter_ledger::{BlobHash, ConversionVerdict, JobRecord, JobUpgrade, Rules};
@@ -116,8 +118,14 @@ async fn check_earlier_job(offline: &OfflineState<LedgerMachine>, record: &mut J
     if record.needs_upgrade(Rules::LATEST) {
         let has_hash =
             offline.state.0.get_job(record.id).is_ok_and(|job| job.submission_hash.is_some());
+        let mut derived_lattice = None;
+        if let Some(hash) = record.lattice.and(record.presolved_blob)
+            && let Ok(blob) = offline.get_blob(hash.0).await
+        {
+            derived_lattice = derive_stored_lattice(Array::from_owner(blob));
+        }
         let upgrade = (load_job_data(offline, record).await).and_then(|(model_blob, values)| {
-            judge_upgraded_job(record, has_hash, model_blob, values)
+            judge_upgraded_job(record, has_hash, model_blob, values, derived_lattice)
         });
         if let JobUpgrade::Retire { is_model_reusable } =
             upgrade.unwrap_or(JobUpgrade::Retire { is_model_reusable: false })

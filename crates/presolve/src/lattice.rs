@@ -6,6 +6,7 @@ use shunter_tree::{Cutoff, ObjectiveLattice};
 use crate::{
     activity::Sum,
     number::{Decimal, Number},
+    output::find_unit_lattice,
     rows::find_integral_scale,
 };
 
@@ -15,6 +16,8 @@ const MIN_DECIMAL_STEP: f64 = 1e-4;
 const MAX_COST_ERROR: f64 = 1e-15;
 /// The part of the lattice's slack of 1e-6 steps that the errors of the offset leave to the costs.
 const MAX_DEVIATION_RANGE: f64 = 8e-7;
+/// The slack covers an error of this many steps without a test of each cost.
+const NEGLIGIBLE_STEP_ERROR: f64 = 1e-8;
 
 /// The rounding error of adding a step up to this size is a tenth of the lattice's slack.
 const MAX_INEXACT_STEP: f64 = 1e9;
@@ -37,6 +40,19 @@ fn find_step(costs: &[f64]) -> Option<f64> {
         Some(unit * divisor / denominator)
     };
     decimal_step.or_else(find_unit_step).filter(|&step| step >= MIN_DECIMAL_STEP)
+}
+
+/// Returns the result of [`find_step`], and its rounding error. The rounding of a step such as 1/3 is relative to the
+/// objective, and not to the terms that cancel in it.
+fn find_step_and_residual(costs: &[f64]) -> Option<(f64, f64)> {
+    let step = find_step(costs)?;
+    let residual = find_integral_scale(costs.iter().copied())
+        .map_or(0.0, |(denominator, divisor)| step.mul_add(-denominator, divisor) / denominator);
+    Some((step, residual))
+}
+
+fn has_long_cost(problem: &Problem) -> bool {
+    problem.objective.iter().any(|&cost| Decimal::from_float(cost).is_none())
 }
 
 /// Returns an upper bound on the total magnitude of the objective terms that cancel at a point.
@@ -92,12 +108,7 @@ impl ObjectiveIntervals {
         if costs.any(|(&cost, &is_integer)| cost != 0.0 && !is_integer) {
             return None;
         }
-        let step = find_step(&problem.objective)?;
-        // The rounding of a step such as 1/3 is relative to the objective, and not to the terms that cancel in it.
-        let step_residual = find_integral_scale(problem.objective.iter().copied())
-            .map_or(0.0, |(denominator, divisor)| {
-                step.mul_add(-denominator, divisor) / denominator
-            });
+        let (step, step_residual) = find_step_and_residual(&problem.objective)?;
         let (min_deviation, width) = bound_deviation(problem, step, step_residual);
         let offset = problem.objective_offset + min_deviation;
         let offset_magnitude = problem.objective_offset.abs() + min_deviation.abs();
@@ -137,7 +148,7 @@ fn find_offset_correction(
 ) -> Option<f64> {
     let costs = Vec::from_iter(moved_costs.iter().map(|cost| cost.value));
     let is_decimal = |&cost: &f64| Decimal::from_float(cost).is_some();
-    let has_long_cost = !problem.objective.iter().all(is_decimal);
+    let has_long_cost = has_long_cost(problem);
     if !has_long_cost && moved_costs.iter().all(|cost| cost.error == 0.0 && is_decimal(&cost.value))
     {
         return Some(0.0);
@@ -148,7 +159,7 @@ fn find_offset_correction(
             .max(compute_cancelling_magnitude(problem, &costs, offset));
     let error = MAX_COST_ERROR * magnitude + bound_cancellation_error(problem, moved_costs);
     let step_error = error / step.min(1.0);
-    if step_error <= 1e-8 {
+    if step_error <= NEGLIGIBLE_STEP_ERROR {
         // The bound of an optimal job is a lattice point without the slack, so no objective may be below its point.
         return Some(if has_long_cost { -error } else { 0.0 });
     }
@@ -216,6 +227,36 @@ pub(crate) fn find_integer_lattice(problem: &Problem) -> Option<ObjectiveLattice
     costs
         .all(|(&cost, &is_integral)| cost == 0.0 || is_integral && is_integer(cost))
         .then_some(ObjectiveLattice { step: 1.0, offset })
+}
+
+/// Returns by how much the long costs of `problem` can put an objective below its lattice point, where terms cancel.
+fn bound_long_cost_error(problem: &Problem) -> f64 {
+    if !has_long_cost(problem) {
+        return 0.0;
+    }
+    let magnitude =
+        compute_cancelling_magnitude(problem, &problem.objective, problem.objective_offset);
+    let min_deviation = find_step_and_residual(&problem.objective)
+        .map_or(f64::NEG_INFINITY, |(step, residual)| bound_deviation(problem, step, residual).0);
+    (MAX_COST_ERROR * magnitude).min(-min_deviation)
+}
+
+/// Returns whether `stored`, the lattice that an earlier version found for `original`, is valid near `objective`.
+/// `derived` is the result of [`crate::Presolved::derive_lattice`] for that version's reduced problem.
+pub fn confirm_lattice(
+    original: &Problem,
+    stored: ObjectiveLattice,
+    derived: Option<ObjectiveLattice>,
+    objective: f64,
+) -> bool {
+    let matches_stored = |ObjectiveLattice { step, offset }| {
+        step == stored.step
+            && (offset - stored.offset).abs() <= NEGLIGIBLE_STEP_ERROR * step.min(1.0)
+    };
+    let objective_error = MAX_COST_ERROR * (objective.abs() + stored.offset.abs());
+    // The reduced problem does not show the digits that were lost when presolve merged long costs.
+    derived.into_iter().chain(find_unit_lattice(original)).any(matches_stored)
+        && bound_long_cost_error(original) <= objective_error
 }
 
 #[cfg(test)]

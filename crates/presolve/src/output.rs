@@ -19,7 +19,7 @@ use crate::{
 
 /// Returns [`find_integer_lattice`] with only the decimal fraction of an offset whose binary value
 /// would put each lattice point beside its objective.
-fn find_unit_lattice(problem: &Problem) -> Option<ObjectiveLattice> {
+pub(crate) fn find_unit_lattice(problem: &Problem) -> Option<ObjectiveLattice> {
     let ObjectiveLattice { step, offset } = find_integer_lattice(problem)?;
     let is_accurate = compute_shortest_residual(offset).abs() <= ERROR_LIMIT;
     let offset = if is_accurate { offset } else { add_decimals(offset, -offset.trunc()) };
@@ -27,6 +27,14 @@ fn find_unit_lattice(problem: &Problem) -> Option<ObjectiveLattice> {
 }
 
 impl Presolved {
+    /// Returns the lattice that follows from the costs and the offset of the reduced problem, if they are exact.
+    pub fn derive_lattice(&self) -> Option<ObjectiveLattice> {
+        let Self { problem, is_implied_integer, .. } = self;
+        find_objective_lattice(problem, |column| {
+            problem.is_integer[column] || is_implied_integer[column]
+        })
+    }
+
     /// Returns `original` with the bounds `lower` and `upper`, which are rounded for integer columns.
     pub(crate) fn without_reductions(
         original: &Problem,

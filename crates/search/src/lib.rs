@@ -54,7 +54,8 @@ pub use settings::{NodeCuts, Settings};
 use shunter_propagate as domain;
 pub use solve::{SolveOptions, SolveResult, SolveStatus, solve};
 pub use stored_result::{
-    may_gain_from_rounding, may_have_hidden_rounding_error, may_have_inexact_lattice,
+    derive_stored_lattice, may_gain_from_rounding, may_have_hidden_rounding_error,
+    may_have_inexact_lattice,
 };
 pub use sub_mip::presolve_proof;
 pub use sum_columns::append_named_sums;

@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use shunter_model::{Decimal, EXACT_INTEGER_LIMIT, Problem};
-use shunter_tree::{ObjectiveLattice, get_optimality_tolerance};
+use shunter_model::{Array, Decimal, Problem};
+use shunter_presolve::confirm_lattice;
+use shunter_tree::{CutoffRule, ObjectiveLattice, get_optimality_tolerance};
 
-use crate::{complete_start, completion::get_negligible_gap};
+use crate::{Prepared, complete_start, completion::get_negligible_gap};
 
 /// A few roundings of a side, relative to the magnitude of its row.
 const RELATIVE_ROW_ERROR: f64 = 1e-15;
@@ -24,8 +25,6 @@ const MIN_COUNT_CUTOFF_PLACE_COUNT: i32 = 5;
 /// Presolve capped the magnitude of a column here when it replaced a long coefficient by a fraction.
 const SCALING_MAGNITUDE_CAP: f64 = 1e9;
 const MIN_LONG_PLACE_COUNT: i32 = 13;
-/// The slack of a lattice may not cover the rounding error of a larger step.
-const MAX_INEXACT_STEP: f64 = 1e9;
 const MIN_GREEDY_NONZERO_COUNT: usize = 1_000_000;
 /// The processor time of a completion, so that no verdict depends on the load of the machine.
 const COMPLETION_BASE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -101,7 +100,8 @@ pub fn may_have_hidden_rounding_error(
         };
         magnitude >= 10f64.powi(MIN_INEXACT_DIGIT_COUNT - place_count.min(MAX_PLACE_COUNT))
             && (is_counting
-                || solution.is_some() && error_cost > get_optimality_tolerance(objective))
+                || (solution.is_some() || has_cutoff)
+                    && error_cost > get_optimality_tolerance(objective))
             || entries.iter().any(is_scaled)
     };
     // A count with a cutoff, and a proof that no solution is within a cutoff, trusted the rounded objective constant.
@@ -119,29 +119,25 @@ pub fn may_have_hidden_rounding_error(
         })
 }
 
-/// Returns whether `lattice`, which version 0.3.0 stored for `problem`, may have lost the last digits of a cost: beside
-/// its step, or beside a cost that an equation moved from a continuous column.
-pub fn may_have_inexact_lattice(problem: &Problem, lattice: ObjectiveLattice) -> bool {
-    let ObjectiveLattice { step, offset } = lattice;
-    let has_exact_points =
-        step.fract() == 0.0 && offset.fract() == 0.0 && step + offset.abs() <= EXACT_INTEGER_LIMIT;
-    let place_count = problem.objective.iter().copied().map(count_places).fold(0, i32::max);
-    let min_inexact_cost =
-        10f64.powi(MIN_INEXACT_DIGIT_COUNT - place_count.min(MAX_COST_PLACE_COUNT));
-    // Linked equations pass a cost on, so the largest cost may meet the largest coefficient of another one.
-    let (mut largest_unit_cost, mut largest_value) = (0.0f64, 0.0f64);
-    for row in
-        (0..problem.row_count()).filter(|&row| problem.row_lower[row] == problem.row_upper[row])
-    {
-        let entries = problem.get_row(row);
-        let row_value = entries.values.iter().map(|value| value.abs()).fold(0.0, f64::max);
-        for (column, pivot) in entries.iter().filter(|entry| !problem.is_integer[entry.0]) {
-            largest_unit_cost = largest_unit_cost.max((problem.objective[column] / pivot).abs());
-            largest_value = largest_value.max(row_value);
-        }
-    }
-    step > MAX_INEXACT_STEP.max(offset.abs()) && !has_exact_points
-        || largest_unit_cost * largest_value >= min_inexact_cost
+/// Returns the lattice that this version finds in the stored presolved model, or `None` if that cannot be decoded.
+pub fn derive_stored_lattice(presolved_blob: Array<u8>) -> Option<ObjectiveLattice> {
+    Prepared::decode(presolved_blob).ok()?.get_presolved()?.derive_lattice()
+}
+
+/// Returns whether `stored`, the lattice of version 0.3.0 for `problem`, may have given a false bound or cutoff near
+/// `objective`. `derived` is the result of [`derive_stored_lattice`].
+pub fn may_have_inexact_lattice(
+    problem: &Problem,
+    stored: ObjectiveLattice,
+    derived: Option<ObjectiveLattice>,
+    objective: f64,
+) -> bool {
+    // That version took a large decimal offset for an exact binary fraction.
+    let [earlier_bound, bound] = [false, true].map(|has_version_5_rules| {
+        CutoffRule { lattice: Some(stored), has_version_5_rules, ..CutoffRule::default() }
+            .compute_job_bound(objective, f64::INFINITY)
+    });
+    earlier_bound != bound || !confirm_lattice(problem, stored, derived, objective)
 }
 
 /// Returns whether continuous or fractional terms cancel in `objective`, or `values` may be a greedy point with a gainful violation.
@@ -183,6 +179,7 @@ pub fn may_gain_from_rounding(
 #[cfg(test)]
 mod tests {
     use shunter_model::parse_model;
+    use shunter_presolve::skip_presolve;
 
     use super::*;
 
@@ -203,23 +200,48 @@ mod tests {
         }
     }
 
+    /// `text` has no reduction that changes its lattice.
+    fn is_lattice_inexact(text: &str, step: f64, offset: f64, objective: f64) -> bool {
+        let problem = parse_model(text.as_bytes(), "model", None).unwrap().model.problem;
+        let presolved = skip_presolve(&problem, &problem.column_lower, &problem.column_upper);
+        let derived = derive_stored_lattice(Array::from_owner(Prepared::from(presolved).encode()));
+        may_have_inexact_lattice(&problem, ObjectiveLattice { step, offset }, derived, objective)
+    }
+
     #[test]
-    fn lattice_is_inexact_only_with_a_huge_step_or_moved_cost() {
-        for (penalty, step, offset, expected) in [
-            (1e6, 0.01, 0.0, false),
-            (1e10, 0.01, 0.0, true),
-            (1.0, 1e15, 6.0, false),
-            (1.0, 1e15, 6.4, true),
+    fn lattice_is_inexact_if_a_moved_penalty_absorbs_a_cost_or_the_constant() {
+        for (penalty, constant, step, offset, expected) in [
+            (1e6, 0.0, 0.01, 9e9, false),
+            (1e12, 0.0, 5e15, 9e15, true),
+            (1e10, 0.001, 0.01, 9e13, true),
         ] {
-            let text =
-                format!("min 0.01 x + {penalty} slack\nst\n 5000 x + slack = 9000\ngen\n x\nend");
-            let problem = parse_model(text.as_bytes(), "model", None).unwrap().model.problem;
-            let lattice = ObjectiveLattice { step, offset };
-            assert_eq!(
-                may_have_inexact_lattice(&problem, lattice),
-                expected,
-                "{penalty} {lattice:?}"
+            let text = format!(
+                "min 0.01 x + {penalty} slack + {constant}\nst\n 5000 x + slack = 9000\ngen\n x\nend"
             );
+            assert_eq!(is_lattice_inexact(&text, step, offset, 0.0), expected, "{text}");
+        }
+    }
+
+    #[test]
+    fn lattice_is_inexact_with_a_huge_step_or_a_rounded_offset() {
+        for (step, offset, expected) in [
+            (1e15, 6.0, false),
+            (1e15, 6.4, true),
+            (1.0, -2_549_999_004_999.75, false),
+            (1.0, -2_549_999_004_999.55, true),
+        ] {
+            let text = format!("min {step} x {offset:+}\nst\n x >= 0\ngen\n x\nend");
+            assert_eq!(is_lattice_inexact(&text, step, offset, 6.0), expected, "{text}");
+        }
+    }
+
+    #[test]
+    fn long_costs_make_a_lattice_inexact_only_if_they_cancel() {
+        for (sign, upper, expected) in [('+', 1e4, false), ('-', 1.0, false), ('-', 1e4, true)] {
+            let text = format!(
+                "min 0.1 y {sign} 0.30000000000000004 x\nst\n x + y >= 0\nbounds\n x <= {upper}\n y <= 30000\ngen\n x y\nend"
+            );
+            assert_eq!(is_lattice_inexact(&text, 0.1, 0.0, 5.0), expected, "{text}");
         }
     }
 

@@ -7,10 +7,11 @@ use shunter_ledger::{Action, JobId, JobRecord, JobUpgrade, SearchRestart};
 use shunter_model::{Array, Problem};
 use shunter_reformulate::JobModel;
 use shunter_search::{
-    may_gain_from_rounding, may_have_hidden_rounding_error, may_have_inexact_lattice,
+    derive_stored_lattice, may_gain_from_rounding, may_have_hidden_rounding_error,
+    may_have_inexact_lattice,
 };
 use shunter_transport::run_blocking;
-use shunter_tree::get_optimality_tolerance;
+use shunter_tree::{ObjectiveLattice, get_optimality_tolerance};
 use tokio::{sync::MutexGuard, time::timeout};
 
 use super::{
@@ -25,6 +26,8 @@ use super::{
 use crate::http::memory::{Demand, Reservation};
 
 const SOLUTION_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+/// The blob of a presolved model, and its decoded postsolve steps and cliques.
+const PRESOLVED_COPY_COUNT: usize = 2;
 const OUTDATED: JobUpgrade = JobUpgrade::Retire { is_model_reusable: false };
 
 /// The end of the warning that 0.3.0 gave each successor.
@@ -106,7 +109,6 @@ pub(super) fn may_have_wrong_result(
             values,
             is_out_of_memory,
         )
-        || record.lattice.is_some_and(|lattice| may_have_inexact_lattice(problem, lattice))
         || may_misjudge_cutoff(record, problem, values)
         || has_literal_model(record)
             && !options.is_counting
@@ -115,13 +117,16 @@ pub(super) fn may_have_wrong_result(
 
 /// Returns [`JobUpgrade::Keep`] or [`JobUpgrade::Retire`]. `values` is the solution of `record`, if it has one.
 /// Of the jobs of 0.3.0, only a successor from `resume` lacks [`shunter_ledger::Job::submission_hash`].
+/// `derived_lattice` is the result of [`derive_stored_lattice`] for its presolved model.
 pub fn judge_upgraded_job(
     record: &JobRecord,
     has_submission_hash: bool,
     model_blob: Array<u8>,
     values: Option<Vec<f64>>,
+    derived_lattice: Option<ObjectiveLattice>,
 ) -> Result<JobUpgrade, ApiError> {
-    judge_within_memory(record, has_submission_hash, model_blob, values, &Default::default())
+    let memory = CompletionMemory::default();
+    judge_within_memory(record, has_submission_hash, model_blob, values, derived_lattice, &memory)
 }
 
 fn judge_within_memory(
@@ -129,6 +134,7 @@ fn judge_within_memory(
     has_submission_hash: bool,
     model_blob: Array<u8>,
     values: Option<Vec<f64>>,
+    derived_lattice: Option<ObjectiveLattice>,
     memory: &CompletionMemory,
 ) -> Result<JobUpgrade, ApiError> {
     let model = JobModel::decode_blob(model_blob).map_err(ApiError::failed)?;
@@ -142,7 +148,12 @@ fn judge_within_memory(
     {
         return Ok(OUTDATED);
     }
-    Ok(match may_have_wrong_result(record, &model, values, &memory.create_check_guard()) {
+    let objective = record.get_objective().unwrap_or(0.0);
+    let is_inexact =
+        |lattice| may_have_inexact_lattice(problem, lattice, derived_lattice, objective);
+    let is_affected = record.lattice.is_some_and(is_inexact)
+        || may_have_wrong_result(record, &model, values, &memory.create_check_guard());
+    Ok(match is_affected {
         true => JobUpgrade::Retire { is_model_reusable: true },
         false => JobUpgrade::Keep,
     })
@@ -210,8 +221,12 @@ impl Service {
         &self,
         record: &JobRecord,
     ) -> Result<Reservation, ApiError> {
-        let demand = self.estimate_demand(record, JobPart::Names).await;
-        self.reserve_task_memory(Demand { required_bytes: 0, ..demand }).await
+        let mut peak_bytes = self.estimate_demand(record, JobPart::Names).await.peak_bytes;
+        if let Some(hash) = record.lattice.and(record.presolved_blob) {
+            let blob_bytes = self.measure_blob(hash).await.unwrap_or(0);
+            peak_bytes = peak_bytes.max(PRESOLVED_COPY_COUNT * blob_bytes);
+        }
+        self.reserve_task_memory(Demand { required_bytes: 0, peak_bytes }).await
     }
 
     /// Holds `memory` until it is first polled.
@@ -229,6 +244,13 @@ impl Service {
     }
 
     pub(super) async fn judge_upgrade(&self, record: &JobRecord) -> Result<JobUpgrade, ApiError> {
+        // The presolved model is dropped before the original one is loaded.
+        let presolved_hash = record.lattice.and(record.presolved_blob);
+        let mut derived_lattice = None;
+        if let Some(hash) = presolved_hash.filter(|&hash| self.contains_blob(hash)) {
+            let blob = Array::from_owner(self.get_blob(hash).await?);
+            derived_lattice = run_blocking(move || derive_stored_lattice(blob)).await;
+        }
         let Some((model_blob, values)) = self.load_judged_data(record).await? else {
             return Ok(OUTDATED);
         };
@@ -237,7 +259,7 @@ impl Service {
         });
         let (record, memory) = (record.clone(), self.completion_memory.clone());
         let result = run_blocking(move || {
-            judge_within_memory(&record, has_hash, model_blob, values, &memory)
+            judge_within_memory(&record, has_hash, model_blob, values, derived_lattice, &memory)
         });
         Ok(result.await.unwrap_or(OUTDATED))
     }

@@ -14,11 +14,6 @@ from support.commands import run_shunter
 ARCHIVE_PATH = Path(__file__).with_name("data") / "upgrade_keeps_lattice_of_scaled_penalty.tar.xz"
 
 
-@pytest.mark.xfail(
-    reason="The check ignores the scale of a linking equation, and linking inequalities",
-    raises=AssertionError,
-    strict=True,
-)
 @pytest.mark.parametrize("link_kind", ["scaled", "inequality"])
 def test_upgrade_keeps_lattice_of_scaled_penalty(directory, is_control, link_kind):
     with tarfile.open(ARCHIVE_PATH) as archive:
