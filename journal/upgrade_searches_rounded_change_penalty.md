@@ -1,0 +1,23 @@
+# The upgrade turns an optimum with `--change-penalty` into a false `cutoff` (open)
+
+**Found by** the operator tester.
+
+**How it showed.** A model with four binaries and costs in cents has the optimum 858.91. With `--change-penalty 1000 --cutoff 858.91 --relax-rows 'train_*'`,
+0.3.0 ends as `optimal`, and so does a new job. After the upgrade:
+
+| The job of 0.3.0 | Result |
+|---|---|
+| Had ended | It is retired, and its `detail` advises `resume`. That successor ends as `cutoff`, without the plan. A repeated submit then returns the successor. |
+| Was queued or running | It restarts, and ends as `cutoff` without any command. |
+
+A job of 0.2.0 shows the first row also without `--relax-rows`.
+
+**Promise.** `--cutoff V` includes V itself (A15), and a job restarts or is resumable only if its stored model is valid.
+
+**Cause.** Both versions folded the penalty into the costs, so the plan costs 858.9100000000001 in the stored model. `may_have_rounded_penalty` in
+`crates/api/src/service/upgraded_jobs.rs` allows that error unless the cutoff is unmet, which it takes from `values.is_none()`. These jobs have a
+solution, which is beyond the cutoff in the stored model, or belongs to an earlier level. So the model counts as valid, and its next search applies the exact cutoff to the rounded costs.
+
+**Test.** `test_upgrade_searches_rounded_change_penalty`, which is expected to fail. The control has the cutoff 858.92.
+
+**In 0.3.0.** No. It has neither this restart nor this verdict, and solves the job correctly.
