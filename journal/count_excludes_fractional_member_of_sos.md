@@ -1,0 +1,15 @@
+# A count excludes a fractional member of an SOS1
+
+**Found by** the core tester.
+
+**How it showed.** `--count --fix` with an SOS1 member fixed at 0.5 is `counted` with 0 points instead of 3, and `detail` says that the set is infeasible.
+Without `--count` the job is `optimal`. With the member at 1 the count is 3.
+
+**Promise.** `--count` is exact, also with SOS1.
+
+**Cause.** `check_countable` admits fixed continuous columns. `add_segments` in `crates/reformulate/src/logic.rs` makes each flag unique by the row
+`member >= flag`, which holds only for an integer member.
+
+**Version 0.3.0** has it too.
+
+**Test.** The case of this name in `tests/numerics/cases/fixings.toml`.
