@@ -1,4 +1,4 @@
-# A count excludes a fractional member of an SOS1
+# A count excluded a fractional member of an SOS1
 
 **Found by** the core tester.
 
@@ -12,4 +12,6 @@ Without `--count` the job is `optimal`. With the member at 1 the count is 3.
 
 **Version 0.3.0** has it too.
 
-**Test.** The case of this name in `tests/numerics/cases/fixings.toml`.
+**Fix.** The row has the fixed magnitude as its coefficient if that is below 1. The upgrade retires a stored count with such a member, whose model is outdated.
+
+**Tests.** The case of this name in `tests/numerics/cases/fixings.toml`, and `test_upgrade_keeps_count_of_fractional_member`.

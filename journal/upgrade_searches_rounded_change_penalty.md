@@ -1,4 +1,4 @@
-# The upgrade turns an optimum with `--change-penalty` into a false `cutoff` (open)
+# The upgrade turned an optimum with `--change-penalty` into a false `cutoff`
 
 **Found by** the operator tester.
 
@@ -18,6 +18,12 @@ A job of 0.2.0 shows the first row also without `--relax-rows`.
 `crates/api/src/service/upgraded_jobs.rs` allows that error unless the cutoff is unmet, which it takes from `values.is_none()`. These jobs have a
 solution, which is beyond the cutoff in the stored model, or belongs to an earlier level. So the model counts as valid, and its next search applies the exact cutoff to the rounded costs.
 
-**Test.** `test_upgrade_searches_rounded_change_penalty`, which is expected to fail. The control has the cutoff 858.92.
+**Fix.** The cutoff counts as met only if the solution is within it in the stored model, and the job has no levels. Otherwise that model is outdated.
+
+**Failed attempt.** That alone changed nothing for a job with levels: the test for fractional costs read those of the first level. It now reads the last one, which has the penalty.
+
+**Cost.** Such a job needs its files again, also if it is active and its cutoff is far from its optimum.
+
+**Test.** `test_upgrade_searches_rounded_change_penalty`. The control has the cutoff 858.92.
 
 **In 0.3.0.** No. It has neither this restart nor this verdict, and solves the job correctly.

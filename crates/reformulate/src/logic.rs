@@ -280,7 +280,7 @@ impl Linearizer<'_> {
             if !self.is_counting {
                 continue;
             }
-            // The flag of an integer with one sign is unique if it implies a magnitude of 1 or more.
+            // The flag of a member with one sign is unique if it implies the least nonzero magnitude.
             let is_excluded = |&direction: &f64| self.bounds.get_extent(column, direction) <= 0.0;
             let Some(direction) =
                 [-1.0, 1.0].into_iter().find(is_excluded).filter(|_| set.order == 1)
@@ -294,13 +294,11 @@ impl Linearizer<'_> {
                 self.get_row_count(),
                 vec![(column, direction > 0.0)],
             );
-            self.add_variable_bound(
-                &format!("{subject}, count"),
-                column,
-                flags,
-                direction,
-                -direction,
-            );
+            // A continuous member of a count is fixed.
+            let extent = self.bounds.get_extent(column, -direction);
+            let min_magnitude = if extent > 0.0 { extent.min(1.0) } else { 1.0 };
+            let (label, bound) = (format!("{subject}, count"), -direction * min_magnitude);
+            self.add_variable_bound(&label, column, flags, direction, bound);
         }
         Ok(first..first + count)
     }

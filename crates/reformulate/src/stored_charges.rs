@@ -1,4 +1,4 @@
-//! Recognizes the penalties that version 0.3.0 may have stored wrongly. Only the files can correct those.
+//! Recognizes the penalties and sets that version 0.3.0 may have stored wrongly. Only the files can correct those.
 
 use shunter_model::EXACT_INTEGER_LIMIT;
 
@@ -22,21 +22,39 @@ impl JobModel {
         })
     }
 
+    /// Returns whether a member of an SOS is fixed at a nonzero magnitude below 1, which the rows of a count excluded.
+    pub fn has_fractional_set_member(&self) -> bool {
+        let problem = &self.linear.problem;
+        let is_fractional = |&column: &usize| {
+            let value = problem.column_lower[column];
+            !problem.is_integer[column] && value != 0.0 && value.abs() < 1.0
+        };
+        self.mapping.iter().flat_map(|mapping| &mapping.definitions).any(|definition| {
+            matches!(definition, Definition::Segments(set) if set.columns.iter().any(is_fractional))
+        })
+    }
+
     /// Returns whether the rounding errors of folded change penalties can move the objective by more than
     /// `tolerance`, at the reference or at `solution`. The value of a column multiplies the error of its cost.
     pub fn may_have_rounded_penalty(&self, solution: Option<&[f64]>, tolerance: f64) -> bool {
         let Some(mapping) = self.get_charging_mapping() else { return false };
         let problem = &self.linear.problem;
-        let mut numbers = problem.objective.iter().chain([&problem.objective_offset]);
+        let (mut costs, mut offset) = (problem.objective.to_vec(), problem.objective_offset);
+        // The penalty belongs to the last level.
+        if let Some(level) = self.get_levels().last() {
+            costs.fill(0.0);
+            level.entries.iter().for_each(|&(column, cost)| costs[column] = cost);
+            offset = level.offset;
+        }
         let compute_term = |&(column, reference): &(usize, f64)| {
             let value = solution.map_or(0.0, |values| values[column]);
-            (problem.objective[column].abs() + mapping.objective[column].abs())
+            (costs[column].abs() + mapping.objective[column].abs())
                 * reference.abs().max(value.abs())
         };
-        let magnitude = problem.objective_offset.abs()
-            + mapping.reference.iter().map(compute_term).sum::<f64>();
-        problem.objective_offset.abs() >= EXACT_INTEGER_LIMIT
-            || numbers.any(|number| number.fract() != 0.0) && f64::EPSILON * magnitude >= tolerance
+        let magnitude = offset.abs() + mapping.reference.iter().map(compute_term).sum::<f64>();
+        let is_fractional = costs.iter().chain([&offset]).any(|number| number.fract() != 0.0);
+        offset.abs() >= EXACT_INTEGER_LIMIT
+            || is_fractional && f64::EPSILON * magnitude >= tolerance
     }
 
     /// Returns whether both models charge changes from the same reference, and are equal without those charges.

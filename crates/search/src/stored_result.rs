@@ -210,14 +210,16 @@ mod tests {
 
     #[test]
     fn lattice_is_inexact_if_a_moved_penalty_absorbs_a_cost_or_the_constant() {
-        for (penalty, constant, step, offset, expected) in [
-            (1e6, 0.0, 0.01, 9e9, false),
-            (1e12, 0.0, 5e15, 9e15, true),
-            (1e10, 0.001, 0.01, 9e13, true),
+        for (cost, penalty, constant, step, expected) in [
+            (0.01, 1e6, 0.0, 0.01, false),
+            (0.01, 1e12, 0.0, 5e15, true),
+            (1.0, 1e11, 0.0, 1.0, false),
+            (1.0, 1e11, 0.001, 1.0, true),
         ] {
             let text = format!(
-                "min 0.01 x + {penalty} slack + {constant}\nst\n 5000 x + slack = 9000\ngen\n x\nend"
+                "min {cost} x + {penalty} slack + {constant}\nst\n 5000 x + 5000 y + slack = 9000\ngen\n x y\nend"
             );
+            let offset = 9000.0 * penalty;
             assert_eq!(is_lattice_inexact(&text, step, offset, 0.0), expected, "{text}");
         }
     }

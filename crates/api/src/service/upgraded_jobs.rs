@@ -61,14 +61,19 @@ fn may_be_altered_successor(metadata: &JobMetadata, model: &JobModel) -> bool {
 }
 
 /// Returns whether the stored change penalty of `record` may be inexact enough to change its result.
-/// `values` is its solution. A cutoff that no solution meets has no tolerance.
+/// `values` is its solution. A cutoff has no tolerance, unless every later search starts from a solution within it.
 pub(super) fn may_have_rounded_penalty(
     record: &JobRecord,
     model: &JobModel,
     values: Option<&[f64]>,
 ) -> bool {
-    let is_cutoff_unmet = record.spec.options.objective_limit.is_some() && values.is_none();
-    let objective = values.map_or(0.0, |values| model.linear.problem.compute_objective(values));
+    let (problem, options) = (&model.linear.problem, &record.spec.options);
+    // A new limit of an earlier level can exclude the solution.
+    let is_cutoff_unmet = options.objective_limit.is_some_and(|limit| {
+        !record.levels.is_empty()
+            || values.is_none_or(|values| !problem.is_objective_within(values, limit))
+    });
+    let objective = values.map_or(0.0, |values| problem.compute_objective(values));
     let tolerance = if is_cutoff_unmet { 0.0 } else { get_optimality_tolerance(objective) };
     model.may_have_rounded_penalty(values, tolerance)
 }
@@ -145,6 +150,7 @@ fn judge_within_memory(
         || !has_submission_hash && may_be_altered_successor(&metadata, &model)
         || model.may_discount_violation(has_fixings)
         || may_have_rounded_penalty(record, &model, values)
+        || record.spec.options.is_counting && model.has_fractional_set_member()
     {
         return Ok(OUTDATED);
     }

@@ -17,7 +17,6 @@ ARCHIVE_PATH = Path(__file__).with_name("data") / "upgrade_searches_rounded_chan
 OPTIONS = ["--change-penalty=1000", "--relax-rows=train_*"]
 
 
-@pytest.mark.xfail(strict=True, reason="the stored model has rounded costs, and counts as valid")
 @pytest.mark.parametrize("stored_job_id", [1, 3], ids=["ended", "active"])
 def test_upgrade_searches_rounded_change_penalty(request, directory, is_control, stored_job_id):
     if rerun_in_network_namespace(request):
