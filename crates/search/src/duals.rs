@@ -1,5 +1,7 @@
 //! The dual values of a linear program, for users. No bound depends on them.
 
+mod refinement;
+
 use std::{
     panic::resume_unwind,
     sync::Arc,
@@ -11,9 +13,12 @@ use shunter_first_order::{FirstOrderSolver, RunOptions, RunStatus, create_crosso
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::{Limits, LpStatus, Simplex, set_factorization_stop};
 
+use self::refinement::refine_duals;
 use crate::accurate_lp::{AccurateResult, run_refinement, solve_rationally};
 
 const FIRST_ORDER_TOLERANCE: f64 = 1e-8;
+/// The rounding error of the duals of a basis.
+const RELATIVE_DUAL_ERROR: f64 = 1e-12;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct DualSolution {
@@ -46,25 +51,32 @@ fn run_simplex(
     // A violation within the tolerance or the rounding error can belong to another basis, and so can a false ray.
     let (values, basis) = (lp.get_column_values().to_vec(), lp.get_basis());
     drop(lp);
-    let refined =
-        run_refinement(problem, (&values, Some(basis)), None, &*should_stop, &mut |vertex, lp| {
+    let refined = run_refinement(
+        problem,
+        (&values, Some(basis.clone())),
+        None,
+        &*should_stop,
+        &mut |vertex, lp| {
             result = Ok(build_solution(
                 problem,
                 true,
                 vertex.compute_objective(problem),
                 lp.get_row_duals(),
             ));
-        });
-    let is_decided = match refined {
-        AccurateResult::Optimal(vertex) => !vertex.has_uncertified_ray,
-        refined => matches!(refined, AccurateResult::Infeasible),
-    };
-    Some(
-        (!is_decided)
-            .then(|| solve_dual_rationally(problem, &*should_stop))
-            .flatten()
-            .map_or(result, Ok),
-    )
+        },
+    );
+    match (refined, &mut result) {
+        (AccurateResult::Infeasible, _) => return Some(result),
+        (AccurateResult::Optimal(vertex), Ok(solution)) => {
+            match refine_duals(problem, solution, (vertex.values, &basis), &*should_stop) {
+                Some(refined) if !vertex.has_uncertified_ray => return Some(Ok(refined)),
+                Some(refined) => *solution = refined,
+                None => solution.is_optimal = false,
+            }
+        }
+        _ => {}
+    }
+    Some(solve_dual_rationally(problem, &*should_stop).map_or(result, Ok))
 }
 
 /// Solves the dual of the relaxation of `problem` in rational arithmetic. Returns `None` if it has no optimum, and
@@ -155,7 +167,7 @@ fn build_solution(
             },
         );
         // A basic column has only a rounding error.
-        if cost.abs() <= 1e-12 * magnitude { 0.0 } else { cost }
+        if cost.abs() <= RELATIVE_DUAL_ERROR * magnitude { 0.0 } else { cost }
     };
     let reduced_costs = (0..problem.column_count()).map(compute_reduced_cost).collect();
     DualSolution { is_optimal, objective, row_duals: row_duals.to_vec(), reduced_costs }
