@@ -1,4 +1,4 @@
-# Parentheses that are typed into an LP file of Gurobi become columns (open)
+# Parentheses that are typed into an LP file of Gurobi became columns
 
 **Found by** the tester of the clients, in 9 of 18 typed rows.
 
@@ -11,4 +11,8 @@ Version 0.3.0 refuses all 18 rows, so this is a regression, from commit a3b0ca0b
 **Cause.** `check_new_name` (crates/model/src/read/lp/ambiguity.rs) accepts `(open`, `1)` and `south)/2` as new columns under that header. `is_closing_term` catches only a column followed by `)`.
 The same change lets a [cut name](cut_name_in_solver_file_changes_optimum.md) pass.
 
-**Test.** `test_typed_parentheses_in_gurobi_file_become_columns`, which is expected to fail.
+**Fix.** If one name has an excess closing bracket, a name with an open one is refused if it can begin a sum: only a factor or a function precedes its bracket, or a column follows it.
+
+**Rejected.** Refusing every file with both kinds of name, since a solver writes `x_(1` and `x_1)` as they are.
+
+**Tests.** `test_typed_parentheses_in_gurobi_file_become_columns` and `test_names_with_opposite_brackets_are_read`.

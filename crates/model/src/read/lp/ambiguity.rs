@@ -3,6 +3,8 @@
 //! The format has no declarations, so any word is a valid new column: without these checks, `a/2`
 //! or `(a` would silently change the model.
 
+use std::cmp::Ordering;
+
 use crate::read::{
     error::{ParseResult, bail},
     names::NameTable,
@@ -82,8 +84,18 @@ fn is_number(text: &str) -> bool {
     parse_number(text.as_bytes()).is_ok()
 }
 
+/// Returns `Greater` if `text` has more opening brackets than closing ones.
+fn compare_bracket_counts(text: &str) -> Ordering {
+    text.matches(['(', '[', '{']).count().cmp(&text.matches([')', ']', '}']).count())
+}
+
 fn is_balanced(text: &str) -> bool {
-    text.matches(['(', '[', '{']).count() == text.matches([')', ']', '}']).count()
+    compare_bracket_counts(text).is_eq()
+}
+
+/// Whether `name` can be the last term of a sum in brackets.
+pub(super) fn has_excess_closing_bracket(name: &[u8]) -> bool {
+    !is_plain_name(name) && compare_bracket_counts(&decode_text(name)).is_lt()
 }
 
 /// Checks a name at its first occurrence. The flags are those of the lexer.
@@ -134,10 +146,12 @@ pub(super) fn check_new_name(
 
 /// Refuses a name that is also an expression or a list of other `columns`. Solvers keep symbols
 /// such as `$` in names, so with `has_writer_comment` only the operators among them count.
+/// `has_closing_name` says whether a column has an excess closing bracket.
 pub(super) fn check_compound_name(
     name: &[u8],
     columns: &NameTable,
     has_writer_comment: bool,
+    has_closing_name: bool,
 ) -> ParseResult {
     let text = decode_text(name);
     let is_column = |piece: &str| piece != text && columns.find_index(piece.as_bytes()).is_some();
@@ -162,17 +176,26 @@ pub(super) fn check_compound_name(
                 && is_expression(&split_outside_brackets(sum, is_operator))
         },
     );
+    let is_function = |text: &str| FUNCTION_NAMES.contains(&text.to_lowercase().as_str());
     let is_call = text.strip_suffix(')').and_then(|text| text.split_once('(')).is_some_and(
         |(function, arguments)| {
-            FUNCTION_NAMES.contains(&function.to_lowercase().as_str())
+            is_function(function)
                 && is_expression(&split_outside_brackets(arguments, |c| c == ',' || is_operator(c)))
         },
     );
-    // The last term of a sum in parentheses, which somebody has typed into a solver's file.
+    // The first and the last term of a sum in parentheses, which somebody has typed into a solver's file.
+    let is_opening_term = has_closing_name
+        && compare_bracket_counts(&text).is_gt()
+        && text.split_once(['(', '[', '{']).is_some_and(|(factor, term)| {
+            let is_factor = |piece: &str| {
+                piece.is_empty() || is_number(piece) || is_function(piece) || is_term(piece)
+            };
+            factor.split(is_operator).all(is_factor) || term.split(is_operator).any(is_term)
+        });
     let is_closing_term = !is_balanced(&text)
         && text.ends_with(')')
         && is_expression(&Vec::from_iter(text.trim_end_matches(')').split(is_operator)));
-    if is_closing_term {
+    if is_opening_term || is_closing_term {
         bail!("{} is not a column name; {PARENTHESES_CAUSE}", quote_text(name));
     }
     if is_product || is_call || is_expression(&split_outside_brackets(&text, is_operator)) {

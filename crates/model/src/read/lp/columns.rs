@@ -4,7 +4,10 @@ use foldhash::HashMap;
 
 use super::{
     LpParser,
-    ambiguity::{check_compound_name, check_new_name, describe_hyphenated, is_plain_name},
+    ambiguity::{
+        check_compound_name, check_new_name, describe_hyphenated, has_excess_closing_bracket,
+        is_plain_name,
+    },
     keywords::{Section, resembles_keyword, strip_comment},
     lexer::Token,
 };
@@ -220,14 +223,23 @@ impl LpParser<'_, '_> {
     /// Runs the checks that need all names.
     fn check_names(&self) -> ParseResult {
         let names = &self.draft.column_names;
+        let has_writer_comment = self.lexer.has_writer_comment;
+        let has_closing_name = has_writer_comment
+            && (0..self.columns.len())
+                .any(|column| has_excess_closing_bracket(names.get_name(column)));
         for (column, state) in self.columns.iter().enumerate() {
             let locate_error = |error: ParseError| error.with_line_number(state.first_line_number);
             if let (Some(word), false) = (&state.hyphenated_word, self.lexer.has_compact_sum) {
                 return Err(locate_error(ParseError::new(describe_hyphenated(word))));
             }
             if !is_plain_name(names.get_name(column)) && !self.is_prefixed_name(column) {
-                check_compound_name(names.get_name(column), names, self.lexer.has_writer_comment)
-                    .map_err(locate_error)?;
+                check_compound_name(
+                    names.get_name(column),
+                    names,
+                    has_writer_comment,
+                    has_closing_name,
+                )
+                .map_err(locate_error)?;
             }
         }
         for (words, cause) in [
