@@ -5,10 +5,10 @@
 **How it showed.** A chain of equations with the factor 0.01 is feasible only from 1.9e14 on. With `--relax-rows '*'`, the violation was proven at 0, and the job was `optimal` at 140 with a plan that violates a row by 1.85.
 
 **Cause.** The level switch completes a plan without violation once more, and took any worse result as the limit. Here that result is the best point of ordinary size, which has the violation 1.85.
-Why the completion ends there was not examined.
+A completion does not certify its optimality.
 
-**Fix.** The completion sets the limit only within the optimality tolerance of the plan, which is the rule for every limit.
+**Fix.** Beyond the optimality tolerance of the plan, the completion sets the limit only if a certificate shows that no exact point with those integer values attains the plan's objective.
 
-**Limit.** A completion that is truly worse by more than that tolerance is discarded too, so the limit then has no exact point. No such model is known.
+**What failed.** The first fix discarded each such completion, which [left the next level of another model empty](rounding_error_improves_earlier_level.md).
 
 **Test.** The case of this name.

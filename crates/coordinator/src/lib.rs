@@ -15,6 +15,7 @@ mod cluster_version;
 mod commit_marks;
 mod connections;
 mod coordinator;
+mod level_completions;
 mod lost_blobs;
 mod machine;
 mod problem_cache;

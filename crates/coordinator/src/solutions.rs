@@ -64,6 +64,7 @@ impl Coordinator {
         if offered_objective.is_some_and(|offered| is_bound_undercut(objective, offered)) {
             return Ok(SolutionOutcome::Infeasible(Vec::new()));
         }
+        let action = self.build_commit_action(job_id, incumbent).await?;
         let lock = self.get_solution_lock(job_id);
         // A start that commits after `pool_incumbent` would be replaced without entering the pool.
         let _guards = tokio::select! {
@@ -73,18 +74,13 @@ impl Coordinator {
             error = self.wait_for_job_end(job_id) => return Err(error.into()),
         };
         self.pool_incumbent(job_id).await?;
-        Ok(
-            match self
-                .propose_in_run(Some(run_id), Action::CommitSolution(job_id, incumbent))
-                .await?
-            {
-                Reply::Done => {
-                    tracing::debug!(job = job_id.0, objective, "committed an incumbent");
-                    SolutionOutcome::Improved { objective }
-                }
-                _ => SolutionOutcome::NotBetter,
-            },
-        )
+        Ok(match self.propose_in_run(Some(run_id), action).await? {
+            Reply::Done => {
+                tracing::debug!(job = job_id.0, objective, "committed an incumbent");
+                SolutionOutcome::Improved { objective }
+            }
+            _ => SolutionOutcome::NotBetter,
+        })
     }
 
     /// Returns the error with which the ledger refuses a solution of `job_id`, as soon as it does.

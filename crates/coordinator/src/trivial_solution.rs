@@ -16,7 +16,7 @@ use crate::{Coordinator, byte_budget::BytePermit};
 
 /// A smaller model has its first tasks within a second (`journal/serial-path.md`).
 pub const MIN_TRIVIAL_NONZERO_COUNT: usize = 1_000_000;
-/// The commit of the presolve waits for the completion, and the search finds a solution without it.
+/// The commit of a presolve or of a plan waits for the completion, and the job can go on without it.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The memory of a problem and its completion, as a multiple of its blob, which may be compressed.
 const BLOB_EXPANSION_FACTOR: usize = 8;
@@ -31,7 +31,14 @@ pub static MEMORY_GUARD_HOOK: OnceLock<fn() -> MemoryGuard> = OnceLock::new();
 
 /// Returns the completion of the greedy point, whose own violations may be worth a part of its objective.
 fn find_trivial_solution(problem: &Problem) -> Option<CompletedStart> {
-    let mut values = find_greedy_point(problem)?;
+    complete_accepted_solution(problem, find_greedy_point(problem)?)
+}
+
+/// Returns `None` if `values` are no solution of `problem`, or their completion exceeds its time or memory.
+pub(crate) fn complete_accepted_solution(
+    problem: &Problem,
+    mut values: Vec<f64>,
+) -> Option<CompletedStart> {
     accept_solution(problem, &mut values).ok()?;
     let (start, guard) = (Instant::now(), MEMORY_GUARD_HOOK.get().map(|create| create()));
     let should_stop = || {
@@ -42,7 +49,7 @@ fn find_trivial_solution(problem: &Problem) -> Option<CompletedStart> {
 }
 
 impl Coordinator {
-    async fn acquire_solution_memory(&self, model: BlobHash) -> BytePermit {
+    pub(crate) async fn acquire_solution_memory(&self, model: BlobHash) -> BytePermit {
         let stored_estimate = BLOB_EXPANSION_FACTOR * self.get_blob_size(model);
         let expanded_estimate = EXPANDED_BLOB_FACTOR * self.measure_blob(model).await.unwrap_or(0);
         let budget = &self.shared.trivial_solution_budget;

@@ -95,6 +95,8 @@ pub enum Action {
     SwitchLevel(JobId, LevelSwitch),
     /// A solution of the running guide, with the objective of its level.
     CommitGuidedSolution(JobId, Incumbent),
+    /// As `CommitSolution`, for a plan whose values improve other levels by more than an exact point does.
+    CommitSolutionWithCompletions(JobId, Incumbent, Vec<(usize, Incumbent)>),
     /// Runs a queued job beside the first one.
     StartJob(JobId),
     /// Ends the wait of a job for its predecessor, and gives it the present solution of its start source.
@@ -288,6 +290,10 @@ impl Command {
             Action::Request(request) => request.operation.list_blobs(),
             Action::Prepare(_, Preparation::Presolved { blob, .. }) => vec![*blob],
             Action::CommitSolution(_, incumbent) => incumbent.list_blobs(),
+            Action::CommitSolutionWithCompletions(_, solution, completions) => {
+                let plans = completions.iter().map(|entry| &entry.1).chain([solution]);
+                plans.flat_map(Incumbent::list_blobs).collect()
+            }
             Action::RaiseBound(_, bound) => Vec::from_iter(bound.certificate),
             Action::CommitRoot(_, _, part) => vec![part.blob],
             Action::ArchiveAudit { archive, .. } => vec![archive.blob],

@@ -440,7 +440,7 @@ impl Job {
         // No client can fetch the incumbent of a guide.
         let is_guide = self.record.has_plan_order() && self.record.levels.guide.is_some();
         if let Some(solution) = solution.take_if(|_| is_guide) {
-            self.offer_guided_plan(&solution, unix_ms);
+            self.offer_guided_plan(&solution, &[], unix_ms);
         }
         self.record.retire_record(JobStatus::Failed, true);
         solution.map(|solution| self.commit_solution(solution, unix_ms));

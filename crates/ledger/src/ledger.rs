@@ -105,9 +105,18 @@ impl Ledger {
                 return Ok(self.get_running_job_mut(id)?.apply_preparation(preparation, unix_ms));
             }
             Action::CommitSolution(id, solution) => {
-                return Ok(self
-                    .get_job_mut(id, JobStatus::is_active)?
-                    .commit_search_solution(solution, unix_ms));
+                return Ok(self.get_job_mut(id, JobStatus::is_active)?.commit_search_solution(
+                    solution,
+                    &[],
+                    unix_ms,
+                ));
+            }
+            Action::CommitSolutionWithCompletions(id, solution, completions) => {
+                return Ok(self.get_job_mut(id, JobStatus::is_active)?.commit_search_solution(
+                    solution,
+                    &completions,
+                    unix_ms,
+                ));
             }
             Action::Refine(id, batches) => {
                 return Ok(Reply::Refined(self.get_running_job_mut(id)?.apply_batches(batches)));

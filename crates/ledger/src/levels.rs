@@ -22,7 +22,7 @@ use shunter_defects::{Defect, is_enabled};
 
 use self::guide::Guide;
 pub use self::plans::compare_level_values;
-pub(crate) use self::plans::{PlanOutcome, PlanSource};
+pub(crate) use self::plans::{LevelCompletion, PlanOutcome, PlanSource};
 use crate::{
     BlobHash, CheckedStart, Incumbent, Job, JobOptions, JobRecord, JobStatus, Reply, Rules,
     StartOutcome,

@@ -94,7 +94,7 @@ impl Job {
         let verified_index =
             levels.iter().position(|level| solution.is_some() && level.model == Some(model));
         let source = verified_index.map_or(PlanSource::DiscardedLevel, PlanSource::Level);
-        match solution.map(|solution| self.offer_plan(solution, source, unix_ms)) {
+        match solution.map(|solution| self.offer_plan(solution, source, &[], unix_ms)) {
             Some(PlanOutcome::Worse) => start.message += WORSE_START_NOTE,
             Some(PlanOutcome::BeyondCutoff) => {
                 (start.outcome, start.message) =

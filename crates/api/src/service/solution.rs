@@ -6,6 +6,7 @@ use shunter_acceptance::accept_solution;
 use shunter_client::{ApiError, ErrorCode, JobHistory, JobSolution, JobStatus};
 use shunter_ledger::{
     BlobHash, CheckedStart, Incumbent, Job, JobId, JobRecord, JobSpec, Start, StartOutcome,
+    compare_level_values,
 };
 use shunter_model::{MAX_ALLOWANCE, Problem, decode_solution, write_named_values};
 use shunter_reformulate::JobModel;
@@ -89,6 +90,15 @@ pub(super) fn is_feasible_within_limit(
 ) -> bool {
     accept_solution(problem, values).is_ok()
         && objective_limit.is_none_or(|limit| problem.is_objective_within(values, limit))
+}
+
+/// Returns whether the plan of `record` belongs to a later level, and has a lower value than the first level's incumbent.
+fn is_plan_below_first_level(record: &JobRecord) -> bool {
+    let incumbents =
+        Vec::from_iter(record.list_levels().into_iter().flat_map(|level| level.incumbent));
+    let [first, .., plan] = &incumbents[..] else { return false };
+    let value = plan.level_objectives.first();
+    value.is_some_and(|&value| compare_level_values(value, first.objective).is_lt())
 }
 
 impl Service {
@@ -193,12 +203,18 @@ impl Service {
                 is_within_limit: true,
             })
         };
-        match run_blocking(select_solution).await {
-            Some(completed) => {
-                self.accept_start(spec, self.put_blob(start.blob).await?, completed).await
-            }
-            None => self.check_start(spec, start).await,
+        let Some(completed) = run_blocking(select_solution).await else {
+            return self.check_start(spec, start).await;
+        };
+        let blob = self.put_blob(start.blob.clone()).await?;
+        // That value may be due to rounding errors. The later levels still begin with the plan itself.
+        if is_plan_below_first_level(&record)
+            && let checked @ CheckedStart { solution: Some(_), .. } =
+                self.check_start(spec, start).await?
+        {
+            return Ok(checked);
         }
+        self.accept_start(spec, blob, completed).await
     }
 
     async fn accept_start(

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use shunter_tree::is_bound_undercut;
 
-use super::PlanSource;
+use super::{LevelCompletion, PlanSource};
 use crate::{BlobHash, Incumbent, Job, JobStatus, Level, LevelSetup, Reply};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ impl Job {
         match setup.solution {
             // The level does not have this solution yet.
             Some(solution) if is_feasibility_guide => {
-                self.offer_guided_solution(solution, unix_ms);
+                self.offer_guided_solution(solution, &[], unix_ms);
             }
             Some(solution) => _ = self.commit_solution(solution, unix_ms),
             None => {}
@@ -58,8 +58,13 @@ impl Job {
 
     /// As [`Self::commit_solution`], for a job with a plan order whose search is a guide. The level gets
     /// `solution` first, because it can end the job.
-    pub(crate) fn offer_guided_solution(&mut self, solution: Incumbent, unix_ms: u64) -> Reply {
-        self.offer_guided_plan(&solution, unix_ms);
+    pub(crate) fn offer_guided_solution(
+        &mut self,
+        solution: Incumbent,
+        completions: &[LevelCompletion],
+        unix_ms: u64,
+    ) -> Reply {
+        self.offer_guided_plan(&solution, completions, unix_ms);
         match self.record.levels.guide {
             Some(_) => self.commit_solution(solution, unix_ms),
             // It has refuted the bound of the level.
@@ -67,11 +72,16 @@ impl Job {
         }
     }
 
-    pub(crate) fn offer_guided_plan(&mut self, solution: &Incumbent, unix_ms: u64) {
+    pub(crate) fn offer_guided_plan(
+        &mut self,
+        solution: &Incumbent,
+        completions: &[LevelCompletion],
+        unix_ms: u64,
+    ) {
         let index = self.record.levels.current_index;
         if let Some(&objective) = solution.level_objectives.get(index) {
             let plan = Incumbent { objective, ..solution.clone() };
-            self.offer_plan(plan, PlanSource::Level(index), unix_ms);
+            self.offer_plan(plan, PlanSource::Level(index), completions, unix_ms);
         }
     }
 

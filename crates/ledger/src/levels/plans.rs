@@ -17,6 +17,10 @@ const MAX_TIE_TOLERANCE: f64 = 1e-7;
 /// The relative error of a level's value.
 const RELATIVE_ROUNDING_ERROR: f64 = 4.0 * f64::EPSILON;
 
+/// The index of a level at which a plan owes a part of its value to rounding errors, and the completion of that
+/// plan for that level.
+pub(crate) type LevelCompletion = (usize, Incumbent);
+
 /// What the leader has verified about a plan.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum PlanSource {
@@ -70,6 +74,7 @@ impl Action {
             Self::CommitSolution(_, solution)
             | Self::CommitGuidedSolution(_, solution)
             | Self::RefuteLeaf { solution: Some(solution), .. } => has_levels(solution),
+            Self::CommitSolutionWithCompletions(..) => true,
             Self::SwitchLevel(_, LevelSwitch { setup: Some(setup), .. }) => {
                 setup.candidate_key.is_some()
                     || setup.previous_limit.is_some()
@@ -116,16 +121,33 @@ impl JobRecord {
 }
 
 impl Job {
+    /// Returns the index and the model of each level, other than the current one, that the values of `plan` improve.
+    pub fn list_improved_levels(&self, plan: &Incumbent) -> Vec<(usize, BlobHash)> {
+        let levels = &self.record.levels;
+        let objectives = levels.states.iter().zip(&plan.level_objectives).enumerate();
+        let improved = objectives.filter(|&(index, (_, &objective))| {
+            self.record.has_plan_order()
+                && index != levels.current_index
+                && self.is_level_improved(index, objective, false, false)
+        });
+        improved.filter_map(|(index, (level, _))| Some((index, level.model?))).collect()
+    }
+
     /// Commits a solution of the current search, which may be a guide.
-    pub(crate) fn commit_search_solution(&mut self, solution: Incumbent, unix_ms: u64) -> Reply {
+    pub(crate) fn commit_search_solution(
+        &mut self,
+        solution: Incumbent,
+        completions: &[LevelCompletion],
+        unix_ms: u64,
+    ) -> Reply {
         if !self.record.has_plan_order() {
             return self.commit_solution(solution, unix_ms);
         }
         if self.record.levels.guide.is_some() {
-            return self.offer_guided_solution(solution, unix_ms);
+            return self.offer_guided_solution(solution, completions, unix_ms);
         }
         let previous_objective = self.record.get_objective();
-        let outcome = self.offer_plan(solution, PlanSource::Search, unix_ms);
+        let outcome = self.offer_plan(solution, PlanSource::Search, completions, unix_ms);
         match outcome == PlanOutcome::Published || self.record.get_objective() != previous_objective
         {
             true => Reply::Done,
@@ -133,11 +155,12 @@ impl Job {
         }
     }
 
-    /// Publishes `plan` if it is better in the job's order.
+    /// Publishes `plan` if it is better in the job's order. At the levels of `completions`, only those can be improvements.
     pub(crate) fn offer_plan(
         &mut self,
         plan: Incumbent,
         source: PlanSource,
+        completions: &[LevelCompletion],
         unix_ms: u64,
     ) -> PlanOutcome {
         let verified_index = match source {
@@ -155,8 +178,10 @@ impl Job {
             };
             let is_searched = is_verified && source == PlanSource::Search;
             let candidate = Incumbent { objective, ..plan.clone() };
-            if self.is_level_improved(index, objective, is_verified, is_searched) {
-                self.commit_level_solution(index, candidate, unix_ms);
+            let completion = completions.iter().find(|entry| entry.0 == index);
+            let compared = completion.map_or(&candidate, |entry| &entry.1);
+            if self.is_level_improved(index, compared.objective, is_verified, is_searched) {
+                self.commit_level_solution(index, compared.clone(), unix_ms);
                 return PlanOutcome::Published;
             }
             let Some(incumbent) = &level.incumbent else {

@@ -266,6 +266,24 @@ fn lower_gap_repeats_only_the_last_level_and_keeps_its_bound() {
 }
 
 #[test]
+fn only_completion_of_an_inexact_plan_improves_an_earlier_level() {
+    let plan = [4.0, 2.0, 2.0];
+    for (completed, expected_plan, expected_objectives) in [
+        ([5.0, 7.0, 7.0], plan, [Some(5.0), Some(2.0), None]),
+        ([4.5, 7.0, 7.0], [4.5, 7.0, 7.0], [Some(4.5), None, None]),
+    ] {
+        let mut fixture = Fixture::start_with_plan([5.0, 9.0, 9.0], JobOptions::default());
+        fixture.begin_next_level(0.0);
+        let solution = create_solution(plan, plan[1]);
+        assert_eq!(fixture.get_job().list_improved_levels(&solution), [(0, hash_values(&[]))]);
+        let completions = vec![(0, create_solution(completed, completed[0]))];
+        fixture.apply_action(Action::CommitSolutionWithCompletions(JOB, solution, completions));
+        assert_eq!(fixture.get_plan(), expected_plan);
+        assert_eq!(fixture.list_objectives(), expected_objectives);
+    }
+}
+
+#[test]
 fn plan_with_level_objectives_needs_cluster_version_5() {
     let action = Action::CommitSolution(JOB, create_solution([5.0; 3], 5.0));
     let expected = LedgerError::ClusterVersionTooLow { required: 5, current: 4 };

@@ -191,11 +191,16 @@ impl Service {
         if !problem.has_costs_at_best_bounds(&plan.1) {
             return Ok(plan);
         }
-        let completed = self.complete_values(problem, plan.1.clone(), None, Duration::MAX).await?;
-        // A limit exceeds its level's value by at most the optimality tolerance.
-        let worse = completed.filter(|completed| {
-            completed.objective > plan.0 && !is_bound_undercut(completed.objective, plan.0)
-        });
+        let (objective, values) = plan.clone();
+        let find_worse = move |problem: &Problem, should_stop: &dyn Fn() -> bool| {
+            // A limit exceeds its level's value by more than the optimality tolerance only if it has to.
+            complete_start(problem, values, None, should_stop).filter(|completed| {
+                completed.objective > objective
+                    && (!is_bound_undercut(completed.objective, objective)
+                        || completed.refutes_objective(problem, objective, should_stop))
+            })
+        };
+        let worse = self.run_completion(problem, Duration::MAX, find_worse).await?;
         Ok(worse.map_or(plan, |completed| (completed.objective, completed.values)))
     }
 
@@ -302,8 +307,11 @@ impl Service {
         values: Vec<f64>,
     ) -> Result<Option<Incumbent>, ApiError> {
         let (problem, limit) = (search.problem.clone(), search.objective_limit);
+        let complete = move |problem: &Problem, should_stop: &dyn Fn() -> bool| {
+            complete_start(problem, values, limit, should_stop)
+        };
         let Ok(Some(start)) =
-            self.complete_values(problem, values, limit, search.completion_timeout).await
+            self.run_completion(problem, search.completion_timeout, complete).await
         else {
             return Ok(None);
         };
@@ -311,17 +319,16 @@ impl Service {
     }
 
     /// Fails with [`ErrorCode::TooLarge`] if the completion exceeds the available memory.
-    async fn complete_values(
+    async fn run_completion(
         &self,
         problem: Problem,
-        values: Vec<f64>,
-        objective_limit: Option<f64>,
         timeout: Duration,
+        complete: impl FnOnce(&Problem, &dyn Fn() -> bool) -> Option<CompletedStart> + Send + 'static,
     ) -> Result<Option<CompletedStart>, ApiError> {
         let is_out_of_memory = self.create_completion_guard(&problem);
         let check = move |stop: &AtomicBool| {
             let should_stop = || stop.load(Relaxed) || is_out_of_memory();
-            match complete_start(&problem, values, objective_limit, &should_stop) {
+            match complete(&problem, &should_stop) {
                 None if is_out_of_memory() => Err(ApiError::new(
                     ErrorCode::TooLarge,
                     "the coordinator has too little memory to complete the plan of the previous level",
