@@ -229,7 +229,7 @@ impl Service {
     ) -> Result<Reservation, ApiError> {
         let mut peak_bytes = self.estimate_demand(record, JobPart::Names).await.peak_bytes;
         if let Some(hash) = record.lattice.and(record.presolved_blob) {
-            let blob_bytes = self.measure_blob(hash).await.unwrap_or(0);
+            let blob_bytes = self.coordinator.measure_blob(hash).await.unwrap_or(0);
             peak_bytes = peak_bytes.max(PRESOLVED_COPY_COUNT * blob_bytes);
         }
         self.reserve_task_memory(Demand { required_bytes: 0, peak_bytes }).await
