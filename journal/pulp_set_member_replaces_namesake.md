@@ -1,4 +1,4 @@
-# In PuLP 3, a member of an SOS replaces another variable with its name (open)
+# In PuLP 3, a member of an SOS replaced another variable with its name
 
 **Found by** the tester of the clients, by reading the plugin.
 
@@ -9,4 +9,6 @@ The problem is optimal at 5 instead of 2, without a warning, and the first varia
 
 **Cause.** `checkDuplicateVars` does not see the sets. `write_model` (clients/python/src/shunter/pulp_model.py) then merges their members by name, and the last one wins with its bounds and category.
 
-**Test.** `test_pulp_set_member_replaces_namesake`, which is expected to fail.
+**Fix.** `write_model` raises PuLP's error for two variables with one name, as PuLP does outside sets.
+
+**Test.** `test_pulp_set_member_replaces_namesake`.

@@ -108,7 +108,12 @@ def write_model(
         integers = [item for item in problem.variables() if item.cat in INTEGER_CATEGORIES]
         used_variables = [*used_variables, *integers]
     set_variables = [variable for _, members in sets for variable, _ in members]
-    variables = list({item.name: item for item in [*used_variables, *set_variables]}.values())
+    variables_by_name: dict[str, pulp.LpVariable] = {}
+    for variable in [*used_variables, *set_variables]:
+        # Only PuLP 4 checks the members of sets. It also has several objects for one variable.
+        if variables_by_name.setdefault(variable.name, variable) is not variable and not IS_PULP_4:
+            raise pulp.PulpError(f"Repeated variable name in an SOS: {variable.name!r}")
+    variables = list(variables_by_name.values())
     with model_file.open("w", encoding="utf-8") as file:
         file.writelines(f"{line}\n" for line in format_model(problem, variables, sets, is_mip))
     return variables

@@ -1,4 +1,4 @@
-"""Y7, P1: a member of an SOS that has the name of another variable is refused, or kept apart.
+"""Y7, P1: a member of an SOS that has the name of another variable is refused.
 
 With --control, the names differ.
 """
@@ -8,11 +8,6 @@ import pytest
 from shunter.pulp import Shunter
 
 
-@pytest.mark.xfail(
-    reason="a variable that is only in a set escapes the check, and replaces its namesake",
-    raises=AssertionError,
-    strict=True,
-)
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
 def test_pulp_set_member_replaces_namesake(is_control):
     problem = pulp.LpProblem("week", pulp.LpMaximize)
@@ -22,8 +17,9 @@ def test_pulp_set_member_replaces_namesake(is_control):
     problem += train + other
     problem.sos1["choice"] = {other: 1, member: 2}
     solver = Shunter(msg=False, threads=1)
-    try:
+    if is_control:
         problem.solve(solver)
-    except pulp.PulpError:
-        return
-    assert (solver.result.job.objective, train.varValue) == (2, 1)
+        assert (solver.result.job.objective, train.varValue) == (2, 1)
+    else:
+        with pytest.raises(pulp.PulpError, match="ICE_1"):
+            problem.solve(solver)
