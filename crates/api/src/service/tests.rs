@@ -2,19 +2,24 @@
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use shunter_client::{ErrorCode, JobOptions, JobUpdate, NewToken, StartOutcome, Upload};
+use shunter_client::{
+    ErrorCode, JobOptions, JobUpdate, NewToken, RESTART_WARNING, StartOutcome, Upload,
+};
 use shunter_coordinator::{Coordinator, CoordinatorConfig};
 use shunter_ledger::{
     Action, Author, BlobHash, CheckedStart, Command, History, HistoryPoint, Incumbent, JobId,
-    JobSpec, JobStatus, Ledger, LevelSetup, LevelSwitch, NewJob, Operation, Rules,
+    JobSpec, JobStatus, JobUpgrade, Ledger, LevelSetup, LevelSwitch, NewJob, Operation,
+    Preparation, Rules,
 };
 use shunter_model::parse_model;
 use shunter_replication::{FileDisk, ReplicaOptions};
 use shunter_transport::{ClusterId, Endpoint, Member, MemoryNetwork, PROTOCOL_VERSIONS, Role};
+use shunter_tree::ObjectiveLattice;
 use tempfile::TempDir;
 
 use super::{
     Service, Submission,
+    start::{parse_upload, prepare_start},
     status::{CHECK_TIMEOUT_MESSAGE, describe_history, describe_job, describe_start},
 };
 use crate::http::memory::Reservation;
@@ -198,6 +203,78 @@ async fn restarted_job_adds_no_tolerance_twice() {
     let job = service.replace_job_keeping_solution("1", create_submission(None)).await.unwrap();
     assert_eq!(job.levels[0].objective, Some(0.0));
     assert_eq!(wait_for_last_level("2").await, (Some(0.0), 4.0));
+}
+
+fn create_submission(text: &str, options: JobOptions) -> Submission {
+    let model = parse_model(text.as_bytes(), "model.lp", None).unwrap();
+    let (start, fix, decomposition, variable_keys) = Default::default();
+    Submission { model, options, start, fix, decomposition, variable_keys }
+}
+
+#[tokio::test]
+async fn lattice_after_the_verdict_restarts_an_upgraded_job() {
+    let (coordinator, members, _directory) = start_coordinator(4..=4).await;
+    let service = Service::new(coordinator, members);
+    let text = "Minimize\n 0.009 b + 1e9 shortage\nSubject To\n \
+                1234567.89 a + 1234567.89 b + 1234567.89 c + shortage = 2469135.78\n\
+                Binaries\n a b c\nEnd\n";
+    service.submit_job(create_submission(text, JobOptions::default()), None).await.unwrap();
+    let (id, blob) = (JobId(1), service.coordinator.put_blob("content".into()).await.unwrap());
+    let get_record = || service.find_local_record(id).unwrap();
+    let wait_for_verdict = async {
+        while service.find_verdict(&get_record()).is_none() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), wait_for_verdict).await.unwrap();
+    assert_eq!(service.find_verdict(&get_record()), Some(JobUpgrade::Keep));
+
+    // A worker of 0.3.0 presolves the job before the cluster version rises.
+    let lattice = Some(ObjectiveLattice { step: 1.23456789e15, offset: 0.0 });
+    let presolve = Action::Prepare(id, Preparation::Presolved { blob, lattice });
+    service.coordinator.propose(presolve).await.unwrap();
+    assert_eq!(get_record().lattice, lattice);
+    service.coordinator.propose(Action::AdoptRules(Rules::LATEST)).await.unwrap();
+    let wait_for_check = async {
+        while service.is_check_pending(id) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), wait_for_check).await.unwrap();
+    assert_eq!(get_record().lattice, None);
+    assert!(service.get_job("1").await.unwrap().warnings.contains(&RESTART_WARNING.to_owned()));
+}
+
+#[tokio::test]
+async fn plan_that_sets_a_limit_is_completed_without_remaining_time() {
+    // `lower` contradicts `upper` by `w0`, which is 3e-16. The chain makes the completion slow.
+    let scales = (0..4).map(|index| format!(" 10000 w{index} - w{} = 0\n", index + 1));
+    let chain = (0..2500).map(|index| format!(" y{index} - y{} = 0\n", index + 1));
+    let text = format!(
+        "Minimize\n y0 + 2 z\nSubject To\n{} lower: y0 + z - w0 >= 1\n upper: y2500 + z <= 1\n\
+         Bounds\n w4 = 3\nEnd\n",
+        String::from_iter(scales.chain(chain))
+    );
+    let (service, _directory) = start_service().await;
+    let relax_rows = vec!["lower".to_owned(), "upper".to_owned()];
+    let submission = create_submission(&text, JobOptions { relax_rows, ..JobOptions::default() });
+    service.submit_job(submission, None).await.unwrap();
+    let mut record = service.read_record(JobId(1)).await.unwrap();
+    let model = service.load_model(&record).await.unwrap();
+    // A guide supplies such a plan, whose violation is hidden in a rounding error.
+    let plan = "=obj= 0\nz 1\nw0 3e-16\nw1 3e-12\nw2 3e-8\nw3 3e-4\nw4 3\n";
+    let upload = Upload { file_name: "plan.sol".into(), content: plan.into() };
+    let plan = parse_upload(&upload, &model.linear).unwrap();
+    let values = prepare_start(&model, &plan).feasible_values.unwrap();
+    let verdict =
+        service.coordinator.build_incumbent(record.get_search_model(), None, None, values);
+    record.incumbent = Some(verdict.await.unwrap().unwrap());
+    assert_eq!(record.get_objective(), Some(0.0));
+
+    record.spec.options.time_limit_seconds = Some(0.0);
+    let switch = service.prepare_switch(&record, 1, false, &[]).await.unwrap();
+    let limit = switch.setup.unwrap().previous_limit.unwrap();
+    assert!(switch.index == 1 && limit >= 3e-16, "the limit of the violation is {limit}");
 }
 
 #[tokio::test]

@@ -4,12 +4,15 @@ The same model with one more bound gives the scale of the processor time (about 
 """
 
 import random
+import re
 
 from support.base import require
 from support.cpu_time import solve_within_cpu_limit
 
 ROW_COUNT, COLUMN_COUNT = 5, 36
 TIME_FACTOR, REFERENCE_CPU_SECONDS = 2.5, 300
+#: `TIME_FACTOR` in counted work: 23.7 s of it take about 2.1 times the processor time of the reference.
+MAX_WORK_SECONDS = 28
 
 
 def create_model(has_upper_bound):
@@ -48,10 +51,15 @@ def test_binary_model_with_ray_is_decided(directory, is_control):
     assert status["status"] == "infeasible"
 
 
-def test_undecided_model_with_ray_ends(directory, is_control):
+def test_undecided_model_with_ray_ends(directory, is_control, monkeypatch, capfd):
     """A general integer rules out the dense engine, so the search for a feasible point reaches its work limit."""
     path = directory / "model.lp"
     text = create_model(is_control).replace("Binaries", "Generals\n buy\nBinaries")
     path.write_text(text)
+    monkeypatch.setenv("SHUNTER_LOG", "shunter_search::pool::own_policy=trace")
     status, _ = solve_within_cpu_limit(directory, REFERENCE_CPU_SECONDS, path, "--threads", 1)
     assert status["status"] in ("infeasible", "infeasible_or_unbounded")
+    if not is_control:
+        readings = re.findall(r"work clock now=([\d.]+)s", capfd.readouterr().err)
+        require(readings, "the log has no reading of the work clock")
+        assert float(readings[-1]) <= MAX_WORK_SECONDS
