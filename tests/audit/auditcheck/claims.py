@@ -1,13 +1,14 @@
 """Re-solves one claim. Each function returns whether it decided, and raises if it refutes."""
 
 import math
+import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 from .counting import count_points
 from .exact_search import ExactSearch
 from .export import SATURATED_COUNT, AuditError, DisputedClaimError, Export, require
-from .model import Model, Tolerance
+from .model import Box, Model, Tolerance
 from .replay import Claim, create_box
 
 #: Bounds refer to exactly feasible points. This covers the error of HiGHS's continuous values.
@@ -76,7 +77,36 @@ def check_empty_region(
     message = f"{statement}, but HiGHS found one with the objective {objective}"
     if violation := model.find_violation(result.values, SCALED_COUNTEREXAMPLE_TOLERANCE):
         raise DisputedClaimError(f"{message}, whose {violation}; raise --time-limit")
+    if not model.has_tiny_number and confirm_bound(model, box, result.values, cutoff, time_limit):
+        return True
     raise AuditError(message)
+
+
+def confirm_bound(
+    model: Model, box: Box, values: list[float], cutoff: float, time_limit: float
+) -> bool:
+    """Returns whether `box` has no point below `cutoff`, although HiGHS has found `values`.
+
+    Rational arithmetic has to exclude each point of HiGHS, which has to prove the rest.
+    """
+    deadline, pending = time.process_time() + time_limit, [(box, values)]
+    while pending:
+        box, values = pending.pop()
+        search = ExactSearch(model, values, deadline - time.process_time())
+        try:
+            if (parts := search.exclude_hint(box, cutoff)) is None:
+                return False
+        except TimeoutError:
+            return False
+        for part in parts:
+            if (remaining_seconds := deadline - time.process_time()) <= 0:
+                return False
+            result = model.solve_box(part, cutoff, remaining_seconds)
+            if result.values is not None and model.compute_objective(result.values) < cutoff:
+                pending.append((part, result.values))
+            elif result.bound < cutoff:
+                return False
+    return True
 
 
 def check_counted_region(export: Export, model: Model, claim: Claim, time_limit: float) -> bool:

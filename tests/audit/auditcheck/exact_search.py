@@ -1,5 +1,6 @@
 """Branch and bound in rational arithmetic, with the shortest decimal of each number."""
 
+import copy
 import math
 import time
 from fractions import Fraction
@@ -27,6 +28,9 @@ class ExactSearch:
         self._model, self._deadline = model, time.process_time() + time_limit_seconds
         self._values = [Fraction(str(value)) for value in hint or [0.0] * len(model.names)]
         self._hint = {j: value for j, value in enumerate(self._values) if model.is_integer[j]}
+        self._offset = Fraction(str(model.offset))
+        #: Whether each variable of the last infeasible tableau row would have to increase.
+        self._conflict: dict[int, bool] = {}
         #: The nonbasic terms of each basic variable.
         self._tableau: dict[int, dict[int, Fraction]] = {}
         for entries in [*(row.entries for row in model.list_rows()), dict(enumerate(model.costs))]:
@@ -42,23 +46,46 @@ class ExactSearch:
         """
         if cutoff == -math.inf:
             return None
-        offset = Fraction(str(self._model.offset))
-        upper: Limit = math.inf
-        if math.isfinite(cutoff):
-            upper = Fraction(math.nextafter(cutoff, -math.inf)) - offset
-        lower: Limit = Fraction(minimum) - offset if math.isfinite(minimum) else -math.inf
-        root = [*convert_limits(box), *convert_limits(self._model.row_box), (lower, upper)]
-        pending = [root, narrow_limits(root, {j: (x, x) for j, x in self._hint.items()})]
+        root = self._create_limits(box, cutoff, minimum)
+        pending = [root, self._fix_hint(root)]
         while pending:
             if not self._solve_relaxation(limits := pending.pop()):
                 continue
             column = next((j for j in self._hint if self._values[j].denominator != 1), None)
             if column is None:
-                return float(self._values[-1] + offset)
+                return float(self._values[-1] + self._offset)
             floor = Fraction(math.floor(self._values[column]))
             sides: Limits = [(floor + 1, math.inf), (-math.inf, floor)]
             pending += [narrow_limits(limits, {column: side}) for side in sides]
         return None
+
+    def exclude_hint(self, box: Box, cutoff: float) -> list[Box] | None:
+        """Returns parts of `box` that have all its points below `cutoff`, but not the hint.
+
+        Returns None if the hint's integer values have such a point. Raises TimeoutError.
+        """
+        limits = self._fix_hint(self._create_limits(box, cutoff, -math.inf))
+        if any(lower > upper for lower, upper in limits) or self._solve_relaxation(limits):
+            return None
+        parts, rest = [], copy.deepcopy(box)
+        for column in sorted(self._conflict.keys() & self._hint.keys()):
+            part, value = copy.deepcopy(rest), float(self._hint[column])
+            if self._conflict[column]:
+                part.lower[column], rest.upper[column] = value + 1, value
+            else:
+                part.upper[column], rest.lower[column] = value - 1, value
+            parts += [] if part.is_empty() else [part]
+        return parts
+
+    def _create_limits(self, box: Box, cutoff: float, minimum: float) -> Limits:
+        upper: Limit = math.inf
+        if math.isfinite(cutoff):
+            upper = Fraction(math.nextafter(cutoff, -math.inf)) - self._offset
+        lower: Limit = Fraction(minimum) - self._offset if math.isfinite(minimum) else -math.inf
+        return [*convert_limits(box), *convert_limits(self._model.row_box), (lower, upper)]
+
+    def _fix_hint(self, limits: Limits) -> Limits:
+        return narrow_limits(limits, {j: (x, x) for j, x in self._hint.items()})
 
     def _solve_relaxation(self, limits: Limits) -> bool:
         """Returns whether values within `limits` exist. Bland's rule prevents cycles."""
@@ -77,6 +104,8 @@ class ExactSearch:
             terms, step = self._tableau[leaving], compute_step(leaving)
             movable = [j for j, value in terms.items() if values[j] != limits[j][value * step > 0]]
             if not movable:
+                self._conflict = {j: value * step > 0 for j, value in terms.items()}
+                self._conflict[leaving] = step < 0
                 return False
             entering = min(movable)
             self._shift_nonbasic(entering, step / terms[entering])

@@ -1,6 +1,7 @@
 """The exact search decides the claims that the tolerances of HiGHS cannot."""
 
 import math
+import random
 
 import pytest
 from random_models import create_job
@@ -102,6 +103,56 @@ def test_violation_beside_fixed_column_is_no_counterexample(monkeypatch, kind, s
         check_bound("0.571427950310559", 784)
     with pytest.raises(AuditError, match=r"the objective 0\.0"):
         check_bound("0.57142795031056", 783)
+
+
+def check_bound_beside_equation(kind, sign, share, bound):
+    """The row `quota` fixes `share`, so HiGHS gets the row `cover` with its own side."""
+    text = FIXED_COLUMN_MPS.format(kind=kind, sign=sign, share=share)
+    text = text.replace("COLUMNS\n", " E quota\nCOLUMNS\n")
+    text = text.replace("RHS\n", f" share quota 1\nRHS\n rhs quota {share}\n")
+    model = read_model(text.replace(f" FX bound share {share}\n", ""))
+    return check_empty_region(NO_LATTICE, model, Claim("the job", None, bound), 300)
+
+
+@pytest.mark.parametrize("kind, sign", [("G", ""), ("L", "-")])
+def test_exactly_excluded_point_is_no_counterexample(monkeypatch, kind, sign):
+    monkeypatch.setattr(ExactSearch, "find_objective", raise_timeout)
+    assert check_bound_beside_equation(kind, sign, "0.571427950310559", 783)
+    for share, bound in ("0.571427950310559", 784), ("0.57142795031056", 783):
+        with pytest.raises(AuditError, match="HiGHS found one"):
+            check_bound_beside_equation(kind, sign, share, bound)
+
+
+@pytest.mark.xfail(
+    reason="After a timeout, the point of HiGHS decides", raises=AuditError, strict=True
+)
+def test_inexact_point_of_highs_refutes_after_timeout(monkeypatch):
+    monkeypatch.setattr(ExactSearch, "_solve_relaxation", raise_timeout)
+    check_bound_beside_equation("G", "", "0.571427950310559", 783)
+
+
+def test_parts_without_the_hint_keep_the_optimum():
+    generator, part_count = random.Random(1), 0
+    for seed in range(200):
+        model = read_model(create_job(seed)[0].replace("RANGES\nBOUNDS", "BOUNDS"))
+        if len(model.names) > 12:
+            continue
+        result = model.solve_box(model.box, math.inf, 300)
+        if result.values is None or not math.isfinite(result.bound):
+            continue
+        cutoff = result.bound + 1e-5
+        assert ExactSearch(model, result.values, 300).exclude_hint(model.box, cutoff) is None
+        hint = [value + generator.choice([-1, 0, 0, 0, 1]) for value in result.values]
+        hint = list(map(min, map(max, hint, model.box.lower), model.box.upper))
+        if (parts := ExactSearch(model, hint, 300).exclude_hint(model.box, cutoff)) is not None:
+            integers = [j for j in range(len(hint)) if model.is_integer[j]]
+            counts = [
+                sum(all(p.lower[j] <= point[j] <= p.upper[j] for j in integers) for p in parts)
+                for point in (hint, result.values)
+            ]
+            assert counts == [0, 1], seed
+            part_count += len(parts)
+    assert part_count > 20
 
 
 def test_search_has_a_time_limit():
