@@ -13,7 +13,7 @@ HiGHS now confirms the status.
 
 **Rejected.** Exit code 3 if the exact search excludes the integers of HiGHS's point: it would no longer refute a false claim whose best point is such a point.
 
-**Limits.** After a timeout, the checker still accepts such a violation if the row has a continuous column that only other rows fix.
+**Limits.** After a timeout, the checker needs [a further step](audit_refutes_true_result_after_timeout.md) if the row has a continuous column that only other rows fix.
 A part of a solution that exhausts an allowance of 1e-6 can exclude that solution when it is fixed. The whole file gives `optimal` at 181383.498.
 
 **Test.** `test_violation_beside_fixed_column_is_no_counterexample`, which also requires the refutation of two false bounds.

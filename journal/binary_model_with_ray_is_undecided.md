@@ -8,5 +8,6 @@ The test allows 2.5 times that time, so a slowdown by 1.4 between its two solves
 **Fix.** That search may select a special engine if all integer columns are binary, which is where that choice is reliable. The model is now `infeasible` after 10 s, so the ratio is 0.5 instead of 1.8.
 
 **Tests.** `test_binary_model_with_ray_is_decided`. `test_undecided_model_with_ray_ends` keeps the case of the work limit, with a general integer.
+Its ratio of 2.1 to the reference is too near 2.5 for a limit in processor time, so it has that limit in counted work: 28 s, of which every run takes 23.7 s.
 
 **Cost.** A model with binary and continuous columns for which the dense engine is the wrong choice can now reach the work limit. None is known.

@@ -12,4 +12,4 @@ Now the presolved problem refutes each leaf too, so nothing started that search.
 
 **Cost.** Such a job spends up to 20 s of one thread on that search, once in a pool, and other threads that reach the same count wait for it. An endless ray beside an incumbent ends only if its bound rises.
 
-**Test.** `restart_admits_ray_of_infeasible_leaves`.
+**Test.** The numerical case `restart_admits_ray_of_infeasible_leaves`, which fails without the call of `record_infeasible_leaf`.

@@ -13,4 +13,5 @@
 
 **What remains** are passes that are linear in the model, one in each thread: a sub-MIP's presolve, a working set, and freeing the memory.
 
-**Test.** `test_worker_stops_within_its_memory[1000000-semicontinuous]`, which fails only if the stop falls into a completion on a slow machine. **Cost.** None.
+**Tests.** `stopped_completion_builds_no_lp` counts the allocations after the stop: 32 bytes for each column, and 1,281 or 2,237 without either poll.
+`test_worker_stops_within_its_memory[1000000-semicontinuous]` fails only if the stop falls into a completion on a slow machine. **Cost.** None.

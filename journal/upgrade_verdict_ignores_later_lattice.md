@@ -14,3 +14,4 @@ If the same worker presolves the first model before the leader is upgraded, the 
 **Fix.** The key has the presolved model, with which the lattice is committed.
 
 **Test.** The test of this name. It is skipped unless `SHUNTER_EARLIER_BINARY` names the program of 0.3.0.
+`lattice_after_the_verdict_restarts_an_upgraded_job` commits such a lattice itself, so it needs no other program. It fails with the earlier key.

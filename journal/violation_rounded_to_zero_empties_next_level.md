@@ -21,3 +21,4 @@ It now has no timeout, and ends with the job's run. If it exceeds the leader's m
 **Cost.** One more completion at a switch from such a level. It can need the LP of a large component, and the job neither searches nor takes a start meanwhile. A leader without the memory for it does not begin the next level.
 
 **Tests.** `test_violation_rounded_to_zero_empties_next_level` and `test_violation_of_guided_plan_empties_next_level`, whose case `resumed` has the time limits.
+That case reaches the timeout only at some speeds. `plan_that_sets_a_limit_is_completed_without_remaining_time` prepares the switch with no time left, and fails with the timeout in 20 of 20 runs.
