@@ -5,7 +5,7 @@ use std::{env, os::unix::process::CommandExt, process::Command};
 
 use rustix::process::{Resource, getrlimit};
 
-use crate::allocator::SYSTEM_ALLOCATOR_VARIABLE;
+use crate::{allocator::SYSTEM_ALLOCATOR_VARIABLE, arguments::Command as Subcommand};
 
 /// By default, mimalloc reserves arenas of 1 GiB. An arena is never unmapped, so a large block gets a mapping of
 /// its own.
@@ -14,6 +14,9 @@ const MIMALLOC_SETTINGS: [(&str, &str); 2] =
 /// A coordinator admits a request by the memory in use, so freed blocks must not count toward its limit. The C
 /// library unmaps each block from this size on, and resizes it without a copy. Its default threshold rises.
 const MMAP_THRESHOLD_SETTING: (&str, &str) = ("MALLOC_MMAP_THRESHOLD_", "131072");
+/// A local solve contains a coordinator, but its search threads are slower with the C library. Above this limit,
+/// the half that it leaves for reservations is several times the 100 MiB of mimalloc's free arenas.
+const MAX_SOLVE_LIMIT_BYTES: u64 = 1 << 30;
 /// Each further arena of the C library reserves 64 MiB. By default, each thread gets one.
 const BYTES_PER_ARENA: u64 = 1 << 30;
 /// A search thread and the helper of a parallel step have stacks of up to 16 MiB each. With this share for
@@ -26,10 +29,15 @@ fn find_address_limit() -> Option<u64> {
 
 /// Under a limit, executes this program again with allocators that reserve little more than they use. Their
 /// first reservation precedes `main`.
-pub fn limit_reservations(is_coordinator: bool) {
+pub fn limit_reservations(command: &Subcommand) {
     let Some(limit) = find_address_limit() else { return };
     let system_variable = SYSTEM_ALLOCATOR_VARIABLE.to_string_lossy();
-    let (arena_count, allocator_settings) = match is_coordinator {
+    let uses_system_allocator = match command {
+        Subcommand::Coordinator(_) => true,
+        Subcommand::Solve(_) => limit <= MAX_SOLVE_LIMIT_BYTES,
+        _ => false,
+    };
+    let (arena_count, allocator_settings) = match uses_system_allocator {
         true => (limit / BYTES_PER_ARENA, [(&*system_variable, "1"), MMAP_THRESHOLD_SETTING]),
         false => (1, MIMALLOC_SETTINGS),
     };

@@ -1,5 +1,5 @@
 //! The global allocator. In a worker, a thread whose allocation does not fit waits for free memory, and then
-//! until the process restarts.
+//! until the process restarts. In a coordinator, it waits for free memory, and then fails.
 //!
 //! No code has an error path for an allocation, and an allocator must not unwind. Nothing here allocates.
 #![allow(unsafe_code)]
@@ -48,6 +48,7 @@ static CREDIT_BYTES: AtomicI64 = AtomicI64::new(0);
 static RESIDENT_MEMORY: OnceLock<Option<ResidentMemory>> = OnceLock::new();
 static IS_EXHAUSTED: AtomicBool = AtomicBool::new(false);
 static EXHAUSTION: Notify = Notify::const_new();
+static SHORTAGE: Notify = Notify::const_new();
 
 thread_local! {
     static UNCHARGED_BYTES: Cell<usize> = const { Cell::new(0) };
@@ -76,6 +77,11 @@ pub fn is_exhausted() -> bool {
 
 pub async fn wait_for_exhaustion() {
     EXHAUSTION.notified().await;
+}
+
+/// Returns when an allocation waits for free memory.
+pub async fn wait_for_shortage() {
+    SHORTAGE.notified().await;
 }
 
 /// Returns whether an allocation of the calling thread has failed.
@@ -129,8 +135,10 @@ fn allocate_within_limit(byte_count: usize, allocate: impl Fn() -> *mut u8) -> *
 
 #[cold]
 fn retry_allocation(byte_count: usize, allocate: &dyn Fn() -> *mut u8) -> *mut u8 {
-    if may_wait(byte_count) {
+    // The budgets of a coordinator are independent, so their peaks can coincide for a moment.
+    if may_wait(byte_count) || *USES_SYSTEM_ALLOCATOR {
         for _ in 0..RETRY_COUNT {
+            SHORTAGE.notify_one();
             release_free_pages();
             if renew_credit(byte_count)
                 && let pointer = allocate()

@@ -63,7 +63,7 @@ fn main() -> ExitCode {
         }
         Err(error) => error.exit(),
     };
-    address_limit::limit_reservations(matches!(cli.command, Command::Coordinator(_)));
+    address_limit::limit_reservations(&cli.command);
     let output = Output { is_json: cli.json, is_quiet: cli.quiet };
     out_of_memory::install_handler(output);
     // A coordinator restarts after a panic.

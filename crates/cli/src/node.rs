@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use serde_json::json;
 use shunter_api::{ApiServer, Service};
@@ -56,6 +57,7 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
     let listen_address = listen.unwrap_or_else(|| address.clone());
     let (host_name, _) = (parse_address(&address)?, parse_address(&listen_address)?);
     let open_file_limit = raise_open_file_limit();
+    shunter_parallel::set_thread_limit(find_max_thread_count());
 
     let mut endpoint = Endpoint::new(&config, Role::Coordinator)?;
     let (disk, credentials) = (open_data_directory(&data_dir)?, config.get_credentials());
@@ -84,6 +86,7 @@ pub async fn run_coordinator(arguments: CoordinatorArguments, output: Output) ->
         .for_each(|member| member.address = address.clone());
     let service = Service::new(coordinator.clone(), members);
     tokio::spawn(service.clone().log_job_events());
+    tokio::spawn(clear_caches_on_shortage(service.clone()));
     tokio::spawn(server.serve_requests(service));
     tracing::info!(
         id,
@@ -195,6 +198,14 @@ pub async fn run_worker(arguments: WorkerArguments, output: Output) -> CommandRe
         )));
     }
     report_stop("worker", output)
+}
+
+async fn clear_caches_on_shortage(service: Service) {
+    loop {
+        allocator::wait_for_shortage().await;
+        // The lock of a cache can belong to the waiting thread.
+        _ = service.clear_caches().now_or_never();
+    }
 }
 
 /// A collection alone does not reach the free pages of other threads.

@@ -40,6 +40,11 @@ const TINY_REQUEST_DIVISOR: usize = 128;
 const RESIDENT_FACTOR: usize = 2;
 /// What an idle coordinator maps of `ulimit -v`: its code, its stacks and the first arenas.
 const IDLE_ADDRESS_BYTES: u64 = 160 << 20;
+/// The caches, the transfers and the verifications of an active job hold up to this multiple of its model.
+const ACTIVE_MODEL_FACTOR: usize = 4;
+
+static RESIDENT_LIMIT_BYTES: LazyLock<usize> =
+    LazyLock::new(|| find_memory_limit().map_or(usize::MAX, |bytes| bytes as usize));
 
 static PROCESS_LIMIT_BYTES: LazyLock<usize> = LazyLock::new(|| {
     // These limits also count the address space that the allocator reserves and does not use.
@@ -48,8 +53,7 @@ static PROCESS_LIMIT_BYTES: LazyLock<usize> = LazyLock::new(|| {
             let bytes = getrlimit(resource).current?;
             Some((bytes.saturating_sub(idle_bytes) / 2).max(bytes / 8))
         });
-    let limit = limits.into_iter().chain([find_memory_limit()]).flatten().min();
-    limit.map_or(usize::MAX, |bytes| bytes as usize)
+    limits.into_iter().flatten().map(|bytes| bytes as usize).fold(*RESIDENT_LIMIT_BYTES, usize::min)
 });
 
 /// The queries in progress, each with the token that closes its connection.
@@ -80,9 +84,9 @@ pub fn measure_resident_bytes() -> Option<usize> {
     Some(system.process(pid)?.memory() as usize)
 }
 
-/// Returns the memory that a coordinator in this process can use.
+/// Returns the memory that a coordinator in this process can use for the models of its jobs, beside the requests.
 pub fn get_process_limit_bytes() -> usize {
-    *PROCESS_LIMIT_BYTES
+    (*PROCESS_LIMIT_BYTES).min(*RESIDENT_LIMIT_BYTES / 2)
 }
 
 fn get_request_limit() -> usize {
@@ -119,6 +123,10 @@ struct ReservationState {
     service: Option<Service>,
     /// Estimated once, and only if the request is large or a submit.
     ledger_size: OnceLock<LedgerSize>,
+    /// The models of the active jobs. Estimated once, and only if the request is large.
+    active_model_bytes: OnceLock<usize>,
+    /// The model of a submit.
+    new_model_bytes: AtomicUsize,
     required_bytes: AtomicUsize,
     peak_bytes: AtomicUsize,
     allocation: Allocation,
@@ -143,6 +151,18 @@ impl Reservation {
         let mut state = ReservationState::default();
         (state.service, state.allocation) = (service, allocation);
         Self(Arc::new(state))
+    }
+
+    /// The models of the active jobs do not lower this limit, since those jobs wait for the task.
+    pub fn create_for_task(service: &Service) -> Self {
+        let memory = Self::new(service, RequestKind::default());
+        memory.0.active_model_bytes.get_or_init(|| 0);
+        memory
+    }
+
+    /// Counts the model that this request submits among those of the active jobs.
+    pub fn set_new_model_bytes(&self, byte_count: usize) {
+        self.0.new_model_bytes.store(byte_count, Relaxed);
     }
 
     /// Lets [`Self::evict_queries`] end this query by cancelling `connection`.
@@ -276,16 +296,34 @@ impl Reservation {
         *self.0.ledger_size.get_or_init(|| estimate_size().unwrap_or_default())
     }
 
-    /// A small request is always possible, since it may stop or delete the jobs that fill the memory.
+    /// Returns the resident memory that the active jobs need beside the requests. They never wait for a request.
+    fn estimate_job_bytes(&self) -> usize {
+        let estimate_bytes =
+            || self.0.service.as_ref().map_or(0, Service::estimate_active_model_bytes);
+        let model_bytes = self.0.active_model_bytes.get_or_init(estimate_bytes)
+            + self.0.new_model_bytes.load(Relaxed);
+        (ACTIVE_MODEL_FACTOR * model_bytes)
+            .min(get_process_limit_bytes() + get_request_limit() / SMALL_POOL_DIVISOR)
+    }
+
     fn get_limit(&self) -> usize {
+        self.compute_limit(self.estimate_job_bytes())
+    }
+
+    /// A small request is always possible, since it may stop or delete the jobs that fill the memory.
+    fn compute_limit(&self, job_bytes: usize) -> usize {
         let (limit, ledger) = (get_request_limit(), self.get_ledger_size());
-        let remainder = PROCESS_LIMIT_BYTES.saturating_sub(ledger.tree_bytes + ledger.record_bytes);
+        // The other half of an address limit has room for `job_bytes`.
+        let memory_bytes = (*PROCESS_LIMIT_BYTES).min(*RESIDENT_LIMIT_BYTES - job_bytes);
+        let remainder = memory_bytes.saturating_sub(ledger.tree_bytes + ledger.record_bytes);
         remainder.clamp(limit / LARGE_REQUEST_DIVISOR, limit)
     }
 
     /// Returns what one request could add to `used_bytes` if it were alone.
     pub fn compute_room_bytes(&self, used_bytes: usize) -> usize {
-        self.get_limit().saturating_sub(used_bytes).max(get_request_limit() / LARGE_REQUEST_DIVISOR)
+        self.compute_limit(0)
+            .saturating_sub(used_bytes)
+            .max(get_request_limit() / LARGE_REQUEST_DIVISOR)
     }
 
     pub fn check_limit(&self) -> Result<(), ApiError> {
@@ -297,10 +335,11 @@ impl Reservation {
         }
         let message = format!(
             "this request may need over {} MiB, which is the limit of a coordinator that can use {} MiB, \
-             with {} MiB in the trees of unfinished jobs and {} MiB in the records of all jobs; give the \
-             coordinators more memory",
+             with {} MiB for the models and {} MiB in the trees of unfinished jobs, and {} MiB in the records \
+             of all jobs; give the coordinators more memory",
             self.get_limit() >> 20,
             *PROCESS_LIMIT_BYTES >> 20,
+            self.estimate_job_bytes() >> 20,
             self.get_ledger_size().tree_bytes >> 20,
             self.get_ledger_size().record_bytes >> 20
         );
@@ -341,6 +380,25 @@ fn estimate_solution_bytes(content: &[u8]) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn active_models_lower_the_limit_to_about_half() {
+        let percent = *PROCESS_LIMIT_BYTES / 100;
+        for (active_share, new_share, request_share, is_admitted) in [
+            (3, 3, 74, true),
+            (5, 5, 59, true),
+            (5, 5, 61, false),
+            (0, 28, 42, false),
+            (500, 0, 40, true),
+        ] {
+            let memory = Reservation::default();
+            memory.0.active_model_bytes.set(active_share * percent).unwrap();
+            memory.set_new_model_bytes(new_share * percent);
+            memory.0.required_bytes.store(request_share * percent, Relaxed);
+            let shares = (active_share, new_share, request_share);
+            assert_eq!(memory.check_limit().is_ok(), is_admitted, "{shares:?}");
+        }
+    }
 
     #[test]
     fn large_tree_lowers_the_limit_but_admits_a_small_request() {

@@ -42,7 +42,7 @@ use super::{
     memory::{BUFFER_COPY_COUNT, Reservation},
     middleware::{ErrorResponse, get_body_bytes},
 };
-use crate::Submission;
+use crate::{Submission, service::estimate_model_bytes};
 
 /// Bounds the memory that uploads occupy. Further submits wait.
 static UPLOAD_PERMITS: Semaphore = Semaphore::const_new(4);
@@ -187,13 +187,16 @@ fn parse_model(
         let result = Handle::current().block_on(reserve).ok_or(CANCELLATION_MESSAGE)?;
         result.map_err(|error| error.to_string())
     };
-    let result =
-        ParsedModel::parse_with_limit(input, file_name, format, &|size| {
-            reserve_memory(size.estimate_job_bytes(
+    let result = ParsedModel::parse_with_limit(input, file_name, format, &|size| {
+        let row_and_column_count = size.row_count + size.column_count;
+        memory.set_new_model_bytes(estimate_model_bytes(size.nonzero_count, row_and_column_count));
+        reserve_memory(
+            size.estimate_job_bytes(
                 !options.relax_rows.is_empty(),
                 options.change_penalty.is_some(),
-            ))
-        });
+            ),
+        )
+    });
     memory.check_limit()?;
     result.map_err(ApiError::bad_file)
 }

@@ -1,7 +1,7 @@
 //! The memory of the ledger, and of the requests that read a job.
 //! `journal/duals_request_aborts_coordinators.md` has the measurements.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use shunter_client::{ApiError, ErrorCode};
 use shunter_ledger::{HistoryPoint, Job, JobRecord, LogLine, Rules};
@@ -19,6 +19,8 @@ const STATUS_BYTES: usize = 2048;
 const PROGRESS_BYTES: usize = 2 << 20;
 /// A blob has its matrix by row and by column.
 const STORED_NONZERO_BYTES: usize = 24;
+/// With a short name.
+const STORED_ROW_OR_COLUMN_BYTES: usize = 48;
 /// A request that waits for a task may hold the memory that the task needs. Both then fail, and are repeated.
 const TASK_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// After that time, a task that only queries block ends them. Their threads get this long to stop.
@@ -47,6 +49,11 @@ pub enum JobPart {
 
 fn estimate_status_bytes(record: &JobRecord) -> usize {
     REPLY_COPY_COUNT * (STATUS_BYTES + record.spec.metadata.len())
+}
+
+/// Returns the expanded size of a stored model.
+pub(crate) fn estimate_model_bytes(nonzero_count: usize, row_and_column_count: usize) -> usize {
+    STORED_NONZERO_BYTES * nonzero_count + STORED_ROW_OR_COLUMN_BYTES * row_and_column_count
 }
 
 fn estimate_record_bytes(job: &Job) -> usize {
@@ -103,7 +110,7 @@ impl Service {
         if self.is_local {
             return Ok(Reservation::default());
         }
-        extend_reservation(Reservation::new(self, Default::default()), demand).await
+        extend_reservation(Reservation::create_for_task(self), demand).await
     }
 
     /// As [`Self::reserve_task_memory`], for a request that has added its last demand already.
@@ -146,6 +153,21 @@ impl Service {
             }
             size
         })
+    }
+
+    /// Counts a model that several jobs share once.
+    pub(crate) fn estimate_active_model_bytes(&self) -> usize {
+        let records = self.coordinator.get_replica().with_state(|state| {
+            let records = state.0.iter_jobs().map(|job| &job.record);
+            let active_records = records.filter(|record| record.status.is_active());
+            BTreeMap::from_iter(active_records.map(|record| (record.spec.model, record.clone())))
+        });
+        let models = records.values().filter_map(|record| JobMetadata::decode(record).ok());
+        models
+            .map(|JobMetadata { model, .. }| {
+                estimate_model_bytes(model.nonzero_count, model.row_count + model.column_count)
+            })
+            .sum()
     }
 
     /// Reads this replica's ledger, so it only estimates. The handler reports an unknown job.

@@ -56,7 +56,7 @@ use std::{
 
 use bytes::Bytes;
 pub use converted_jobs::judge_converted_job;
-pub(crate) use memory_estimates::JobPart;
+pub(crate) use memory_estimates::{JobPart, estimate_model_bytes};
 use parking_lot::Mutex;
 pub(crate) use revocation::ClusterToken;
 use shunter_client::{ApiError, JobHistory, JobList, JobState, JobStatus, PagePosition};

@@ -18,9 +18,9 @@ pub(super) struct ModelCache {
 }
 
 impl Service {
-    pub(crate) async fn clear_caches(&self) {
-        self.cached_model.lock().await.last_model = None;
+    pub async fn clear_caches(&self) {
         self.coordinator.clear_caches();
+        self.cached_model.lock().await.last_model = None;
     }
 
     pub(super) async fn load_model(&self, record: &JobRecord) -> Result<Arc<JobModel>, ApiError> {
