@@ -17,4 +17,4 @@ A model whose products are exact keeps its bounds. `bound_slack`, the other sum 
 **Version 0.3.0** is right, because it charged from the canonical side, which is no integer. Both versions give an indicator on that row a big-M that is too
 small under `--feasibility-tolerance 0`: 2,400 instead of 1,800.
 
-**Test.** The case of this name and `big_m_excludes_largest_activity` in `tests/numerics/cases/relaxed_rows.toml`.
+**Test.** The case of this name, `slack_bound_excludes_fixed_value` and `big_m_excludes_largest_activity` in `tests/numerics/cases/relaxed_rows.toml`.

@@ -36,6 +36,8 @@ Both answers are optimal under their stored limits, which is what [objectives.md
 The divisor 8 passes the test, and moves the threshold from 500 to 4,000. The last line fails with any divisor: a step is the allowance times a cost of the level, so steps are arbitrarily small, as the induction assumes.
 Of 1,973 models of the level fuzzer, from seed 4,100,000, a start changed 4 without the divisor 8, and 5 with it. The prototype was undone.
 
+**Counting the margin from the best completion of the start** [fixes a job's own plan as the start](own_start_is_beyond_its_cutoff.md). Both open cases still fail with it, because their starts have other integer values.
+
 **A tester's lead** is the same. Seed 2,568 of the level fuzzer has nearly dependent equations, so its cost falls by about 1e12 for each unit of violation. A start that is 5e-10 above the least violation lowers it from 3,224 to 2,469.
 The exact search of the audit checker confirms both as optimal under their stored limits.
 

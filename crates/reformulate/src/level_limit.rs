@@ -22,6 +22,10 @@ pub struct LevelSolution<'a> {
     /// The solver's objective, which can be that of an unrounded point.
     pub objective: f64,
     pub values: &'a [f64],
+    /// The objective and the values of a better point with the same integer values.
+    pub optimized: Option<(f64, &'a [f64])>,
+    /// See [`JobModel::measure_spent_margin`].
+    pub spent_margin: f64,
     /// Those of the submitted model. The model of a later level stores none.
     pub literal_sides: &'a LiteralSides,
     /// Returns whether the integer columns of a point have a completion without any error.
@@ -31,6 +35,22 @@ pub struct LevelSolution<'a> {
 impl JobModel {
     /// Returns the upper side for the last row of `next`, which has the costs of `level`.
     pub(crate) fn compute_level_limit(
+        &self,
+        level: &ObjectiveLevel,
+        next: &Problem,
+        solution: LevelSolution,
+    ) -> f64 {
+        let limit = self.compute_solution_limit(level, next, solution);
+        let Some((objective, values)) = solution.optimized else { return limit };
+        // The plan of an earlier job has spent the margin of this limit, and must not get it again.
+        let optimized = LevelSolution { objective, values, ..solution };
+        let activity = next.compute_activity_ceiling(next.row_count() - 1, solution.values);
+        let tolerance = level.compute_tolerance(activity + level.offset, solution.values);
+        let lowest_limit = add_margin(activity, tolerance);
+        self.compute_solution_limit(level, next, optimized).max(lowest_limit).min(limit)
+    }
+
+    fn compute_solution_limit(
         &self,
         level: &ObjectiveLevel,
         next: &Problem,
@@ -55,10 +75,14 @@ impl JobModel {
             let least = activity.min(solution.objective / level.scale.abs() - level.offset);
             (value, self.compute_tie_margin(level, solution) - (value - least).max(0.0))
         };
-        match tolerance.max(tie_margin) {
-            0.0 => value,
-            margin => value + margin + 4.0 * f64::EPSILON * (value.abs() + margin),
-        }
+        add_margin(value, tolerance.max(tie_margin))
+    }
+}
+
+fn add_margin(value: f64, margin: f64) -> f64 {
+    match margin {
+        0.0 => value,
+        _ => value + margin + 4.0 * f64::EPSILON * (value.abs() + margin),
     }
 }
 

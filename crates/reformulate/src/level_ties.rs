@@ -1,9 +1,10 @@
 //! The margin with which the limit of a level admits plans that tie in the numbers of the file.
 //!
 //! Each tight row gains its allowance, so such plans differ in the canonical model. Later levels spend a
-//! margin on continuous columns, so it is 0 unless there can be such a tie.
+//! margin on continuous columns, so it is 0 unless there can be such a tie. A plan that has spent an earlier margin
+//! also ties with one that has not.
 
-use std::mem::replace;
+use std::{iter::zip, mem::replace};
 
 use shunter_model::{
     LiteralSides, MAX_ALLOWANCE, MAX_FEASIBILITY_TOLERANCE, ObjectiveLevel,
@@ -22,31 +23,63 @@ const DISCOUNT_FACTOR: f64 = 1.0005;
 /// The weight of a level in which rounded numbers can break ties. It lowers the absolute optimality tolerance
 /// to a quarter of their allowance, so that the limit does not depend on the plan that ends the level.
 const ROUNDED_LEVEL_WEIGHT: f64 = 8.0;
+/// The weight of a level whose margin the continuous columns of a later, limited level could spend. It divides that margin.
+const SPENDABLE_LEVEL_WEIGHT: f64 = 1024.0;
+/// A larger cost or offset gets no such weight, which would bring it near the precision of the simplex method.
+const MAX_WEIGHTED_NUMBER: f64 = 1e6;
+/// A limit covers a gain of up to this multiple of the earlier margins that its solution has spent. For the margin of
+/// a weighted level, that is the optimality tolerance.
+const MAX_MARGIN_GAIN: f64 = 2.0 * SPENDABLE_LEVEL_WEIGHT;
 
 impl JobModel {
     /// Sets `literal_sides`, and the weights of the levels that depend on them. `self` is the first level.
     pub fn set_literal_sides(&mut self, literal_sides: LiteralSides) {
-        let problem = &self.linear.problem;
+        self.literal_sides = literal_sides;
+        for (index, weight) in self.list_level_weights() {
+            self.scale_level(index, weight);
+        }
+    }
+
+    /// Returns the index and the weight of each level that needs one.
+    fn list_level_weights(&self) -> Vec<(usize, f64)> {
+        let (problem, sides) = (&self.linear.problem, &self.literal_sides);
         // Smaller allowances would only make the proof enumerate.
         let rounded_allowances = MAX_ALLOWANCE / ROUNDED_LEVEL_WEIGHT..=MAX_FEASIBILITY_TOLERANCE;
-        let has_rounded_row = literal_sides.rows.iter().any(|&(row, lower, upper)| {
+        let has_rounded_row = sides.rows.iter().any(|&(row, lower, upper)| {
             let allowances = [lower - problem.row_lower[row], problem.row_upper[row] - upper];
             allowances.iter().any(|allowance| rounded_allowances.contains(allowance))
         });
-        let needs_weight = |level: &ObjectiveLevel| {
-            let mut numbers = level.entries.iter().map(|entry| entry.1).chain([level.offset]);
-            has_rounded_row
-                && level.scale.abs() == 1.0
-                && self.can_gain_from_allowances(level, &literal_sides)
-                && numbers.all(|x| multiply_decimals_exactly(x, ROUNDED_LEVEL_WEIGHT).is_some())
-        };
         let earlier_levels = self.get_levels().split_last().map_or(&[][..], |split| split.1);
-        let indices =
-            (0..earlier_levels.len()).filter(|&index| needs_weight(&earlier_levels[index]));
-        for index in Vec::from_iter(indices) {
-            self.scale_level(index, ROUNDED_LEVEL_WEIGHT);
-        }
-        self.literal_sides = literal_sides;
+        let is_continuous =
+            |level: &ObjectiveLevel| iterate_continuous_entries(problem, level).next().is_some();
+        let last_continuous_index = earlier_levels.iter().rposition(is_continuous);
+        let has_integer = problem.is_integer.contains(&true);
+        let find_weight = |(index, level): (usize, &ObjectiveLevel)| {
+            let mut numbers = level.entries.iter().map(|entry| entry.1).chain([level.offset]);
+            let is_spendable = has_integer
+                && is_continuous(level)
+                && Some(index) < last_continuous_index
+                && numbers.clone().all(|number| number.abs() <= MAX_WEIGHTED_NUMBER);
+            if level.scale.abs() != 1.0 || !has_rounded_row && !is_spendable {
+                return None;
+            }
+            let weight = match self.can_gain_from_allowances(level, sides) {
+                true => has_rounded_row.then_some(ROUNDED_LEVEL_WEIGHT)?,
+                false => is_spendable.then_some(SPENDABLE_LEVEL_WEIGHT)?,
+            };
+            let is_exact = numbers.all(|x| multiply_decimals_exactly(x, weight).is_some());
+            is_exact.then_some((index, weight))
+        };
+        earlier_levels.iter().enumerate().filter_map(find_weight).collect()
+    }
+
+    /// Returns how much of the margins of the earlier levels a plan uses, in the user's units. Both arguments begin
+    /// with the first level, and have the solver's units.
+    pub fn measure_spent_margin(&self, earlier_objectives: &[f64], plan_objectives: &[f64]) -> f64 {
+        let levels = zip(earlier_objectives, plan_objectives).zip(self.get_levels());
+        let excesses = levels.map(|((best, value), level)| (value - best) / level.scale.abs());
+        // A larger excess comes from a stated tolerance, which is meant to be spent.
+        excesses.filter(|excess| (0.0..=ABSOLUTE_TIE_MARGIN).contains(excess)).sum()
     }
 
     /// `level` has a continuous column that is not at its best bound in `solution`.
@@ -63,7 +96,8 @@ impl JobModel {
         let is_violation =
             level.entries.iter().any(|entry| entry.0 >= self.get_user_column_count());
         if !is_violation {
-            return if has_gain { max_margin } else { 0.0 };
+            let spent_gain = MAX_MARGIN_GAIN * solution.spent_margin;
+            return if has_gain { max_margin } else { spent_gain.min(max_margin) };
         }
         // A margin would add a tiny violation to each satisfied row whose continuous columns can use it.
         let problem = &self.linear.problem;

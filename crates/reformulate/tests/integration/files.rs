@@ -129,6 +129,8 @@ fn violation_ranks_before_a_small_cost_on_a_large_value() {
     let solution = LevelSolution {
         objective: 0.0,
         values: &[2e5, 1.0, 0.0],
+        optimized: None,
+        spent_margin: 0.0,
         literal_sides: &Default::default(),
         has_exact_completion: |_, _| false,
     };

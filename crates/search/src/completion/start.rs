@@ -22,6 +22,21 @@ pub struct CompletedStart {
 }
 
 impl CompletedStart {
+    /// Returns the best point with these integer values. `None` proves nothing.
+    pub fn optimize_values(
+        self,
+        problem: &Problem,
+        should_stop: &dyn Fn() -> bool,
+    ) -> Option<Self> {
+        let AccurateResult::Optimal(vertex) =
+            optimize_completion(problem, self.values, should_stop)
+        else {
+            return None;
+        };
+        let (objective, values) = accept_vertex(problem, vertex).filter(|_| !should_stop())?;
+        Some(Self { objective, values, ..self })
+    }
+
     /// Returns whether a certificate shows that each exact point with these integer values is worse than
     /// `objective`. A worse completion alone does not, because it can miss a better point with large values.
     pub fn refutes_objective(

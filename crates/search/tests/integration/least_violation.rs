@@ -21,8 +21,14 @@ fn solve_levels(text: &str) -> (Evaluation, u64) {
             return (job.evaluate_solution(&values), node_count);
         }
         let (objective, literal_sides) = (result.objective.unwrap(), &job.literal_sides);
-        let solution =
-            LevelSolution { objective, values: &values, literal_sides, has_exact_completion };
+        let solution = LevelSolution {
+            objective,
+            values: &values,
+            optimized: None,
+            spent_margin: 0.0,
+            literal_sides,
+            has_exact_completion,
+        };
         job = job.build_next_level(level_index, solution);
         level_index += 1;
     }

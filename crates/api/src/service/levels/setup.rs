@@ -137,11 +137,30 @@ impl Service {
         let limiting =
             (objective.zip(values)).map(|plan| self.select_limiting_solution(base_model, plan));
         let limiting = OptionFuture::from(limiting).await.transpose()?;
+        // Only a start can have spent a margin of its level. A repeated search has to keep its earlier limits.
+        let optimized = (limiting.clone())
+            .filter(|_| !record.starts.is_empty() && published_blobs.is_empty())
+            .map(|plan| self.find_better_completion(record, base_model, plan));
+        let optimized = OptionFuture::from(optimized).await.transpose()?.flatten();
+        let plan_objectives =
+            incumbent.as_ref().map_or(Vec::new(), |plan| plan.level_objectives.clone());
+        let earlier_objectives =
+            Vec::from_iter(levels[..index.saturating_sub(1)].iter().flat_map(Level::get_objective));
         let derive_model = move |model: &JobModel| match limiting {
             Some((objective, ref values)) => {
                 let literal_sides = &literal_sides;
-                let solution =
-                    LevelSolution { objective, values, literal_sides, has_exact_completion };
+                let spent_margin =
+                    model.measure_spent_margin(&earlier_objectives, &plan_objectives);
+                let optimized =
+                    optimized.as_ref().map(|start| (start.objective, &start.values[..]));
+                let solution = LevelSolution {
+                    objective,
+                    values,
+                    optimized,
+                    spent_margin,
+                    literal_sides,
+                    has_exact_completion,
+                };
                 model.build_next_level(index - 1, solution)
             }
             None => model.build_guide(index),
@@ -202,6 +221,35 @@ impl Service {
         };
         let worse = self.run_completion(problem, Duration::MAX, find_worse).await?;
         Ok(worse.map_or(plan, |completed| (completed.objective, completed.values)))
+    }
+
+    /// Returns the best point with the integer values of `plan`, if that improves the level of `model` beyond a tie.
+    async fn find_better_completion(
+        &self,
+        record: &JobRecord,
+        model: BlobHash,
+        (objective, values): (f64, Vec<f64>),
+    ) -> Result<Option<CompletedStart>, ApiError> {
+        let problem = self.load_model_blob(model).await?.linear.problem.clone();
+        let mut costs = problem.objective.iter().copied().enumerate();
+        let can_improve = |entry @ (column, cost): (usize, f64)| {
+            cost != 0.0
+                && !problem.is_integer[column]
+                && values[column] != problem.get_best_bound(entry)
+        };
+        if !costs.any(can_improve) {
+            return Ok(None);
+        }
+        let optimize = move |problem: &Problem, should_stop: &dyn Fn() -> bool| {
+            complete_start(problem, values, None, should_stop)?
+                .optimize_values(problem, should_stop)
+        };
+        let optimized =
+            self.run_completion(problem, self.compute_completion_timeout(record), optimize).await;
+        Ok(optimized
+            .ok()
+            .flatten()
+            .filter(|start| compare_level_values(start.objective, objective).is_lt()))
     }
 
     async fn store_derived_model(
