@@ -44,6 +44,9 @@ impl WorkingProblem<'_> {
         for (column, lower, upper, is_absorbed) in self.find_bound_changes(row, activity)? {
             self.reasons.push((column as u32, row as u32));
             if is_absorbed {
+                let coefficient = self.iterate_row(row).next().map_or(1.0, |entry| entry.1);
+                self.has_removed_inexact_row |=
+                    self.get_exact_singleton_bounds(row, coefficient).is_none();
                 self.remove_row(row);
             }
             self.tighten_bounds(column, lower, upper);
@@ -63,9 +66,7 @@ impl WorkingProblem<'_> {
             let is_singleton = self.rows[row].length == 1 && state.is_integral();
             let mut is_absorbed = is_singleton;
             let (lower, upper) = if state.is_integral() {
-                let exact_bounds = self
-                    .get_unit_singleton_bounds(row, entry.1)
-                    .or_else(|| self.get_decimal_singleton_bounds(row, entry.1));
+                let exact_bounds = self.get_exact_singleton_bounds(row, entry.1);
                 // Other bounds are rounded outward, and a count verifies only points near the side of a row.
                 is_absorbed &= exact_bounds.is_some() || self.mode != Mode::CountPreserving;
                 let bounds = exact_bounds
@@ -87,6 +88,11 @@ impl WorkingProblem<'_> {
             }
         }
         Ok(changes)
+    }
+
+    fn get_exact_singleton_bounds(&self, row: usize, coefficient: f64) -> Option<(f64, f64)> {
+        self.get_unit_singleton_bounds(row, coefficient)
+            .or_else(|| self.get_decimal_singleton_bounds(row, coefficient))
     }
 
     /// Returns the bounds that a row with one unit `coefficient` and integer sides gives its integer column.

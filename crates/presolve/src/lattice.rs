@@ -67,14 +67,34 @@ fn compute_cancelling_magnitude(problem: &Problem, costs: &[f64], offset: f64) -
     2.0 * positive.min(negative)
 }
 
+/// Returns the nearest multiple of `step + step_residual`, and what the decimal `cost` adds to it.
+fn split_cost(cost: f64, step: f64, step_residual: f64) -> (f64, f64) {
+    let multiple = (cost / step).round();
+    let remainder = multiple.mul_add(-step, cost) + compute_shortest_residual(cost);
+    (multiple, remainder - multiple * step_residual)
+}
+
+fn has_continuous_cost(problem: &Problem) -> bool {
+    let mut costs = problem.objective.iter().zip(&*problem.is_integer);
+    costs.any(|(&cost, &is_integer)| cost != 0.0 && !is_integer)
+}
+
+/// Returns the costs as multiples of their step, and their deviations from those. Returns `None` unless only integer
+/// columns have a cost, and one of them is long.
+pub fn split_costs(problem: &Problem) -> Option<(Vec<f64>, Vec<f64>)> {
+    if has_continuous_cost(problem) || !has_long_cost(problem) {
+        return None;
+    }
+    let (step, step_residual) = find_step_and_residual(&problem.objective)?;
+    Some(problem.objective.iter().map(|&cost| split_cost(cost, step, step_residual)).unzip())
+}
+
 /// Returns the minimum and the range, within the column bounds, of what the decimal costs add to the objective
 /// beyond their multiples of `step + step_residual`.
 fn bound_deviation(problem: &Problem, step: f64, step_residual: f64) -> (f64, f64) {
     let (mut min_deviation, mut range) = (0.0, 0.0);
     for (column, &cost) in problem.objective.iter().enumerate().filter(|entry| *entry.1 != 0.0) {
-        let multiple = (cost / step).round();
-        let deviation = multiple.mul_add(-step, cost) + compute_shortest_residual(cost)
-            - multiple * step_residual;
+        let deviation = split_cost(cost, step, step_residual).1;
         if deviation != 0.0 {
             let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
             min_deviation += (deviation * lower).min(deviation * upper);
@@ -104,8 +124,7 @@ pub struct ObjectiveIntervals {
 impl ObjectiveIntervals {
     /// Returns `None` unless only integer columns have a cost, and the intervals leave gaps.
     pub fn find_intervals(problem: &Problem) -> Option<Self> {
-        let mut costs = problem.objective.iter().zip(&*problem.is_integer);
-        if costs.any(|(&cost, &is_integer)| cost != 0.0 && !is_integer) {
+        if has_continuous_cost(problem) {
             return None;
         }
         let (step, step_residual) = find_step_and_residual(&problem.objective)?;
@@ -205,6 +224,23 @@ pub fn find_objective_lattice(
     let offset = offset + find_offset_correction(problem, &costs, offset, step)?;
     // An inexact offset must be far more accurate than the slack with which bounds are rounded.
     (offset_error <= 1e-7 * step.min(1.0)).then(|| limit_step(ObjectiveLattice { step, offset }))
+}
+
+/// Returns the lattice of `original`, if it includes `reduced_lattice`, which is that of the problem `reduced`.
+pub(crate) fn find_common_lattice(
+    original: &Problem,
+    reduced: &Problem,
+    reduced_lattice: ObjectiveLattice,
+) -> Option<ObjectiveLattice> {
+    let lattice = find_objective_lattice(original, |column| original.is_integer[column])?;
+    let is_multiple = |value: f64, error: f64| {
+        (value - (value / lattice.step).round() * lattice.step).abs() <= error
+    };
+    let ObjectiveLattice { step, offset } = reduced_lattice;
+    let is_constant = reduced.objective.iter().all(|&cost| cost == 0.0);
+    ((is_constant || is_multiple(step, MAX_COST_ERROR * step))
+        && is_multiple(offset - lattice.offset, lattice.get_slack(offset)))
+    .then_some(lattice)
 }
 
 /// Halves the step until the slack covers its rounding error. A cutoff finds its threshold by subtracting the

@@ -64,7 +64,7 @@ pub use activity::is_integer;
 pub use blob::PresolveOutcome;
 pub use cliques::{CliqueSearch, CliqueTable, Literal, convert_clique_to_row};
 pub use cost_totals::CostRelaxation;
-pub use lattice::{ObjectiveIntervals, confirm_lattice};
+pub use lattice::{ObjectiveIntervals, confirm_lattice, split_costs};
 pub use postsolve::Postsolve;
 pub use probing::Implication;
 pub use rows::find_integral_scale;

@@ -11,7 +11,7 @@ use crate::{
     cliques::extract_cliques,
     cost_totals::list_floored_totals,
     error_limits::MAX_OFFSET_ERROR,
-    lattice::{find_integer_lattice, find_objective_lattice},
+    lattice::{find_common_lattice, find_integer_lattice, find_objective_lattice},
     number::Number,
     postsolve::Step,
     working::{Kind, WorkingProblem},
@@ -76,11 +76,14 @@ impl Presolved {
 impl WorkingProblem<'_> {
     /// Returns whether each point of the reduced problem is certain to be feasible, with its stated objective.
     pub fn is_exact(&self, original: &Problem) -> bool {
-        let is_inexact = |row: usize| self.rows[row].may_admit_infeasible_point();
-        !self.has_removed_inexact_row
-            && !self.list_active_rows().into_iter().any(is_inexact)
+        !self.may_admit_infeasible_point()
             && self.get_offset_error()
                 <= MAX_OFFSET_ERROR.max(get_representation_error(original.objective_offset))
+    }
+
+    fn may_admit_infeasible_point(&self) -> bool {
+        let is_inexact = |row: usize| self.rows[row].may_admit_infeasible_point();
+        self.has_removed_inexact_row || self.list_active_rows().into_iter().any(is_inexact)
     }
 
     fn get_offset_error(&self) -> f64 {
@@ -123,6 +126,13 @@ impl WorkingProblem<'_> {
                 && self.offset_representation_error <= lattice.get_slack(0.0)
                 && self.objective_offset.compute_total().error <= 1e-7 * lattice.step.min(1.0)
         });
+        // A dual reduction may have dropped the optimum in favour of a point that only the rounding admits.
+        let lattice = match lattice {
+            Some(reduced) if self.may_admit_infeasible_point() => {
+                find_common_lattice(original, &problem, reduced)
+            }
+            lattice => lattice,
+        };
         // Without a lattice, the relative optimality tolerance would span many steps of a large objective.
         let is_offset_inexact = lattice.map_or_else(
             || self.get_offset_error().max(offset_shift) > MAX_OFFSET_ERROR,

@@ -143,6 +143,13 @@ impl WorkingProblem<'_> {
             self.is_side_redundant(row, &activity, -1.0),
             self.is_side_redundant(row, &activity, 1.0),
         );
+        let has_excess = |(is_redundant, sign): (bool, f64)| {
+            is_redundant
+                && activity.get_maximum_bound(sign) > self.rows[row].get_side(sign)
+                && self.compute_excess(row, sign).get_upper_bound() > 0.0
+        };
+        self.has_removed_inexact_row |=
+            [(is_redundant.0, -1.0), (is_redundant.1, 1.0)].into_iter().any(has_excess);
         if self.rows[row].length == 0 || is_redundant == (true, true) {
             if self.mode == Mode::CountPreserving && is_redundant == (true, true) {
                 self.rows[row].error = 0.0;
@@ -228,11 +235,11 @@ impl WorkingProblem<'_> {
         let error = self.rows[row].error + scaling_error;
         let (lower, upper) = scale_sides(error);
         // The rounded sides would admit points that only the error admits, and a count would take them for exact.
-        if (self.mode == Mode::CountPreserving || scaling_error > NEGLIGIBLE_ERROR)
-            && scale_sides(-error) != (lower, upper)
-        {
+        let is_inexact = error > 0.0 && scale_sides(-error) != (lower, upper);
+        if is_inexact && (self.mode == Mode::CountPreserving || scaling_error > NEGLIGIBLE_ERROR) {
             return Ok(());
         }
+        self.has_removed_inexact_row |= is_inexact;
         self.rows[row].error = 0.0;
         if lower > upper {
             return Err(self.create_conflict(row));

@@ -120,7 +120,7 @@ pub struct WorkingProblem<'a> {
     /// Whether a continuous column with a cost was eliminated at a value that may stem from an outward
     /// rounding. The objective of an exact solution then differs from that of its reduced point.
     pub has_rounded_fixing: bool,
-    /// Whether a removed row may have admitted an infeasible point.
+    /// Whether the removal or the replacement of a row or side may have admitted an infeasible point.
     pub has_removed_inexact_row: bool,
     /// Whether a fixed column has stayed active, because its removal would add too much rounding error.
     pub has_retained_column: bool,
