@@ -20,6 +20,6 @@ a whole step if the incumbent is within the optimality tolerance of the start of
 **Measured.** Of 1,096 random timetables with 3 to 6 times, costs in thirds to 3,600ths and ranges of up to 1e9, 44 were unfinished after 2 s on one thread before, and 23 after. Of the first 371, version 0.3.0
 left 18 unfinished, and had a false bound for 96. Most of the rest are in epoch milliseconds, and their bound is several steps short, so no lattice would help.
 
-**Still open.** [A cutoff at the optimum](cutoff_at_tied_optimum_stalls.md) of such a model.
+[A cutoff at the optimum](cutoff_at_tied_optimum_stalls.md) of such a model needed a further fix.
 
 **Tests.** `test_dropped_lattice_stalls_wide_integers` and `lowered_threshold_prunes_no_objective_below_the_cutoff`.

@@ -19,13 +19,19 @@ pub(crate) fn compute_objective_side(problem: &Problem, limit: f64) -> f64 {
 
 /// Returns `problem` with a row that keeps the objective at or below `limit`.
 pub(crate) fn add_objective_row(problem: &Problem, limit: f64) -> Problem {
+    let sides = (f64::NEG_INFINITY, compute_objective_side(problem, limit));
+    add_dense_row(problem, &problem.objective, sides)
+}
+
+/// Returns `problem` with a row that has one of `coefficients` for each column.
+pub(crate) fn add_dense_row(
+    problem: &Problem,
+    coefficients: &[f64],
+    (lower, upper): (f64, f64),
+) -> Problem {
     let (indices, values): (Vec<u32>, Vec<f64>) =
-        (0..).zip(problem.objective.iter().copied()).filter(|entry| entry.1 != 0.0).unzip();
+        (0..).zip(coefficients.iter().copied()).filter(|entry| entry.1 != 0.0).unzip();
     let mut lp = Simplex::new(problem);
-    lp.add_rows([(
-        f64::NEG_INFINITY,
-        compute_objective_side(problem, limit),
-        SparseVector { indices: &indices, values: &values },
-    )]);
+    lp.add_rows([(lower, upper, SparseVector { indices: &indices, values: &values })]);
     lp.get_problem().clone()
 }

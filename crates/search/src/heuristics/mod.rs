@@ -8,13 +8,13 @@ mod jump;
 mod locks;
 mod neighbourhood;
 mod propagation;
+mod rounding_ties;
 mod tabu;
 
 use std::sync::Arc;
 
 use shunter_model::Problem;
 
-pub(crate) use self::neighbourhood::NeighbourhoodSizes;
 use self::{
     conflict_search::ConflictSearch,
     diving::{DiveRule, Diving},
@@ -25,6 +25,7 @@ use self::{
     propagation::FixAndPropagate,
     tabu::TabuHeuristic,
 };
+pub(crate) use self::{neighbourhood::NeighbourhoodSizes, rounding_ties::register_tie_search};
 use crate::{
     pool::{Heuristic, Shared},
     restriction::Restriction,

@@ -10,7 +10,10 @@ use shunter_relax::CertifiedBound;
 use shunter_task::Solution;
 
 use super::{SearchEvent, Shared, State};
-use crate::{completion::complete_solution, start_solution::record_start_solution};
+use crate::{
+    completion::complete_solution, heuristics::register_tie_search,
+    start_solution::record_start_solution,
+};
 
 impl State {
     /// Returns whether a solution with `objective` becomes the incumbent.
@@ -104,6 +107,9 @@ impl Shared {
         // The cutoff of the objective limit includes the tolerances of pruning.
         let is_admitted = self.lock_state().cutoff_rule.admits_objective(objective);
         if is_admitted && !self.is_within_limit(objective, &values) {
+            if !self.settings.has_parent && !self.has_refused_tie.swap(true, Relaxed) {
+                register_tie_search(self, objective, &values);
+            }
             return Submission::Rejected;
         }
         self.wait_for_final_checkpoint(objective);

@@ -274,6 +274,8 @@ pub(crate) struct Shared {
     pub is_model_exhausted: OnceLock<bool>,
     /// Set before a leaf is closed by a search without presolve.
     pub has_unreduced_proof: AtomicBool,
+    /// Whether the objective limit has refused a point that the cutoff admits.
+    pub(super) has_refused_tie: AtomicBool,
     pub mixed_component_proof: Mutex<MixedComponentProof>,
     pub starts: Mutex<crate::start_solution::PendingStarts>,
     pub(super) submissions: Mutex<SubmissionQueue>,
@@ -364,6 +366,7 @@ impl Shared {
             job: config.job,
             is_model_exhausted: OnceLock::new(),
             has_unreduced_proof: AtomicBool::new(false),
+            has_refused_tie: AtomicBool::new(false),
             mixed_component_proof: Mutex::default(),
             starts: Mutex::default(),
             submissions: Mutex::default(),

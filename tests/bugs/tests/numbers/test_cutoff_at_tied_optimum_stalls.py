@@ -3,8 +3,6 @@
 With --control, the cutoff is 0.001 higher.
 """
 
-import pytest
-
 from support.cpu_time import solve_within_cpu_limit
 from support.progress import write_model
 
@@ -25,11 +23,6 @@ def list_terms(coefficients):
     return [term for term in zip(coefficients, NAMES, strict=True) if term[0]]
 
 
-@pytest.mark.xfail(
-    reason="Most shifts of the optimal plan miss the cutoff by the rounding of the costs",
-    raises=AssertionError,
-    strict=False,
-)
 def test_cutoff_at_tied_optimum_stalls(directory, is_control):
     costs = list_terms([numerator / 7 for numerator in COST_NUMERATORS])
     rows = [(list_terms(coefficients), relation, side) for coefficients, relation, side in ROWS]
