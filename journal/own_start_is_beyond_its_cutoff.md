@@ -15,7 +15,7 @@ adds another margin to its value. The second level spends that too, and its limi
 
 **Version 0.3.0** gives one objective in all three solves.
 
-**Fix.** In a job with a start, the leader optimizes the continuous variables of the level's plan. If that improves the level, the margin counts from there. The limit still admits the plan with its stated tolerance,
+**Fix.** In a job with a start, the leader optimizes the continuous variables of the level's plan. Unless that is worse, the margin counts from there. The limit still admits the plan with its stated tolerance,
 and is never wider than before. The incumbent stays, because the optimized point is arbitrary at the later levels. A successor restores its limits without this step, which could exclude its plan.
 
 | Models of 2 to 4 levels with fixed charges, solved again with their plan and objective | Before | After |
@@ -23,6 +23,8 @@ and is never wider than before. The incumbent stays, because the optimized point
 | Not `optimal`, of 1,500 with one capacity row | 81 | 0 |
 | Another objective, of the same | 33 | 0 |
 | Not `optimal`, of 400 with up to 60 demands and 12 depots | 54 | 0 |
+
+**What failed.** At first only a better point counted. But an exact optimum has no margin, and the job's own plan, which ties it with a rounding error, then got one (`own_start_adds_margin_to_exact_level`).
 
 **What lost,** by reading. The weight of 8 for each level with a margin for ties tightens only the absolute tolerance, so it fails from a value of 1,000 on. A tolerance in `compare` leaves the false `cutoff`.
 

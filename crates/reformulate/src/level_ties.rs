@@ -7,7 +7,7 @@
 use std::{iter::zip, mem::replace};
 
 use shunter_model::{
-    LiteralSides, MAX_ALLOWANCE, MAX_FEASIBILITY_TOLERANCE, ObjectiveLevel,
+    Decimal, LiteralSides, MAX_ALLOWANCE, MAX_FEASIBILITY_TOLERANCE, ObjectiveLevel,
     multiply_decimals_exactly,
 };
 
@@ -30,6 +30,8 @@ const MAX_WEIGHTED_NUMBER: f64 = 1e6;
 /// A limit covers a gain of up to this multiple of the earlier margins that its solution has spent. For the margin of
 /// a weighted level, that is the optimality tolerance.
 const MAX_MARGIN_GAIN: f64 = 2.0 * SPENDABLE_LEVEL_WEIGHT;
+/// A cost with more decimal places is taken as the rounding of a fraction, as in the table of allowances.
+const MAX_EXACT_PLACE_COUNT: i32 = 5;
 
 impl JobModel {
     /// Sets `literal_sides`, and the weights of the levels that depend on them. `self` is the first level.
@@ -52,7 +54,7 @@ impl JobModel {
         let earlier_levels = self.get_levels().split_last().map_or(&[][..], |split| split.1);
         let is_continuous =
             |level: &ObjectiveLevel| iterate_continuous_entries(problem, level).next().is_some();
-        let last_continuous_index = earlier_levels.iter().rposition(is_continuous);
+        let last_continuous_index = self.find_last_continuous_index();
         let has_integer = problem.is_integer.contains(&true);
         let find_weight = |(index, level): (usize, &ObjectiveLevel)| {
             let mut numbers = level.entries.iter().map(|entry| entry.1).chain([level.offset]);
@@ -71,6 +73,31 @@ impl JobModel {
             is_exact.then_some((index, weight))
         };
         earlier_levels.iter().enumerate().filter_map(find_weight).collect()
+    }
+
+    /// Returns the index of the last level that gets a limit and has a continuous column.
+    fn find_last_continuous_index(&self) -> Option<usize> {
+        let (_, earlier_levels) = self.get_levels().split_last()?;
+        let problem = &self.linear.problem;
+        earlier_levels
+            .iter()
+            .rposition(|level| iterate_continuous_entries(problem, level).next().is_some())
+    }
+
+    /// Returns by how much the rounded costs of the integer columns can separate a plan from `values` at the level
+    /// with `index`, if their terms have the same size.
+    pub(crate) fn compute_cost_margin(&self, index: usize, values: &[f64]) -> f64 {
+        let (entries, problem) = (&self.get_levels()[index].entries, &self.linear.problem);
+        let integer_entries = entries.iter().filter(|entry| problem.is_integer[entry.0]);
+        let relative_errors = integer_entries.filter_map(|&(_, cost)| {
+            let exponent = Decimal::from_f64(cost).exponent;
+            (exponent < -MAX_EXACT_PLACE_COUNT).then(|| 10f64.powi(exponent) / cost.abs())
+        });
+        let terms = entries.iter().map(|&(column, cost)| (cost * values[column]).abs());
+        // A later limit has to cover what its level gains from this margin.
+        let gain =
+            if Some(index) < self.find_last_continuous_index() { MAX_MARGIN_GAIN } else { 1.0 };
+        (relative_errors.fold(0.0, f64::max) * terms.sum::<f64>()).min(ABSOLUTE_TIE_MARGIN / gain)
     }
 
     /// Returns how much of the margins of the earlier levels a plan uses, in the user's units. Both arguments begin

@@ -140,7 +140,7 @@ impl Service {
         // Only a start can have spent a margin of its level. A repeated search has to keep its earlier limits.
         let optimized = (limiting.clone())
             .filter(|_| !record.starts.is_empty() && published_blobs.is_empty())
-            .map(|plan| self.find_better_completion(record, base_model, plan));
+            .map(|plan| self.find_best_completion(record, base_model, plan));
         let optimized = OptionFuture::from(optimized).await.transpose()?.flatten();
         let plan_objectives =
             incumbent.as_ref().map_or(Vec::new(), |plan| plan.level_objectives.clone());
@@ -223,8 +223,8 @@ impl Service {
         Ok(worse.map_or(plan, |completed| (completed.objective, completed.values)))
     }
 
-    /// Returns the best point with the integer values of `plan`, if that improves the level of `model` beyond a tie.
-    async fn find_better_completion(
+    /// Returns the best point with the integer values of `plan`, unless that is worse at the level of `model`.
+    async fn find_best_completion(
         &self,
         record: &JobRecord,
         model: BlobHash,
@@ -249,7 +249,7 @@ impl Service {
         Ok(optimized
             .ok()
             .flatten()
-            .filter(|start| compare_level_values(start.objective, objective).is_lt()))
+            .filter(|start| compare_level_values(start.objective, objective).is_le()))
     }
 
     async fn store_derived_model(
