@@ -1,4 +1,4 @@
-# The slack of a lattice exceeded the optimality tolerance by a rounding error
+# The slack of a lattice exceeds the optimality tolerance by a rounding error (open)
 
 **Found by** the fuzzer of objective levels, as `feasible_changed` at seed 4081952. Version 0.3.0 gives the same result.
 
@@ -10,14 +10,11 @@ The bound is valid, but it is further from the objective than that tolerance: by
 `ObjectiveLattice::get_slack` of a lattice point as that point. That slack is 1e-6 *plus* a rounding error, whereas `get_tolerance` keeps a margin *below* 1e-6 for a job without a lattice.
 So the plan of the first level is never replaced, and `compute_optimal_bound` lowers the bound by a further rounding error. Allowances of 1e-6 put vertices exactly at that distance.
 
-**Fix.** Under the rules of protocol version 5, an incumbent does not count as its lattice point if the reported bound would then miss the tolerance (`separate_from_lattice_point`).
-The search finds the point itself, as it does for any incumbent beyond the slack. An incumbent within 0.9 of the slack still counts, since the rounding of long costs can put an optimum there.
+**Undone attempt.** In commit 09285c96, under the rules of protocol version 5, an incumbent did not count as its lattice point if the reported bound would then miss the tolerance. The test passed.
+But the search then has to find that point, and [a job with an optimal start stalled](optimal_start_beside_lattice_point_stalls.md), which is worse than a gap that is 1e-14 too large.
 
-| Option | Why not |
-|---|---|
-| A smaller slack | It also rounds bounds, and the audit checker would refute a bound that this rounds up by a step |
-| Leaving only the cutoff's value unrounded | Its threshold is rounded again, and would still prune the point |
+A smaller slack has the same effect. It also rounds bounds, and the audit checker would refute a bound that it rounds up by a step.
 
-**Limit.** From a lattice offset of about 7e7 on, its own rounding error is over the remaining tenth of the slack, and the reported bound allows for that error.
+**Next attempt.** Repeat that change once the continuous variables of each incumbent beside its lattice point are optimized, for starts and for the solutions of heuristics.
 
-**Tests.** `test_lattice_slack_exceeds_optimality_tolerance` and `optimal_bound_is_within_the_tolerance_of_an_incumbent_beside_its_lattice_point`.
+**Test.** `test_lattice_slack_exceeds_optimality_tolerance`, which is expected to fail.

@@ -11,9 +11,6 @@ const MAX_EXACT_INTEGER: f64 = (1u64 << 53) as f64;
 /// A lattice point that is above the objective limit by at most this many steps may be the limit itself.
 const LIMIT_STEP_ERROR: f64 = 1e-8;
 
-/// Presolve keeps the objective of an optimal completion within this share of the slack of its lattice point.
-const MAX_DEVIATION_SHARE: f64 = 0.9;
-
 /// The tolerances of a [`CutoffRule`]. Each job stores its own, so a new default changes no stored job.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,11 +28,6 @@ impl Tolerances {
 
     fn get_optimality_tolerance(self, objective: f64) -> f64 {
         (self.relative_gap * objective.abs()).max(self.absolute_gap)
-    }
-
-    /// The factor keeps the reported bound within the optimality tolerance despite rounding.
-    fn get_proof_tolerance(self, objective: f64) -> f64 {
-        self.get_optimality_tolerance(objective) * (1.0 - 1e-6)
     }
 }
 
@@ -176,7 +168,7 @@ pub struct CutoffRule {
     pub is_counting: bool,
     pub tolerances: Tolerances,
     /// Whether the job has the rules of protocol version 5 in [`Self::compute_job_bound`], [`Self::proves_optimal`],
-    /// [`Self::admits_objective`], the error of a lattice point and the distance of an incumbent from it.
+    /// [`Self::admits_objective`] and the error of a lattice point.
     #[serde(default)]
     pub has_version_5_rules: bool,
 }
@@ -207,7 +199,6 @@ impl CutoffRule {
             None => limit + self.tolerances.limit_allowance + 16.0 * f64::EPSILON * limit.abs(),
         });
         let from_incumbent = incumbent_objective.filter(|_| !self.is_counting).map(|objective| {
-            let objective = self.separate_from_lattice_point(objective);
             // A gap above 1 is capped, so that a better incumbent never raises the cutoff.
             // The last factor and the point error keep the reported gap at or below `gap` despite rounding.
             let allowance = self.gap.min(1.0) * objective.abs() * (1.0 - 1e-9);
@@ -219,25 +210,6 @@ impl CutoffRule {
         self.convert_to_cutoff(
             from_limit.into_iter().chain(from_incumbent).fold(f64::INFINITY, f64::min),
         )
-    }
-
-    /// Moves `objective` beyond the slack of its lattice point if [`Self::compute_optimal_bound`] would be over the
-    /// optimality tolerance below it. The search then has to find that point. The function is monotone.
-    fn separate_from_lattice_point(&self, objective: f64) -> f64 {
-        let Some(Rounding::Float(lattice)) =
-            self.get_lattice(objective).filter(|_| self.has_version_5_rules)
-        else {
-            return objective;
-        };
-        let (slack, error) = (lattice.get_slack(objective), lattice.get_rounding_error(objective));
-        let point = Rounding::Float(lattice).round_up(objective - slack);
-        let max_distance = (self.tolerances.get_proof_tolerance(objective) - 2.0 * error)
-            .max(MAX_DEVIATION_SHARE * (slack - error) + error);
-        if max_distance < slack && objective - point > max_distance {
-            objective.max(point + 2.0 * slack)
-        } else {
-            objective
-        }
     }
 
     /// Attaches the pruning threshold to the cutoff `value`.
@@ -315,9 +287,8 @@ impl CutoffRule {
             let rule = Self { gap: 0.0, objective_limit: None, is_counting: false, ..*self };
             bound >= rule.compute_job_bound(f64::INFINITY, rule.get_cutoff(Some(objective)).value)
         };
-        let value = self.separate_from_lattice_point(objective) - self.get_tolerance(objective);
-        self.convert_to_cutoff(value).prunes(bound)
-            || self.has_version_5_rules && (bound >= objective || is_closed_tree_bound())
+        self.convert_to_cutoff(objective - self.get_tolerance(objective)).prunes(bound)
+            || self.has_version_5_rules && is_closed_tree_bound()
     }
 
     /// Returns whether `objective` is within `objective_limit`.
@@ -331,7 +302,8 @@ impl CutoffRule {
     fn get_tolerance(&self, objective: f64) -> f64 {
         match self.get_lattice(objective) {
             Some(_) => 0.0,
-            None => self.tolerances.get_proof_tolerance(objective),
+            // The factor keeps the reported bound within the tolerance despite rounding.
+            None => self.tolerances.get_optimality_tolerance(objective) * (1.0 - 1e-6),
         }
     }
 }
@@ -437,23 +409,6 @@ mod tests {
                     let bound = rule.compute_optimal_bound(objective);
                     assert!(bound <= point && rule.proves_optimal(objective, bound), "{objective}");
                 }
-            }
-        }
-    }
-
-    #[test]
-    fn optimal_bound_is_within_the_tolerance_of_an_incumbent_beside_its_lattice_point() {
-        for (offset, index) in [(-5.500_000_5, 0.0), (0.0, 7.0), (0.3, 900.0), (1e7 + 0.1, -1e7)] {
-            let rule = CutoffRule { has_version_5_rules: true, ..make_rule(1.0, offset) };
-            let (point, mut previous) = (offset + index, f64::NEG_INFINITY);
-            for distance in [0.0, 9e-7, 9.99e-7, 1e-6 - 1e-13, 1e-6, 1e-6 + 1e-12, 1.5e-6, 3e-6] {
-                let objective = point + distance;
-                let cutoff = rule.get_cutoff(Some(objective));
-                assert!(cutoff.value >= previous && rule.proves_optimal(objective, objective));
-                previous = cutoff.value;
-                assert_eq!(cutoff.prunes(point), rule.proves_optimal(objective, point));
-                let gap = objective - rule.compute_optimal_bound(objective);
-                assert!(if cutoff.prunes(point) { gap <= 1e-6 } else { distance > 9e-7 }, "{gap}");
             }
         }
     }

@@ -5,9 +5,16 @@ With --control, no row is relaxed, so that no earlier level supplies an incumben
 
 from fractions import Fraction
 
+import pytest
+
 from support.cpu_time import solve_within_cpu_limit
 
 
+@pytest.mark.xfail(
+    reason="The slack of the objective lattice is the optimality tolerance plus a rounding error",
+    raises=AssertionError,
+    strict=True,
+)
 def test_lattice_slack_exceeds_optimality_tolerance(directory, is_control):
     path = directory / "model.lp"
     path.write_text("Minimize\n - x\nSubject To\n demand: 2 x = 11\nEnd\n")
