@@ -1,4 +1,4 @@
-# The upgrade keeps a false `cutoff` that rests on a row's rounding error (open)
+# The upgrade kept a false `cutoff` that rested on a row's rounding error
 
 **Found by** the operator tester.
 
@@ -15,6 +15,8 @@
 **Cause.** `is_row_affected` in `may_have_hidden_rounding_error` (`crates/search/src/stored_result.rs`) requires `is_counting || solution.is_some()`. A job whose
 cutoff excludes the false optimum has no solution, so only its costs are examined, and not its rows.
 
-**Test.** `test_upgrade_keeps_cutoff_of_rounded_row`, which is expected to fail.
+**Fix.** The rows are also tested for a cutoff without a solution. The fixer had [found the same case](upgrade_keeps_bound_of_rounded_lattice.md).
+
+**Test.** `test_upgrade_keeps_cutoff_of_rounded_row`.
 
 **In 0.3.0.** The false result is of that version, and the advisories list its input. This version certifies it by keeping it.

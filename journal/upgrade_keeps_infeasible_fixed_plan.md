@@ -1,4 +1,4 @@
-# The upgrade keeps a false `infeasible` of a fixed plan with a relaxed row (open)
+# The upgrade kept a false `infeasible` of a fixed plan with a relaxed row
 
 **Found by** the operator tester.
 
@@ -20,6 +20,10 @@ withdraws each result that a fixed bug may have affected.
 
 0.2.0 has no `admit_point` either. Its job stays `infeasible` without any relaxed row if the model has no allowance, as for `y - x >= 0.0001` with both fixed to 1700000002405.
 
-**Test.** `test_upgrade_keeps_infeasible_fixed_plan`, which is expected to fail. The control fixes `hours` to 22.26.
+**Fix.** The model of a job without a solution is outdated if `--fix` lists every variable, and the job relaxes a row or is from before 0.3.0.
+
+**Cost.** That also retires such a job that is rightly `infeasible` or still queued. Its files give the answer without a search.
+
+**Test.** `test_upgrade_keeps_infeasible_fixed_plan`. The control fixes `hours` to 22.26.
 
 **In 0.3.0.** It gives the same `infeasible` for a new job, and did not state the rule for relaxed rows.

@@ -55,7 +55,7 @@ use shunter_propagate as domain;
 pub use solve::{SolveOptions, SolveResult, SolveStatus, solve};
 pub use stored_result::{
     derive_stored_lattice, may_gain_from_rounding, may_have_hidden_rounding_error,
-    may_have_inexact_lattice,
+    may_have_inexact_lattice, may_have_rounded_bound,
 };
 pub use sub_mip::presolve_proof;
 pub use sum_columns::append_named_sums;

@@ -140,19 +140,38 @@ pub fn may_have_inexact_lattice(
     earlier_bound != bound || !confirm_lattice(problem, stored, derived, objective)
 }
 
-/// Returns whether continuous or fractional terms cancel in `objective`, or `values` may be a greedy point with a gainful violation.
-fn is_objective_affected(
-    problem: &Problem,
-    values: &[f64],
-    objective: f64,
-    should_stop: &dyn Fn() -> bool,
-) -> bool {
+/// Returns whether the rounding error of the continuous and the fractional terms at `values` matters beside `objective`.
+fn has_cancelling_terms(problem: &Problem, values: &[f64], objective: f64) -> bool {
     let inexact_columns = (0..values.len())
         .filter(|&column| !problem.is_integer[column] || problem.objective[column].fract() != 0.0);
     let terms = inexact_columns.map(|column| problem.objective[column] * values[column]);
     let inexact_offset = Some(problem.objective_offset).filter(|offset| offset.fract() != 0.0);
     let magnitude: f64 = terms.chain(inexact_offset).map(f64::abs).sum();
     f64::EPSILON * magnitude > get_negligible_gap(objective)
+}
+
+/// Returns whether terms that every point of `problem` has can cancel in a bound, which version 0.3.0 summed in binary.
+pub fn may_have_rounded_bound(problem: &Problem) -> bool {
+    let (mut min_objective, mut max_objective) =
+        (problem.objective_offset, problem.objective_offset);
+    let mut smallest_values = vec![0.0; problem.column_count()];
+    for (column, &cost) in problem.objective.iter().enumerate().filter(|entry| *entry.1 != 0.0) {
+        let (lower, upper) = (problem.column_lower[column], problem.column_upper[column]);
+        min_objective += (cost * lower).min(cost * upper);
+        max_objective += (cost * lower).max(cost * upper);
+        smallest_values[column] = lower.max(upper.min(0.0));
+    }
+    has_cancelling_terms(problem, &smallest_values, min_objective.max(max_objective.min(0.0)))
+}
+
+/// Returns whether terms cancel in `objective`, or `values` may be a greedy point with a gainful violation.
+fn is_objective_affected(
+    problem: &Problem,
+    values: &[f64],
+    objective: f64,
+    should_stop: &dyn Fn() -> bool,
+) -> bool {
+    has_cancelling_terms(problem, values, objective)
         || problem.nonzero_count() >= MIN_GREEDY_NONZERO_COUNT
             && may_gain_from_rounding(problem, values, should_stop)
 }

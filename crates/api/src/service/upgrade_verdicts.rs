@@ -22,6 +22,14 @@ pub(super) struct Verdict {
     upgrade: JobUpgrade,
 }
 
+impl Verdict {
+    /// The key of a stopped job does not change, and is not computed again.
+    fn may_be_stale(&self, record: &JobRecord) -> bool {
+        let is_active = record.status.is_active();
+        self.was_active != is_active || is_active && self.key != compute_verdict_key(record)
+    }
+}
+
 pub(super) type Verdicts = HashMap<JobId, Verdict>;
 
 fn compute_verdict_key(record: &JobRecord) -> VerdictKey {
@@ -45,15 +53,14 @@ impl Service {
         self.upgrade_verdicts.lock().insert(record.id, Verdict { key, was_active, upgrade });
     }
 
-    /// Judges each job once, and again when it has stopped. Returns when the ledger has the latest rules.
+    /// Judges each job, and again when its verdict is stale. Returns when the ledger has the latest rules.
     pub(super) async fn prepare_verdicts(self) {
         let replica = self.coordinator.get_replica();
         let list_unjudged_ids = |LedgerMachine(ledger): &LedgerMachine| {
             let verdicts = self.upgrade_verdicts.lock();
             let is_unjudged = |record: &&JobRecord| {
                 record.needs_upgrade(Rules::LATEST)
-                    && (verdicts.get(&record.id))
-                        .is_none_or(|verdict| verdict.was_active && !record.status.is_active())
+                    && verdicts.get(&record.id).is_none_or(|verdict| verdict.may_be_stale(record))
             };
             let records = ledger.iter_jobs().map(|job| &job.record);
             Vec::from_iter(records.filter(is_unjudged).map(|record| record.id))
@@ -139,7 +146,7 @@ impl Service {
 #[cfg(test)]
 mod tests {
     use futures::TryStreamExt;
-    use shunter_client::{JobOptions, JobState, Upload};
+    use shunter_client::{JobOptions, JobState, JobUpdate, Upload};
     use shunter_ledger::{Action, JobSpec, NewJob, Operation};
     use shunter_model::parse_model;
     use tokio::time::timeout;
@@ -205,6 +212,28 @@ mod tests {
         let upgraded = read_jobs().await;
         assert_eq!(upgraded[1].earlier_result, shown[1].earlier_result);
         assert!(upgraded[2].warnings[0].contains("restarted"));
+    }
+
+    #[tokio::test]
+    async fn no_status_waits_for_the_check_of_an_improved_job() {
+        let (coordinator, members, _directory) = start_coordinator(4..=4).await;
+        let service = Service::new(coordinator, members);
+        let text = "Minimize\n x\nSubject To\n x >= 1\nGenerals\n x\nEnd\n";
+        let model = parse_model(text.as_bytes(), "model.lp", None).unwrap();
+        let (options, start, fix, decomposition, variable_keys) = Default::default();
+        let submission = Submission { model, options, start, fix, decomposition, variable_keys };
+        service.submit_job(submission, None).await.unwrap();
+        let has_verdict =
+            || service.find_verdict(&service.find_local_record(JobId(1)).unwrap()).is_some();
+        wait_until(has_verdict).await;
+        let update = JobUpdate { start: Some("x 2\n".into()), ..JobUpdate::default() };
+        assert_eq!(service.update_job("1", update, None).await.unwrap().objective, Some(2.0));
+        wait_until(has_verdict).await;
+
+        let _guard = service.conversion_lock.lock().await;
+        service.coordinator.propose(Action::AdoptRules(Rules::LATEST)).await.unwrap();
+        let job = timeout(TIMEOUT, service.get_job("1")).await.unwrap().unwrap();
+        assert_eq!(job.objective, Some(2.0));
     }
 
     #[tokio::test]

@@ -8,7 +8,7 @@ use shunter_model::{Array, Problem};
 use shunter_reformulate::JobModel;
 use shunter_search::{
     derive_stored_lattice, may_gain_from_rounding, may_have_hidden_rounding_error,
-    may_have_inexact_lattice,
+    may_have_inexact_lattice, may_have_rounded_bound,
 };
 use shunter_transport::run_blocking;
 use shunter_tree::{ObjectiveLattice, get_optimality_tolerance};
@@ -58,6 +58,13 @@ fn may_be_altered_successor(metadata: &JobMetadata, model: &JobModel) -> bool {
             || metadata.options.feasibility_tolerance.is_some()
             || metadata.model.allowance_count + metadata.model.fixed_count > 0
             || may_be_normalized(&model.linear.problem))
+}
+
+/// Returns whether `--fix` lists every variable, and `model` may exclude that point although `check` accepts it apart
+/// from its relaxed rows. Version 0.3.0 admitted only a point without any violation, and earlier versions none.
+fn may_exclude_fixed_point(record: &JobRecord, metadata: &JobMetadata, model: &JobModel) -> bool {
+    metadata.model.fixed_count == model.get_user_column_count()
+        && (has_literal_model(record) || !metadata.options.relax_rows.is_empty())
 }
 
 /// Returns whether the stored change penalty of `record` may be inexact enough to change its result.
@@ -149,6 +156,7 @@ fn judge_within_memory(
     if has_literal_model(record) && may_be_normalized(problem)
         || !has_submission_hash && may_be_altered_successor(&metadata, &model)
         || model.may_discount_violation(has_fixings)
+        || values.is_none() && may_exclude_fixed_point(record, &metadata, &model)
         || may_have_rounded_penalty(record, &model, values)
         || record.spec.options.is_counting && model.has_fractional_set_member()
     {
@@ -158,6 +166,7 @@ fn judge_within_memory(
     let is_inexact =
         |lattice| may_have_inexact_lattice(problem, lattice, derived_lattice, objective);
     let is_affected = record.lattice.is_some_and(is_inexact)
+        || !record.spec.options.is_counting && may_have_rounded_bound(problem)
         || may_have_wrong_result(record, &model, values, &memory.create_check_guard());
     Ok(match is_affected {
         true => JobUpgrade::Retire { is_model_reusable: true },

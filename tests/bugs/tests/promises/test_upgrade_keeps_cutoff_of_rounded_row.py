@@ -7,14 +7,11 @@ The archive has the model and the directories of two local solves by 0.3.0. Neve
 import tarfile
 from pathlib import Path
 
-import pytest
-
 from support.commands import run_shunter
 
 ARCHIVE_PATH = Path(__file__).with_name("data") / "upgrade_keeps_cutoff_of_rounded_row.tar.xz"
 
 
-@pytest.mark.xfail(strict=True, reason="the upgrade checks the rows only of a job with a solution")
 def test_upgrade_keeps_cutoff_of_rounded_row(directory, is_control):
     with tarfile.open(ARCHIVE_PATH) as archive:
         archive.extractall(directory)

@@ -15,7 +15,6 @@ from support.commands import run_shunter
 ARCHIVE_PATH = Path(__file__).with_name("data") / "upgrade_keeps_infeasible_fixed_plan.tar.xz"
 
 
-@pytest.mark.xfail(strict=True, reason="the stored model does not admit the point, and is kept")
 def test_upgrade_keeps_infeasible_fixed_plan(directory, is_control):
     with tarfile.open(ARCHIVE_PATH) as archive:
         archive.extractall(directory)
