@@ -5,11 +5,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Model, Problem};
 
+/// Precedes [`NamedSolution::violated_row_count`] in the first line of a file.
+pub(crate) const VIOLATED_ROW_COMMENT: &str = "# violated_row_count";
+
 /// The content of a solution file.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NamedSolution {
     /// The objective that the file states, in the user's sense. It is not verified.
     pub objective: Option<f64>,
+    /// The number of relaxed rows that the solution violates, if the file states it.
+    pub violated_row_count: Option<usize>,
     /// Whether the format omits zeros, as a file with `=obj=` does. Otherwise an omitted column is
     /// undecided.
     pub omits_zeros: bool,
@@ -56,6 +61,7 @@ impl Model {
         let entries = self.column_names.iter().zip(values).filter(|&(_, &value)| value != 0.0);
         NamedSolution {
             objective: Some(self.sense.convert_objective(self.problem.compute_objective(values))),
+            violated_row_count: None,
             omits_zeros: true,
             values: entries.map(|(name, &value)| (name.clone(), value)).collect(),
         }

@@ -2,24 +2,36 @@
 
 use std::collections::HashSet;
 
-use shunter_acceptance::{NamedViolation, check_solution, compute_rounding_tolerance};
-use shunter_model::{AllowanceOptions, LiteralSides, Logic, Model, Problem, apply_allowances};
+use shunter_acceptance::{
+    NamedViolation, check_solution, compute_rounding_tolerance, find_violations,
+};
+use shunter_model::{
+    AllowanceOptions, LiteralSides, Logic, Model, Problem, ViolationKind, apply_allowances,
+};
 
 use crate::{
     RowPattern,
-    charged_sides::{ModelVersions, set_charged_sides},
+    charged_sides::{ModelVersions, is_violating_solution, set_charged_sides},
     relaxation::match_rows,
 };
 
+/// What the file of the fixings states about its point.
+#[derive(Clone, Copy, Debug)]
+pub struct StatedResult {
+    /// In the user's sense.
+    pub objective: f64,
+    /// Only a job's own solution has it, if one of its violations is so small that it could pass for a rounding.
+    pub violated_row_count: Option<usize>,
+}
+
 /// Replaces `model` and `logic` by their canonical form, and returns the numbers that this changes.
 /// The rows that match `relaxed_rows` get the sides from which they are charged.
-/// `fixed_objective` is the objective that the file of the fixings states, in the user's sense.
 pub fn canonicalize_model(
     model: &mut Model,
     logic: &mut Logic,
     options: &AllowanceOptions,
     relaxed_rows: &[RowPattern],
-    fixed_objective: Option<f64>,
+    stated_result: Option<StatedResult>,
 ) -> LiteralSides {
     let (mut problem, mut canonical_logic) = apply_allowances(&model.problem, logic, options);
     let literal = logic.enforce_indicators(&model.problem, |_| true);
@@ -28,7 +40,9 @@ pub fn canonicalize_model(
     // The reformulation reports a pattern that matches no row.
     let matches = (!relaxed_rows.is_empty()).then(|| match_rows(&model.row_names, relaxed_rows));
     let rows = Vec::from_iter(matches.into_iter().flatten().flatten().map(|(row, _)| row));
-    if !rows.is_empty() && !literal_sides.rows.is_empty() {
+    let stated_count = stated_result.and_then(|stated| stated.violated_row_count);
+    let mut is_violation_stated = false;
+    if !rows.is_empty() && (!literal_sides.rows.is_empty() || stated_count.is_some()) {
         let (unfixed, unconditional) = if options.fixings.is_empty() {
             (canonical.clone(), problem.clone())
         } else {
@@ -37,8 +51,11 @@ pub fn canonicalize_model(
             (logic.enforce_indicators(&problem, |_| true), problem)
         };
         let versions = ModelVersions { literal, unfixed, unconditional, canonical };
-        let solution =
-            fixed_objective.and_then(|objective| find_fixed_solution(model, options, objective));
+        let solution = stated_result
+            .and_then(|stated| find_fixed_solution(model, options, stated.objective))
+            .filter(|values| {
+                is_violating_solution(&versions, &canonical_logic, &rows, values, stated_count)
+            });
         set_charged_sides(
             &mut problem,
             &mut canonical_logic,
@@ -46,10 +63,14 @@ pub fn canonicalize_model(
             &rows,
             solution.as_deref(),
         );
+        if let Some(values) = solution {
+            is_violation_stated = stated_count.is_some();
+            pin_fixed_values(&mut problem, &canonical_logic, options, &rows, &values);
+        }
     }
     if let Some(values) = find_fixed_point(&problem, options) {
         let report = check_solution(model, logic, &values, options.feasibility_tolerance);
-        if report.violations.is_empty() {
+        if report.violations.is_empty() && !is_violation_stated {
             admit_point(&mut problem, &mut canonical_logic, values);
         } else if are_all_relaxed(&report.violations, model, &rows) {
             admit_violating_point(&mut problem, &mut canonical_logic, values, &rows);
@@ -109,6 +130,28 @@ fn list_fixed_values(problem: &Problem, options: &AllowanceOptions) -> Vec<f64> 
         values[column] = value;
     }
     values
+}
+
+/// Keeps the fixed values of the violating solution `values` from moving toward the ascending `relaxed_rows`, unless
+/// another row or a bound needs them to move.
+fn pin_fixed_values(
+    problem: &mut Problem,
+    logic: &Logic,
+    options: &AllowanceOptions,
+    relaxed_rows: &[usize],
+    values: &[f64],
+) {
+    let enforced = logic.enforce_indicators(problem, |row| row.condition.is_met(values));
+    let violates_only_relaxed_rows = find_violations(&enforced, values).iter().all(|violation| {
+        violation.kind == ViolationKind::Row && relaxed_rows.binary_search(&violation.index).is_ok()
+    });
+    if violates_only_relaxed_rows {
+        let (mut lower, mut upper) = (problem.column_lower.to_vec(), problem.column_upper.to_vec());
+        for &(column, value) in &options.fixings {
+            (lower[column], upper[column]) = (lower[column].max(value), upper[column].min(value));
+        }
+        (problem.column_lower, problem.column_upper) = (lower.into(), upper.into());
+    }
 }
 
 /// Keeps each column of `problem` from moving off its element of `values`.

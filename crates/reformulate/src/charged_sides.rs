@@ -26,22 +26,18 @@ fn get_side(problem: &Problem, row: usize, direction: f64) -> f64 {
 }
 
 /// Sets the sides of `relaxed_rows` in the canonical `problem` and `logic`.
-/// `fixed_solution` is the point of `--fix`, if that file is a whole solution.
+/// `exact_solution` is the point of `--fix`, if [`is_violating_solution`] holds for it.
 pub(crate) fn set_charged_sides(
     problem: &mut Problem,
     logic: &mut Logic,
     ModelVersions { literal, unfixed, unconditional, canonical }: &ModelVersions,
     relaxed_rows: &[usize],
-    fixed_solution: Option<&[f64]>,
+    exact_solution: Option<&[f64]>,
 ) {
     let bounds = LazyCell::new(|| propagate_hard_rows(problem, relaxed_rows));
     let tightened = LazyCell::new(|| {
         let ColumnBounds { lower, upper } = propagate_hard_rows(unconditional, relaxed_rows);
         Problem { column_lower: lower.into(), column_upper: upper.into(), ..unfixed.clone() }
-    });
-    let exact_solution = fixed_solution.filter(|values| {
-        let rows = list_active_rows(logic, relaxed_rows, values);
-        violates_rows_exactly(unfixed, canonical, &rows, values)
     });
     let compute_side = |row: usize, direction: f64| {
         let [literal_side, unfixed_side, side] =
@@ -88,23 +84,24 @@ fn list_active_rows(logic: &Logic, rows: &[usize], values: &[f64]) -> Vec<usize>
     rows.iter().copied().filter(|row| !inactive_rows.contains(row)).collect()
 }
 
-/// Returns whether `values` violate one of `rows` in `canonical`, and meet none only through what that adds to `unfixed`.
-fn violates_rows_exactly(
-    unfixed: &Problem,
-    canonical: &Problem,
-    rows: &[usize],
+/// Returns whether `values` miss one of `relaxed_rows` without `--fix`, and no such side passes for satisfied: either the
+/// `stated_count` of violated rows covers them all, or `values` miss them in the canonical model too.
+pub(crate) fn is_violating_solution(
+    ModelVersions { unfixed, canonical, .. }: &ModelVersions,
+    logic: &Logic,
+    relaxed_rows: &[usize],
     values: &[f64],
+    stated_count: Option<usize>,
 ) -> bool {
+    let rows = list_active_rows(logic, relaxed_rows, values);
     let sides = rows.iter().flat_map(|&row| [(row, -1.0), (row, 1.0)]);
-    let mut missed_sides = sides
-        .filter(|&(row, direction)| {
-            compute_excess(unfixed, row, direction, values)
-                > compute_row_error(unfixed, row, values)
-        })
-        .peekable();
-    missed_sides.peek().is_some()
-        && missed_sides
-            .all(|(row, direction)| compute_excess(canonical, row, direction, values) > 0.0)
+    let missed_sides = Vec::from_iter(sides.filter(|&(row, direction)| {
+        compute_excess(unfixed, row, direction, values) > compute_row_error(unfixed, row, values)
+    }));
+    let is_violated = |&(row, direction)| compute_excess(canonical, row, direction, values) > 0.0;
+    !missed_sides.is_empty()
+        && (stated_count.is_some_and(|count| missed_sides.len() <= count)
+            || missed_sides.iter().all(is_violated))
 }
 
 /// Returns the column bounds after one pass over the rows of `problem` other than the ascending `relaxed_rows`.

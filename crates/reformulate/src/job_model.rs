@@ -1,12 +1,13 @@
 //! The stored form of a job's model, and the mapping of solutions to and from the user's model.
 
 use serde::{Deserialize, Serialize};
+use shunter_acceptance::compute_check_tolerance;
 use shunter_model::{
     Array, Condition, DecodeError, LiteralSides, MAX_ALLOWANCE, Model, NamedSolution,
     ObjectiveLevel, OrderedSet, Problem, decode_attachment, decode_literal_sides,
 };
 
-use crate::derivations::Derivations;
+use crate::{derivations::Derivations, levels::MIN_VIOLATION};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct JobModel {
@@ -73,6 +74,20 @@ pub struct Evaluation {
     pub changed_column_count: usize,
     /// The largest first.
     pub violations: Vec<RowViolation>,
+    /// The rows without a penalty that `violations` omits, because their amounts are within the optimality tolerance.
+    pub omitted_violation_count: usize,
+}
+
+impl Evaluation {
+    /// Returns the number of violated rows, if `--fix` could take one of the violations for the rounding of the values.
+    pub fn count_ambiguous_violations(&self) -> Option<usize> {
+        let is_ambiguous = |violation: &RowViolation| {
+            violation.amount <= compute_check_tolerance(violation.activity.abs())
+        };
+        let has_omitted = self.omitted_violation_count > 0 && !self.violations.is_empty();
+        (has_omitted || self.violations.iter().any(is_ambiguous))
+            .then_some(self.violations.len() + self.omitted_violation_count)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -204,9 +219,9 @@ impl JobModel {
     /// `values` is a solution of the linear model. The violations are those that it is charged for.
     pub fn evaluate_solution(&self, values: &[f64]) -> Evaluation {
         let mapping = self.mapping.iter();
-        let mut violations: Vec<_> = (mapping.clone())
+        let (mut violations, omitted): (Vec<_>, Vec<_>) = (mapping.clone())
             .flat_map(|mapping| mapping.list_violations(&self.linear.problem, values))
-            .collect();
+            .partition(|violation| violation.penalty > 0.0 || violation.amount > MIN_VIOLATION);
         for violation in &mut violations {
             if let Some((lower, upper)) = self.literal_sides.find_row_sides(violation.row) {
                 violation.limit = if violation.activity < violation.limit { lower } else { upper };
@@ -221,6 +236,7 @@ impl JobModel {
             change_count: distances.clone().sum::<f64>() as u64,
             changed_column_count: distances.filter(|&distance| distance > 0.0).count(),
             violations,
+            omitted_violation_count: omitted.len(),
         }
     }
 

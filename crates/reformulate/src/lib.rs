@@ -29,7 +29,7 @@ mod relaxation;
 mod stated_model;
 mod stored_charges;
 
-pub use canonical::canonicalize_model;
+pub use canonical::{StatedResult, canonicalize_model};
 pub use dual_program::{DualOptions, DualProgram};
 pub use job_model::{Evaluation, JobModel, RowViolation};
 pub use level_limit::LevelSolution;

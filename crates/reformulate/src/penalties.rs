@@ -7,10 +7,7 @@ use shunter_acceptance::accept_solution;
 use shunter_model::{Array, DecimalSum, DecodeError, MAX_ALLOWANCE, Problem, decode_attachment};
 use shunter_propagate::get_rounding_error_factor;
 
-use crate::{
-    job_model::{Definition, JobModel, Mapping, RelaxedSide, RowViolation},
-    levels::MIN_VIOLATION,
-};
+use crate::job_model::{Definition, JobModel, Mapping, RelaxedSide, RowViolation};
 
 /// The penalty columns of a job's model. The default is that of a model without any.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -113,8 +110,7 @@ impl Mapping {
             let (violation, _) = self.relaxed_sides[index]
                 .measure_violation(problem, &values[..self.objective.len()]);
             let amount = violation.amount.min(values[column]);
-            let min_amount = if violation.penalty > 0.0 { 0.0 } else { MIN_VIOLATION };
-            (amount > min_amount).then_some(RowViolation { amount, ..violation })
+            (amount > 0.0).then_some(RowViolation { amount, ..violation })
         })
     }
 }

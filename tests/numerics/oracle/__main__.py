@@ -16,6 +16,8 @@ from oracle.model import parse_number
 from oracle.mps import parse_mps, parse_values
 from oracle.solve import Options, solve_model
 
+HEADER_PATTERN = re.compile(r"=obj=\s+(\S+)(?: # violated_row_count (\d+))?")
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m oracle", description=__doc__)
@@ -32,8 +34,9 @@ def main() -> None:
     fixings = parse_values(arguments.fix.read_text()) if arguments.fix else {}
     tolerance = arguments.feasibility_tolerance
     options = Options(fixings, tolerance, arguments.relax_rows, arguments.cutoff, arguments.count)
-    if arguments.fix and (match := re.match(r"=obj=\s+(\S+)", arguments.fix.read_text())):
-        options = replace(options, fixed_objective=parse_number(match[1]))
+    if arguments.fix and (match := HEADER_PATTERN.match(arguments.fix.read_text())):
+        count = int(match[2]) if match[2] else None
+        options = replace(options, fixed_objective=parse_number(match[1]), violated_row_count=count)
     result = solve_model(model, options, arguments.timeout)
     output = vars(result) | {"values": {name: x for name, x in result.values.items() if x}}
     if arguments.check:

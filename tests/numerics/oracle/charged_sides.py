@@ -7,6 +7,7 @@ from dataclasses import replace
 
 from gmpy2 import mpq
 
+from oracle.feasibility import find_violations
 from oracle.model import INFINITY, Model, Rational, Row, Values, parse_number
 from oracle.search import Interval
 
@@ -105,9 +106,14 @@ def compute_excess(row: Row, values: Values) -> tuple[Rational, Rational]:
 
 
 def violates_rows_exactly(
-    unfixed: Model, canonical: Model, relaxed_names: Collection[str], values: Values
+    unfixed: Model,
+    canonical: Model,
+    relaxed_names: Collection[str],
+    values: Values,
+    stated_count: int | None,
 ) -> bool:
-    """Returns whether `values` violate a relaxed row, and need the fixings' allowance in none."""
+    """Returns whether `values` miss a relaxed row, and either need the fixings' allowance in none
+    or miss at most `stated_count`."""
     violations = []
     for name in relaxed_names:
         rows = [unfixed.rows[name], canonical.rows[name]]
@@ -116,7 +122,21 @@ def violates_rows_exactly(
         for unfixed_row, row in (rows, map(negate_row, rows)):
             excess, error = compute_excess(unfixed_row, values)
             violations += [compute_excess(row, values)[0]] if excess > error else []
-    return min(violations, default=0) > 0
+    return min(violations, default=0) > 0 or 0 < len(violations) <= (stated_count or 0)
+
+
+def pin_fixed_values(
+    model: Model, relaxed_names: Collection[str], fixings: Values, solution: Values
+) -> Model:
+    """Returns `model` without the moves of `fixings`, if `solution` violates only relaxed rows."""
+    hard_rows = {name: row for name, row in model.rows.items() if name not in relaxed_names}
+    if find_violations(replace(model, rows=hard_rows), solution):
+        return model
+    pinned = {
+        name: replace(model.columns[name], lower=value, upper=value)
+        for name, value in fixings.items()
+    }
+    return replace(model, columns=model.columns | pinned)
 
 
 def set_charged_sides(
@@ -124,13 +144,15 @@ def set_charged_sides(
     unfixed: Model,
     canonical: Model,
     relaxed_names: Collection[str],
+    fixings: Values,
     fixed_solution: Values | None,
+    stated_count: int | None,
 ) -> Model:
     """Returns `canonical` with the sides of the charges. `unfixed` is the same without `--fix`,
     and `fixed_solution` is the point of a fix file that is a whole solution."""
     unfixed_bounds, bounds = (propagate_hard_rows(x, relaxed_names) for x in (unfixed, canonical))
     is_exact = fixed_solution is not None and violates_rows_exactly(
-        unfixed, canonical, relaxed_names, fixed_solution
+        unfixed, canonical, relaxed_names, fixed_solution, stated_count
     )
 
     def find_upper_side(literal_row: Row, unfixed_row: Row, row: Row) -> Rational:
@@ -149,4 +171,7 @@ def set_charged_sides(
         versions = [model.rows[name] for model in (literal, unfixed, canonical)]
         lower = -find_upper_side(*map(negate_row, versions))
         rows[name] = replace(rows[name], lower=lower, upper=find_upper_side(*versions))
-    return replace(canonical, rows=rows)
+    charged = replace(canonical, rows=rows)
+    if is_exact and fixed_solution is not None:
+        return pin_fixed_values(charged, relaxed_names, fixings, fixed_solution)
+    return charged

@@ -27,6 +27,8 @@ class Options:
     reference: Values = field(default_factory=dict)
     # The objective that the file of `fixings` states.
     fixed_objective: Rational | None = None
+    # The number of violated rows that it states.
+    violated_row_count: int | None = None
 
 
 def find_fixed_solution(model: Model, options: Options) -> Values | None:
@@ -45,7 +47,9 @@ def build_penalized_model(model: Model, options: Options) -> tuple[Model, list[s
     if patterns:
         unfixed = build_canonical_model(model, {}, tolerance)
         names, solution = match_penalties(model, patterns), find_fixed_solution(model, options)
-        canonical = set_charged_sides(model, unfixed, canonical, names, solution)
+        canonical = set_charged_sides(
+            model, unfixed, canonical, names, options.fixings, solution, options.violated_row_count
+        )
     if options.change_penalty is not None:
         canonical = charge_changes(canonical, options.change_penalty, options.reference)
     return relax_rows(canonical, patterns)

@@ -229,20 +229,22 @@ def add_suffix_values(solution: Solution, duals: Duals, model_file: ModelFile) -
 
 def omit_fixed_variables(
     fixings: Mapping[str, float], variables: Mapping[str, Any]
-) -> dict[str, float]:
+) -> Mapping[str, float]:
     """Return `fixings` without those that contradict `Var.fix`, which takes precedence."""
-    fixings = include_listed_zeros(fixings)
+    entries = include_listed_zeros(fixings)
     labels = {
         label
         for label, item in variables.items()
-        if item.fixed and fixings.get(label, item.value) != item.value
+        if item.fixed and entries.get(label, item.value) != item.value
     }
     if labels:
         message = (
             f"fix: values that Var.fix overrides, ignored: {len(labels)} (such as {min(labels)})"
         )
         warnings.warn(message, stacklevel=3)
-    return {label: value for label, value in fixings.items() if label not in labels}
+    elif fixings:
+        return fixings
+    return {label: value for label, value in entries.items() if label not in labels}
 
 
 def create_model_directory(is_kept: bool) -> AbstractContextManager[str]:

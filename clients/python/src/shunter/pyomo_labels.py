@@ -21,7 +21,7 @@ from pyomo.core.kernel.constraint import IConstraint
 from .client import Client
 from .errors import ShunterError
 from .plugins import INVISIBLE_CHARACTERS
-from .types import SolutionValues, include_listed_zeros, read_file, rename_variables
+from .types import SolutionValues, include_listed_zeros, inherit_header, read_file, rename_variables
 
 DASHES = r"\u2010-\u2014"
 OPERATORS = (
@@ -55,8 +55,8 @@ class LabelledValues(SolutionValues):
 
 
 def attach_names(values: Mapping[str, float], variables: Mapping[str, Any]) -> LabelledValues:
-    values = include_listed_zeros(values)
-    names = {label: str(variables[label].name) for label in values if label in variables}
+    entries = include_listed_zeros(values)
+    names = {label: str(variables[label].name) for label in entries if label in variables}
 
     def create_key(label: str) -> str:
         if label not in names or not is_shared_label(label, names[label]):
@@ -65,9 +65,9 @@ def attach_names(values: Mapping[str, float], variables: Mapping[str, Any]) -> L
         key.name = names[label]
         return key
 
-    labelled = LabelledValues((create_key(label), value) for label, value in values.items())
+    labelled = LabelledValues((create_key(label), value) for label, value in entries.items())
     labelled.names = names
-    return labelled
+    return inherit_header(labelled, values)
 
 
 def collect_names(assignment: Mapping[str, float]) -> dict[str, str]:

@@ -6,7 +6,7 @@ import os
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import datetime
 from pathlib import Path
-from typing import Any, Literal, Self, TypedDict
+from typing import Any, Literal, Self, TypedDict, TypeGuard, TypeVar
 
 from .errors import ShunterError
 
@@ -205,6 +205,8 @@ class SolutionValues(dict[str, float]):
 
     # The zeros that the solution file lists, because `fix` needs them.
     zero_names: tuple[str, ...] = ()
+    # The first line of that file, from which `fix` knows that a violated row is no rounding.
+    header: str = "=obj= 0"
 
     def __init__(self, values: Mapping[str, float] | Iterable[tuple[str, float]] = ()) -> None:
         super().__init__(values)
@@ -217,7 +219,10 @@ class SolutionValues(dict[str, float]):
         return copy.copy(self)
 
 
-def is_complete_solution(values: Mapping[str, float]) -> bool:
+ValuesType = TypeVar("ValuesType", bound=SolutionValues)
+
+
+def is_complete_solution(values: Mapping[str, float]) -> TypeGuard[SolutionValues]:
     """Removing a variable from `SolutionValues` makes it a partial start."""
     return isinstance(values, SolutionValues) and values.keys() >= values.nonzero_names
 
@@ -229,15 +234,26 @@ def include_listed_zeros(values: Mapping[str, float]) -> Mapping[str, float]:
     return values
 
 
+def inherit_header(values: ValuesType, source: Mapping[str, float]) -> ValuesType:
+    if isinstance(source, SolutionValues):
+        values.header = source.header
+    return values
+
+
 def rename_variables(values: Mapping[str, float], rename: Callable[[str], str]) -> dict[str, float]:
     renamed = {rename(name): value for name, value in include_listed_zeros(values).items()}
-    return SolutionValues(renamed) if is_complete_solution(values) else renamed
+    if not is_complete_solution(values):
+        return renamed
+    return inherit_header(SolutionValues(renamed), values)
 
 
 def parse_solution(text: str) -> SolutionValues:
     """Parse a solution file as Shunter writes it. A name may contain spaces."""
-    entries = (line.rsplit(" ", 1) for line in text.split("\n")[1:] if line)
-    return SolutionValues((name, float(value)) for name, value in entries)
+    header, *lines = text.split("\n")
+    entries = (line.rsplit(" ", 1) for line in lines if line)
+    values = SolutionValues((name, float(value)) for name, value in entries)
+    values.header = header
+    return values
 
 
 def read_file(path: StrPath) -> bytes:
@@ -255,7 +271,7 @@ def encode_assignment(assignment: Assignment) -> bytes:
     entries = include_listed_zeros(assignment).items()
     text = "".join(f"{name} {float(value)!r}\n" for name, value in entries)
     if is_complete_solution(assignment):
-        return f"=obj= 0\n{text}".encode()
+        return f"{assignment.header}\n{text}".encode()
     # The reader refuses an empty file, and takes such a first line for a header. Gurobi's
     # comment, whose objective is unused, prevents both and leaves omitted variables undecided.
     if not text or text.lower().startswith(("=obj=", "objective value:")):

@@ -37,7 +37,7 @@ impl Plan {
 /// Returns the number of changed variables, and the first `limit` of them. A missing variable counts as 0.
 fn list_changes(base: &Plan, other: &Plan, limit: usize) -> (usize, Vec<ChangedVariable>) {
     let values = base.iter_variables().map(|(name, value)| (name.clone(), value)).collect();
-    let solution = NamedSolution { objective: None, omits_zeros: false, values };
+    let solution = NamedSolution { values, ..NamedSolution::default() };
     let base = KeyedSolution::new(solution, &base.model.linear.column_names, &base.keys)
         .rename_variables(&other.model.linear.column_names, &other.keys);
     let base = base.values.iter().map(|(name, value)| (name, *value));

@@ -38,7 +38,7 @@ pub fn build_job(
 ) -> Result<BuiltJob, ApiError> {
     let ParsedModel { mut model, mut logic, levels, mut warnings } = submission.model;
     let fixings = submission.fix.as_ref().map(|fix| parse_fixings(&model, fix, &mut warnings));
-    let (fixings, fixed_objective) = fixings.transpose()?.unwrap_or_default();
+    let (fixings, stated_result) = fixings.transpose()?.unwrap_or_default();
     let (fixed_count, feasibility_tolerance) =
         (fixings.len(), submission.options.feasibility_tolerance);
     let allowance_options = AllowanceOptions { feasibility_tolerance, fixings };
@@ -50,7 +50,7 @@ pub fn build_job(
         &mut logic,
         &allowance_options,
         &relaxed_rows,
-        fixed_objective,
+        stated_result,
     );
     let stated = restore_fractional_bounds(&model.problem, &literal, &allowance_options.fixings);
     drop(literal);

@@ -51,7 +51,9 @@ pub fn format_solution(
     record: &JobRecord,
     values: &[f64],
 ) -> Result<String, ApiError> {
-    let (linear, true_cost) = (&model.linear, model.evaluate_solution(values).true_cost);
+    let (linear, evaluation) = (&model.linear, model.evaluate_solution(values));
+    let (true_cost, violated_row_count) =
+        (evaluation.true_cost, evaluation.count_ambiguous_violations());
     // Earlier versions summed the costs in binary, and the file has to agree with the status.
     let objective = (record.get_objective())
         .filter(|_| {
@@ -63,7 +65,7 @@ pub fn format_solution(
     let names = &linear.column_names[..model.get_user_column_count()];
     let lists_zeros = needs_complete_fixing(model, &JobMetadata::decode(record)?, values);
     let entries = || names.iter().zip(values).filter(|&(_, &value)| lists_zeros || value != 0.0);
-    format_text(|text| write_named_values(objective, entries(), text))
+    format_text(|text| write_named_values(objective, violated_row_count, entries(), text))
 }
 
 /// Returns whether `--fix` of only the nonzero `values` would exclude them. A file that lists every

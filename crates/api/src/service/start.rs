@@ -6,7 +6,7 @@ use shunter_client::{ApiError, StartMatch, Upload};
 use shunter_model::{
     MAX_ALLOWANCE, MatchedSolution, Model, NamedSolution, Problem, ViolationKind, encode_solution,
 };
-use shunter_reformulate::JobModel;
+use shunter_reformulate::{JobModel, StatedResult};
 use shunter_transport::run_blocking;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -127,7 +127,7 @@ pub fn parse_fixings(
     model: &Model,
     fix: &Upload,
     warnings: &mut Vec<String>,
-) -> Result<(Fixings, Option<f64>), ApiError> {
+) -> Result<(Fixings, Option<StatedResult>), ApiError> {
     let solution = parse_upload(fix, model)?;
     let matched = model.match_solution(&solution);
     let (file_name, problem) = (&fix.file_name, &model.problem);
@@ -151,7 +151,10 @@ pub fn parse_fixings(
     };
     Ok((
         matched.listed_values.iter().map(fit_fixing).collect::<Result<_, ApiError>>()?,
-        solution.objective,
+        solution.objective.map(|objective| StatedResult {
+            objective,
+            violated_row_count: solution.violated_row_count,
+        }),
     ))
 }
 

@@ -117,7 +117,7 @@ impl Service {
             let values = decode_solution(&blob, names.len()).map_err(ApiError::failed)?;
             let entries = names.iter().cloned().zip(values).take(model.get_user_column_count());
             let values = entries.filter(|(_, value)| !value.is_nan()).collect();
-            let solution = NamedSolution { objective: None, omits_zeros: false, values };
+            let solution = NamedSolution { values, ..NamedSolution::default() };
             Ok(Some(KeyedSolution::new(solution, names, &keys)))
         })
         .await

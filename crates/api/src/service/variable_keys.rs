@@ -71,7 +71,7 @@ mod tests {
         let names = ["a", "b", "c"].map(String::from);
         let parse_keys = |text: &str| parse_variable_keys(text.as_bytes(), &names).unwrap();
         let values = names.iter().map(|name| (name.clone(), 1.0)).collect();
-        let solution = NamedSolution { objective: None, omits_zeros: true, values };
+        let solution = NamedSolution { omits_zeros: true, values, ..NamedSolution::default() };
         let solution = KeyedSolution::new(solution, &names, &parse_keys(old_keys));
         let renamed = solution.rename_variables(&names, &parse_keys(new_keys));
         renamed.values.into_iter().map(|(name, _)| name).collect()

@@ -54,15 +54,17 @@ pub fn parse_solution(
             columns: ColumnIndex::new(model),
             line_number: 0,
             objective: None,
+            violated_row_count: None,
             omits_zeros: false,
             values: Default::default(),
         };
         parser.parse_file(&text).map_err(|error| error.with_line_number(parser.line_number))?;
-        let SolutionParser { objective, omits_zeros, values, .. } = parser;
+        let SolutionParser { objective, violated_row_count, omits_zeros, values, .. } = parser;
         if objective.is_none() && !omits_zeros && values.is_empty() {
             bail!("the file contains no solution");
         }
-        Ok(NamedSolution { objective, omits_zeros, values: values.into_iter().collect() })
+        let values = values.into_iter().collect();
+        Ok(NamedSolution { objective, violated_row_count, omits_zeros, values })
     })
 }
 
@@ -97,6 +99,7 @@ struct SolutionParser<'a> {
     /// The line being interpreted.
     line_number: u64,
     objective: Option<f64>,
+    violated_row_count: Option<usize>,
     omits_zeros: bool,
     values: IndexMap<String, f64, foldhash::fast::RandomState>,
 }

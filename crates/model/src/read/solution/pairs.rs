@@ -1,7 +1,10 @@
 //! `NAME VALUE` lines, as Shunter, MIPLIB, SCIP and Gurobi have them.
 
 use super::{SolutionParser, is_number, iter_lines, split_last_word, strip_comment, strip_keyword};
-use crate::read::error::{ParseResult, bail};
+use crate::{
+    named_solution::VIOLATED_ROW_COMMENT,
+    read::error::{ParseResult, bail},
+};
 
 /// A file with one of these omits its zeros.
 const OBJECTIVE_HEADERS: [&str; 2] = ["=obj=", "objective value:"];
@@ -67,6 +70,8 @@ impl SolutionParser<'_> {
             } else if let Some(objective) = objective {
                 self.omits_zeros = true;
                 self.set_objective(strip_comment(objective))?;
+                self.violated_row_count = (objective.split_once(VIOLATED_ROW_COMMENT))
+                    .and_then(|(_, count)| count.trim().parse().ok());
             } else if strip_header(line, &NO_SOLUTION_HEADERS).is_some() {
                 bail!("the file states that there is no solution");
             } else if self.is_comment(line) {
