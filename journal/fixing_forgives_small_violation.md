@@ -22,7 +22,8 @@ Such a file is a violating solution if it misses no more rows than that, and `ch
 **Rejected.** A comment without the count: a job whose own rounded fixings met a row through their allowance would be charged for it when its solution is fixed again.
 A comment line of its own: the Python client of 0.3.0 would read it as a variable.
 
-**Measured.** RESULT
+**Measured.** Of 1,500 generated models with violations from 1e-8 on, 287 changed their objective or violation in one of two successive round trips, and now 15 do.
+Those differ by the penalty times the rounding of a binary64 value, at most 7e-5 for a penalty of 1e6, as before.
 
 **Cost.** A script that splits the first line into exactly two words fails for such a file.
 

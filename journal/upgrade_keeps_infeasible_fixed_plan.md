@@ -20,7 +20,7 @@ withdraws each result that a fixed bug may have affected.
 
 0.2.0 has no `admit_point` either. Its job stays `infeasible` without any relaxed row if the model has no allowance, as for `y - x >= 0.0001` with both fixed to 1700000002405.
 
-**Fix.** The model of a job without a solution is outdated if `--fix` lists every variable, and the job relaxes a row or is from before 0.3.0.
+**Fix.** If `--fix` lists every variable, the model is outdated if the job relaxes a row and has no solution, or [is from before 0.3.0](upgrade_refuses_fully_fixed_plan.md).
 
 **Cost.** That also retires such a job that is rightly `infeasible` or still queued. Its files give the answer without a search.
 

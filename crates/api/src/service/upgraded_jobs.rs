@@ -60,11 +60,16 @@ fn may_be_altered_successor(metadata: &JobMetadata, model: &JobModel) -> bool {
             || may_be_normalized(&model.linear.problem))
 }
 
-/// Returns whether `--fix` lists every variable, and `model` may exclude that point although `check` accepts it apart
-/// from its relaxed rows. Version 0.3.0 admitted only a point without any violation, and earlier versions none.
-fn may_exclude_fixed_point(record: &JobRecord, metadata: &JobMetadata, model: &JobModel) -> bool {
+/// Returns whether `--fix` lists every variable, and `model` may lack the verdict of `check` on that point. Version 0.3.0
+/// excluded a point that violates a relaxed row and needs a tolerance in another, and earlier versions did not use `check`.
+fn may_misjudge_fixed_point(
+    record: &JobRecord,
+    metadata: &JobMetadata,
+    model: &JobModel,
+    has_solution: bool,
+) -> bool {
     metadata.model.fixed_count == model.get_user_column_count()
-        && (has_literal_model(record) || !metadata.options.relax_rows.is_empty())
+        && (has_literal_model(record) || !has_solution && !metadata.options.relax_rows.is_empty())
 }
 
 /// Returns whether the stored change penalty of `record` may be inexact enough to change its result.
@@ -156,7 +161,7 @@ fn judge_within_memory(
     if has_literal_model(record) && may_be_normalized(problem)
         || !has_submission_hash && may_be_altered_successor(&metadata, &model)
         || model.may_discount_violation(has_fixings)
-        || values.is_none() && may_exclude_fixed_point(record, &metadata, &model)
+        || may_misjudge_fixed_point(record, &metadata, &model, values.is_some())
         || may_have_rounded_penalty(record, &model, values)
         || record.spec.options.is_counting && model.has_fractional_set_member()
     {

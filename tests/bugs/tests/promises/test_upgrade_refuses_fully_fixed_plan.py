@@ -7,14 +7,11 @@ The archive has the model, two fix files and the directories of their local solv
 import tarfile
 from pathlib import Path
 
-import pytest
-
 from support.commands import run_shunter
 
 ARCHIVE_PATH = Path(__file__).with_name("data") / "upgrade_refuses_fully_fixed_plan.tar.xz"
 
 
-@pytest.mark.xfail(strict=True, reason="the rebuilt model has a side that `admit_point` has moved")
 def test_upgrade_refuses_fully_fixed_plan(directory, is_control):
     with tarfile.open(ARCHIVE_PATH) as archive:
         archive.extractall(directory)
