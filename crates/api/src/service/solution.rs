@@ -52,8 +52,10 @@ pub fn format_solution(
     values: &[f64],
 ) -> Result<String, ApiError> {
     let (linear, evaluation) = (&model.linear, model.evaluate_solution(values));
-    let (true_cost, violated_row_count) =
-        (evaluation.true_cost, evaluation.count_ambiguous_violations());
+    let true_cost = evaluation.true_cost;
+    // A retired job may have been charged by other rules.
+    let violated_row_count =
+        evaluation.count_ambiguous_violations().filter(|_| record.get_retirement().is_none());
     // Earlier versions summed the costs in binary, and the file has to agree with the status.
     let objective = (record.get_objective())
         .filter(|_| {

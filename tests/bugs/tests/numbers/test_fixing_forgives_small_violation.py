@@ -51,13 +51,16 @@ def test_fixed_value_does_not_move_toward_violated_row(directory, is_control):
     assert fixed_job["objective"] == pytest.approx(job["objective"], rel=2e-9)
 
 
-def test_unreported_violation_does_not_forgive_another(directory):
+def test_unreported_violation_does_not_discount_another(directory):
     model_path = directory / "model.lp"
     # The cost level spends the tolerance of the violation level on `demand_y`.
-    rows = "x >= 1\n demand_y: y >= 0.15"
-    model_path.write_text(MODEL.format("+ 100 y + unused", rows, "5000000 x <= 4999999"))
+    model_path.write_text(
+        "Minimize\n cost: y + unused\nSubject To\n demand_x: x >= 0.15\n demand_y: y >= 0.15\n"
+        " capacity: 3e8 x <= 44999999\n demand_w: 3 w >= 3\n w <= 0.9\nEnd\n"
+    )
     job, fixed_job = solve_round_trip(directory, model_path, "--relax-rows=demand*")
-    assert fixed_job["plan"]["violated_row_count"] == job["plan"]["violated_row_count"] == 1
+    expected = job["plan"]["total_violation"]
+    assert fixed_job["plan"]["total_violation"] == pytest.approx(expected, rel=0, abs=1e-9)
 
 
 def test_rounded_solution_of_another_solver_is_not_charged(directory):
