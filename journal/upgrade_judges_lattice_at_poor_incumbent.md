@@ -1,4 +1,4 @@
-# The upgrade keeps an inexact lattice if the incumbent is far from the bound (open)
+# The upgrade kept an inexact lattice if the incumbent was far from the bound
 
 **Found by** the upgrade tester, from the code of the [last fix](upgrade_keeps_bound_of_rounded_lattice.md).
 
@@ -18,6 +18,8 @@ that was taken for a binary fraction, or if it has a lattice and long costs whos
 Above 8.8e12 neither version of the cutoff rule takes the lattice for exact, so the two agree. `confirm_lattice` allows long costs an error of 1e-15 of that objective.
 Both tests need the smallest magnitude between the bound and the incumbent, which is 0 without a bound.
 
-**Test.** The test of this name, which is expected to fail.
+**Fix.** They use that value. A count without a cutoff does not depend on its lattice, and skips them.
+
+**Test.** The test of this name.
 
 **In 0.3.0.** It has both false bounds. The check that misses them is new.

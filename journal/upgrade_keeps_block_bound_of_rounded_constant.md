@@ -9,7 +9,7 @@
 **Fix.** The test for cancelling terms also applies to the terms that every point has: the constant, and each cost times the smallest magnitude of its column.
 It compares them with the smallest magnitude of the objective within the column bounds.
 
-**Rejected.** Comparing them with the stored bound. That changes while a job runs, so a verdict from before the rise of the cluster version would be stale.
+**Rejected.** Comparing them with the stored bound. A negative one can approach 0 after the verdict, while a worker of 0.3.0 still runs the job.
 
 **Not examined.** Large decimal sides of linking rows whose terms cancel, in a job without a solution.
 

@@ -1,4 +1,4 @@
-# The upgrade keeps the result of a big-M or slack bound that is too small (open)
+# The upgrade kept the result of a big-M or slack bound that was too small
 
 **Found by** the upgrade tester. Version 0.3.0 solved 186 numerical cases, and this version opened their directories.
 
@@ -21,6 +21,10 @@ The stored model has the wrong number, so it is outdated. The documents miss the
 - The row of docs/advisories.md is in the section of commit 6533434, and not in that of 0.3.0.
 - That row omits `--relax-rows` and `--count`. The journal of the fix calls the relaxed row of 0.3.0 right, which holds only with an allowance.
 
-**Test.** The test of this name, which is expected to fail.
+**Fix.** A model is outdated if an indicator or a relaxed row has no allowance, and has a long coefficient, or a long bound whose product with its coefficient is an integer in binary. The advisory has moved.
+
+**Cost.** The derived bounds of an indicator are not stored, so each such coefficient retires a job with `--feasibility-tolerance 0`.
+
+**Test.** The test of this name.
 
 **In 0.3.0.** It gives these results.

@@ -1,13 +1,39 @@
-//! Recognizes the penalties and sets that version 0.3.0 may have stored wrongly. Only the files can correct those.
+//! Recognizes the penalties and logical constraints that version 0.3.0 may have stored wrongly. Only the files can correct those.
 
-use shunter_model::EXACT_INTEGER_LIMIT;
+use shunter_model::{Decimal, EXACT_INTEGER_LIMIT, is_integer};
 
 use crate::{
     JobModel,
     job_model::{Definition, Mapping},
 };
 
+/// With more decimal places, the product with a bound can round to an integer.
+const MAX_SHORT_PLACE_COUNT: i32 = 10;
+
+fn is_long(number: f64) -> bool {
+    number.is_finite() && Decimal::from_f64(number).exponent < -MAX_SHORT_PLACE_COUNT
+}
+
 impl JobModel {
+    /// Returns whether the big-M of an indicator or the bound of a slack may have taken a rounded product, such as
+    /// 6 * 7.666666666666667, for an exact integer. An allowance makes the side fractional, which prevented that.
+    pub fn may_have_short_big_m(&self) -> bool {
+        let problem = &self.linear.problem;
+        // A long coefficient may have met a derived bound, which is an integer and is not stored.
+        let may_be_rounded = |(column, value): (usize, f64)| {
+            let bounds = [problem.column_lower[column], problem.column_upper[column]];
+            is_long(value)
+                || bounds.iter().any(|&bound| is_long(bound) && is_integer(value * bound))
+        };
+        let sides = self.mapping.iter().flat_map(|mapping| &mapping.relaxed_sides);
+        let constraints =
+            (0..problem.row_count()).filter_map(|row| self.find_logical_constraint(row));
+        sides.map(|side| side.row).chain(constraints).any(|row| {
+            self.literal_sides.find_row_sides(row).is_none()
+                && problem.get_row(row).iter().any(may_be_rounded)
+        })
+    }
+
     /// Returns whether an allowance discounts the violation of a relaxed row: of any if the job
     /// `has_fixings`, and otherwise of a row of integer variables.
     pub fn may_discount_violation(&self, has_fixings: bool) -> bool {

@@ -13,7 +13,8 @@ const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// How long one request waits for restarts, before it shows their jobs without a bound.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The time of the submit, the model, the presolved model and the solution. The other inputs of a verdict never change.
+/// The time of the submit, the model, the presolved model and the solution. No other input of a verdict changes, except
+/// for the bound, whose rise invalidates none.
 type VerdictKey = (u64, BlobHash, Option<BlobHash>, Option<BlobHash>);
 
 pub(super) struct Verdict {

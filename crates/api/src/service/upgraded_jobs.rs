@@ -163,15 +163,21 @@ fn judge_within_memory(
         || model.may_discount_violation(has_fixings)
         || may_misjudge_fixed_point(record, &metadata, &model, values.is_some())
         || may_have_rounded_penalty(record, &model, values)
+        || model.may_have_short_big_m()
         || record.spec.options.is_counting && model.has_fractional_set_member()
     {
         return Ok(OUTDATED);
     }
-    let objective = record.get_objective().unwrap_or(0.0);
+    // Of the objectives that a proof concerns, the one nearest to 0 has the least tolerance. The bound only rises, so a
+    // verdict from an earlier one stays safe.
+    let objective = record.bound.max(record.get_objective().unwrap_or(0.0).min(0.0));
+    let objective = if objective.is_finite() { objective } else { 0.0 };
     let is_inexact =
         |lattice| may_have_inexact_lattice(problem, lattice, derived_lattice, objective);
-    let is_affected = record.lattice.is_some_and(is_inexact)
-        || !record.spec.options.is_counting && may_have_rounded_bound(problem)
+    let options = &record.spec.options;
+    let uses_objective = !options.is_counting || options.objective_limit.is_some();
+    let is_affected = uses_objective
+        && (record.lattice.is_some_and(is_inexact) || may_have_rounded_bound(problem))
         || may_have_wrong_result(record, &model, values, &memory.create_check_guard());
     Ok(match is_affected {
         true => JobUpgrade::Retire { is_model_reusable: true },

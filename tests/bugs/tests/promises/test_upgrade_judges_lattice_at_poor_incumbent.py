@@ -17,7 +17,6 @@ ARCHIVE_PATH = Path(__file__).with_name("data") / "upgrade_judges_lattice_at_poo
 CASES = {"decimal_offset": (2, -2.8), "long_costs": (50, 2.3857142857132856)}
 
 
-@pytest.mark.xfail(strict=True, reason="The check tests the lattice only at the incumbent")
 @pytest.mark.parametrize("name", CASES)
 def test_upgrade_judges_lattice_at_poor_incumbent(directory, is_control, name):
     time_limit, feasible_objective = CASES[name]

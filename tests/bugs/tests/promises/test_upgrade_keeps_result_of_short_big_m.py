@@ -21,7 +21,6 @@ CASES = {
 }
 
 
-@pytest.mark.xfail(strict=True, reason="The check has no rule for a rounded product in a big-M")
 @pytest.mark.parametrize("name", CASES)
 def test_upgrade_keeps_result_of_short_big_m(directory, is_control, name):
     options, field, expected_value = CASES[name]
