@@ -14,7 +14,7 @@ rounds to 46, but is 46.000000000000002. The slack gets the upper bound 8, which
 **Fix.** The sum is exact only if each product is, in decimal arithmetic. Otherwise it gets its error bound, as a fractional sum does.
 A model whose products are exact keeps its bounds. `bound_slack`, the other sum of such terms, always adds its error.
 
-**Version 0.3.0** is right, because it charged from the canonical side, which is no integer. Both versions give an indicator on that row a big-M that is too
+**Version 0.3.0** is right if the row has an allowance, because it charged from the canonical side, which is then no integer. Both versions give an indicator on that row a big-M that is too
 small under `--feasibility-tolerance 0`: 2,400 instead of 1,800.
 
 **Test.** The case of this name, `slack_bound_excludes_fixed_value` and `big_m_excludes_largest_activity` in `tests/numerics/cases/relaxed_rows.toml`.
