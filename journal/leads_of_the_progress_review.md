@@ -14,7 +14,7 @@ All runs used debug builds on a loaded machine.
 | `test_short_lived_workers_never_start_window_tree` | At most about 200, from 98 s of wall time on 2 threads | 360 |
 
 The last two rows are rules in wall time on 2 threads: 70 s for the first level, and 90 s until the window tree. A slower processor adds only to the few seconds after them.
-No run had a heavy tail, so the [failure of the first test](two_ci_failures_without_a_cause.md) still has no cause.
+No run had a heavy tail. The [failure of the first test](two_ci_failures_without_a_cause.md) goes back to an earlier allocation of threads.
 
 ## A sub-MIP of first-order rounding that counts no work
 
