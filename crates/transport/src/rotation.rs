@@ -28,8 +28,7 @@ impl Credentials {
     /// Rewrites the files for `stage`. A repeated call completes an interrupted one.
     pub fn enter_rotation_stage(&self, stage: RotationStage) -> Result<(), ConfigError> {
         let next = Self::new(self.directory.join(NEXT_DIRECTORY));
-        let completed_stage = next.read_optional_file("stage")?.and_then(|text| text.parse().ok());
-        let expected_stage = completed_stage.unwrap_or(0) + 1;
+        let expected_stage = next.read_completed_stage()?.unwrap_or(0) + 1;
         if ![expected_stage - 1, expected_stage].contains(&(stage as u8)) {
             let cause = format!("the next stage is {expected_stage}, not {}", stage as u8);
             return Err(ConfigError::new(&self.directory, cause));
@@ -46,16 +45,22 @@ impl Credentials {
                 self.write_file(AUTHORITY_CERTIFICATE_FILE, &next.read_authority_certificate()?)?;
                 // Copying the directory distributes an empty file, but not a deletion.
                 self.write_file(OTHER_TOKEN_FILE, "")?;
+                // A stage without the other files of `next` could be neither repeated nor completed.
+                next.write_file("stage", "")?;
                 return next.remove_directory();
             }
         }
         next.write_file("stage", &(stage as u8).to_string())
     }
 
+    fn read_completed_stage(&self) -> Result<Option<u8>, ConfigError> {
+        Ok(self.read_optional_file("stage")?.and_then(|text| text.parse().ok()))
+    }
+
     fn accept_credentials(&self, next: &Self) -> Result<(), ConfigError> {
         // Fails where the credentials are incomplete, before anything is written.
         self.read_coordinator_secret()?;
-        if next.read_optional_file("stage")?.is_none() {
+        if next.read_completed_stage()?.is_none() {
             next.remove_directory()?;
             next.generate_files()?;
         }
