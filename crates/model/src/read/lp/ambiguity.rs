@@ -46,21 +46,45 @@ pub(super) fn describe_hyphenated(word: &[u8]) -> String {
 /// Refuses the first word of `text`. Solvers keep a backslash in a name, although it starts a comment.
 pub(super) fn reject_backslash(text: &[u8]) -> ParseResult {
     bail!(
-        "{} is either a name with a backslash or a name and a comment; put a space before the comment, \
+        "{} is either a name with a backslash or contains a comment; put spaces around the backslash, \
          rename the column or row, or use MPS",
         quote_text(split_words(text).next().unwrap_or_default())
     )
 }
 
+/// Whether the first word of `line` is a label with a backslash. An unindented comment is none.
+pub(super) fn has_label_with_backslash(line: &[u8]) -> bool {
+    split_words(line).next().is_some_and(|word| word.ends_with(b":") && word.contains(&b'\\'))
+        && !line.starts_with(b"\\")
+}
+
+/// Checks the sign at the start of `rest`, which follows a sign or a number. Gurobi keeps the sign at the start of a
+/// name, and writes a space after an operator.
+pub(super) fn check_gurobi_sign(rest: &[u8]) -> ParseResult {
+    let word = split_words(rest).next().unwrap_or_default();
+    if word.get(1).is_some_and(|byte| !byte.is_ascii_digit() && *byte != b'.') {
+        bail!(
+            "{} is either a name or a sign and a name; put a space after the sign, rename the column, or use MPS",
+            quote_text(word)
+        );
+    }
+    Ok(())
+}
+
 /// Checks the sign at the start of `rest`, which follows the name at the end of `head`. SCIP keeps the spaces of
 /// a name, and writes each term as `+1 name`.
 pub(super) fn check_scip_sign(head: &[u8], rest: &[u8]) -> ParseResult {
-    let is_signed_number = |text: &[u8]| matches!(text, [b'+' | b'-', b'0'..=b'9', ..]);
+    let is_signed_number = |word: &[u8]| b"+-".contains(&word[0]) && parse_number(word).is_ok();
     let mut words = head.rsplit(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
-    if !is_signed_number(rest)
-        && let (Some(name), Some(coefficient)) = (words.next(), words.next())
-        && is_signed_number(coefficient)
-    {
+    let (Some(name), Some(coefficient)) = (words.next(), words.next()) else { return Ok(()) };
+    let is_next_name = |word: &[u8]| {
+        let closes_name = has_excess_closing_bracket(word) && !is_balanced(&decode_text(name));
+        !b"+-<>=".contains(&word[0]) && !closes_name
+    };
+    // Only the objective's constant lacks a name, and it ends its line.
+    let mut term = split_words(rest);
+    let is_term = term.next().is_some_and(is_signed_number) && term.next().is_none_or(is_next_name);
+    if !is_term && is_signed_number(coefficient) {
         bail!(
             "the sign after {} either continues a name with spaces or starts a typed term; rename the \
              column, or write the term as SCIP does, such as -1 x",

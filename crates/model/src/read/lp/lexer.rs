@@ -4,7 +4,8 @@ use std::cell::Cell;
 
 use super::{
     ambiguity::{
-        check_new_name, check_scip_sign, describe_hyphenated, is_hyphenated, reject_backslash,
+        check_gurobi_sign, check_new_name, check_scip_sign, describe_hyphenated,
+        has_label_with_backslash, is_hyphenated, reject_backslash,
     },
     keywords::{
         KEYWORD_WITH_COLON, Keyword, Section, find_keyword, find_keyword_with_colon, strip_comment,
@@ -245,10 +246,16 @@ impl<'a, 'b> Lexer<'a, 'b> {
                 if token == Token::Label && !self.has_writer_comment {
                     check_label_prefix(&rest[..text_length])?;
                 }
-                if self.writer == Some(Writer::Scip)
-                    && matches!((self.token, token), (Token::Name, Token::Sign(_)))
-                {
-                    check_scip_sign(&line[..start], rest)?;
+                match (self.writer, self.token, token) {
+                    (Some(Writer::Scip), Token::Name, Token::Sign(_)) => {
+                        check_scip_sign(&line[..start], rest)?
+                    }
+                    (Some(Writer::Gurobi), Token::Number(_) | Token::Sign(_), Token::Sign(_))
+                        if !self.starts_line && self.word_token_index == 0 =>
+                    {
+                        check_gurobi_sign(rest)?
+                    }
+                    _ => {}
                 }
                 self.has_compact_sum |= token == Token::Name && rest.get(length) == Some(&b'+');
                 self.token = token;
@@ -295,6 +302,9 @@ impl<'a, 'b> Lexer<'a, 'b> {
             if self.lines.read_line()?.is_none() {
                 (self.token, self.position) = (Token::EndOfFile, usize::MAX);
                 return Ok(());
+            }
+            if self.has_writer_comment && has_label_with_backslash(self.get_line()) {
+                return reject_backslash(self.get_line());
             }
         }
     }
