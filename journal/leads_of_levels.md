@@ -21,6 +21,6 @@ The suspicions about 0.3.0 that could be lost data or a wrong answer, and what b
 | After an unbounded ray, a start beyond `--cutoff` is admitted | Not reproduced: such a start was `ignored`, since its check applies the cutoff before the ledger does, and the audit passed (one model) |
 | A trivially completable start is `ignored` for "its work limit" | Only attempts that no stop has interrupted count toward that outcome |
 | Under a dense limit row, the second level of `pilot4` or `greenbea` does not end, or fails | Both still reach a limit of 6 s with a plan, and neither fails. That is speed. |
-| The fuzzer reports `feasible_changed` at seed 4081952 | The objective 290.4999955 is exactly 1e-6 above the optimum, and so within the tolerance. The fuzzer compares its binary value, which is 1.1e-14 higher, instead of its shortest decimal. The job's bound [missed the tolerance](lattice_slack_exceeds_optimality_tolerance.md) by 5e-13, and since that fix the seed passes. |
+| The fuzzer reports `feasible_changed` at seed 4081952 | The objective 290.4999955 is exactly 1e-6 above the optimum, and so within the tolerance. The fuzzer compares its binary value, which is 1.1e-14 higher, instead of its shortest decimal. The job's bound [does miss the tolerance](lattice_slack_exceeds_optimality_tolerance.md), by 5e-13. |
 
 Not examined, because they can only delay a job: the solution lock during a switch, the sequential release of `--after` jobs, and the memory of 100 dense levels.

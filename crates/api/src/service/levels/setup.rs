@@ -137,15 +137,27 @@ impl Service {
         let limiting =
             (objective.zip(values)).map(|plan| self.select_limiting_solution(base_model, plan));
         let limiting = OptionFuture::from(limiting).await.transpose()?;
-        // Only a start can have spent a margin of its level. A repeated search has to keep its earlier limits.
-        let optimized = (limiting.clone())
-            .filter(|_| !record.starts.is_empty() && published_blobs.is_empty())
-            .map(|plan| self.find_best_completion(record, base_model, plan));
-        let optimized = OptionFuture::from(optimized).await.transpose()?.flatten();
         let plan_objectives =
             incumbent.as_ref().map_or(Vec::new(), |plan| plan.level_objectives.clone());
-        let earlier_objectives =
-            Vec::from_iter(levels[..index.saturating_sub(1)].iter().flat_map(Level::get_objective));
+        let earlier_levels = &levels[..index.saturating_sub(1)];
+        let mut earlier_objectives =
+            Vec::from_iter(earlier_levels.iter().flat_map(Level::get_objective));
+        let mut optimized = None;
+        // A start can have spent the margins of its levels. A repeated search has to keep its earlier limits.
+        if let Some(plan) = &limiting
+            && !record.starts.is_empty()
+            && published_blobs.is_empty()
+        {
+            let timeout = self.compute_completion_timeout(record) / index as u32;
+            optimized = self.find_best_completion(base_model, plan.clone(), timeout).await?;
+            let models = earlier_levels.iter().flat_map(|level| level.model);
+            for ((model, &value), best) in models.zip(&plan_objectives).zip(&mut earlier_objectives)
+            {
+                let completed =
+                    self.find_best_completion(model, (value, plan.1.clone()), timeout).await?;
+                *best = completed.map_or(*best, |completed| completed.objective.min(*best));
+            }
+        }
         let derive_model = move |model: &JobModel| match limiting {
             Some((objective, ref values)) => {
                 let literal_sides = &literal_sides;
@@ -226,9 +238,9 @@ impl Service {
     /// Returns the best point with the integer values of `plan`, unless that is worse at the level of `model`.
     async fn find_best_completion(
         &self,
-        record: &JobRecord,
         model: BlobHash,
         (objective, values): (f64, Vec<f64>),
+        timeout: Duration,
     ) -> Result<Option<CompletedStart>, ApiError> {
         let problem = self.load_model_blob(model).await?.linear.problem.clone();
         let mut costs = problem.objective.iter().copied().enumerate();
@@ -244,8 +256,7 @@ impl Service {
             complete_start(problem, values, None, should_stop)?
                 .optimize_values(problem, should_stop)
         };
-        let optimized =
-            self.run_completion(problem, self.compute_completion_timeout(record), optimize).await;
+        let optimized = self.run_completion(problem, timeout, optimize).await;
         Ok(optimized
             .ok()
             .flatten()
