@@ -1,4 +1,4 @@
-# The upgrade keeps the lattice of a refused fixing (open)
+# The upgrade kept the lattice of a refused fixing
 
 **Found by** the upgrade tester, from the [fix of that lattice](lattice_of_refused_fixing_hides_optimum.md).
 
@@ -15,6 +15,10 @@
 **Cause.** `confirm_lattice` in `crates/presolve/src/lattice.rs` accepts the lattice that follows from the stored presolved model, here 756 + 5,000 k.
 That model no longer has the fixed columns, and 0.3.0 did not record that it admits an infeasible point. No rule tests the original rows for that.
 
-**Test.** The test of this name, which is expected to fail.
+**Fix.** The lattice of a job with `--feasibility-tolerance 0` is withdrawn if a coefficient, a side or a bound is long. An allowance moves such a side away from the points that tie with it.
+
+**Rejected.** Accepting only the lattice of the original costs. Presolve coarsens the step of ordinary jobs, which would all lose their proofs.
+
+**Test.** The test of this name.
 
 **In 0.3.0.** It gives the first two results. Without a stop, it solves the third job correctly.

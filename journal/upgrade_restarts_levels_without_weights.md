@@ -1,4 +1,4 @@
-# The upgrade restarts a job with levels without their weights (open)
+# The upgrade restarted a job with levels without their weights
 
 **Found by** the upgrade tester, who resumed the numerical cases of 0.3.0 in this version.
 
@@ -14,6 +14,12 @@
 **Cause.** The fix weights a level in `set_literal_sides`, which only `crates/api/src/service/job_builder.rs` calls. A restart and a successor use the stored model
 without those weights, but with the larger margins of this version. A successor also has the [earlier plan as its start](start_with_spent_margin_forces_empty_train.md).
 
-**Test.** The test of this name, which is expected to fail.
+**Fix.** A stored model that lacks a weight of this version is outdated.
+
+**Not built.** A restart with a weighted copy of the model. `SearchRestart` cannot replace the model, and the stored objectives of the levels have the old units.
+
+**Cost.** Such a job is retired also if it is active. It keeps its plan, and needs its files again.
+
+**Test.** The test of this name.
 
 **In 0.3.0.** It has the wrong optimum for 8 of the 15.

@@ -1,4 +1,4 @@
-//! Recognizes the penalties and logical constraints that version 0.3.0 may have stored wrongly. Only the files can correct those.
+//! Recognizes the penalties, logical constraints and levels that version 0.3.0 may have stored wrongly. Only the files can correct those.
 
 use shunter_model::{Decimal, EXACT_INTEGER_LIMIT, is_integer};
 
@@ -15,6 +15,31 @@ fn is_long(number: f64) -> bool {
 }
 
 impl JobModel {
+    /// Adds the weights that this version gives the levels, and returns whether the stored model lacked one.
+    pub fn add_missing_level_weights(&mut self) -> bool {
+        let list_scales =
+            |model: &Self| Vec::from_iter(model.get_levels().iter().map(|level| level.scale));
+        let (stored_scales, literal_sides) =
+            (list_scales(self), std::mem::take(&mut self.literal_sides));
+        self.set_literal_sides(literal_sides);
+        list_scales(self) != stored_scales
+    }
+
+    /// Returns whether a coefficient, a side or a bound is long.
+    pub fn has_long_constraint_number(&self) -> bool {
+        let problem = &self.linear.problem;
+        let limits =
+            [&problem.row_lower, &problem.row_upper, &problem.column_lower, &problem.column_upper];
+        let coefficients = (0..problem.row_count()).map(|row| problem.get_row(row).values);
+        limits
+            .into_iter()
+            .map(|limits| &limits[..])
+            .chain(coefficients)
+            .flatten()
+            .copied()
+            .any(is_long)
+    }
+
     /// Returns whether the big-M of an indicator or the bound of a slack may have taken a rounded product, such as
     /// 6 * 7.666666666666667, for an exact integer. An allowance makes the side fractional, which prevented that.
     pub fn may_have_short_big_m(&self) -> bool {

@@ -154,7 +154,10 @@ fn judge_within_memory(
     derived_lattice: Option<ObjectiveLattice>,
     memory: &CompletionMemory,
 ) -> Result<JobUpgrade, ApiError> {
-    let model = JobModel::decode_blob(model_blob).map_err(ApiError::failed)?;
+    let mut model = JobModel::decode_blob(model_blob).map_err(ApiError::failed)?;
+    if model.add_missing_level_weights() {
+        return Ok(OUTDATED);
+    }
     let (problem, values) = (&model.linear.problem, values.as_deref());
     let metadata = JobMetadata::decode(record)?;
     let has_fixings = metadata.model.fixed_count > 0;
@@ -172,8 +175,12 @@ fn judge_within_memory(
     // verdict from an earlier one stays safe.
     let objective = record.bound.max(record.get_objective().unwrap_or(0.0).min(0.0));
     let objective = if objective.is_finite() { objective } else { 0.0 };
-    let is_inexact =
-        |lattice| may_have_inexact_lattice(problem, lattice, derived_lattice, objective);
+    // Without allowances, presolve may have fixed columns at a point that misses a long number by a rounding error.
+    let is_inexact = |lattice| {
+        may_have_inexact_lattice(problem, lattice, derived_lattice, objective)
+            || metadata.options.feasibility_tolerance == Some(0.0)
+                && model.has_long_constraint_number()
+    };
     let options = &record.spec.options;
     let uses_objective = !options.is_counting || options.objective_limit.is_some();
     let is_affected = uses_objective

@@ -14,7 +14,6 @@ from support.commands import run_shunter
 ARCHIVE_PATH = Path(__file__).with_name("data") / "upgrade_keeps_lattice_of_refused_fixing.tar.xz"
 
 
-@pytest.mark.xfail(strict=True, reason="The stored presolved model confirms the lattice")
 @pytest.mark.parametrize("name", ["cutoff", "start", "stopped"])
 def test_upgrade_keeps_lattice_of_refused_fixing(directory, is_control, name):
     with tarfile.open(ARCHIVE_PATH) as archive:

@@ -15,7 +15,6 @@ ARCHIVE_PATH = Path(__file__).with_name("data") / "upgrade_restarts_levels_witho
 JOB_IDS = {"retired": 1, "queued": 2}
 
 
-@pytest.mark.xfail(strict=True, reason="The stored model lacks the weights of its levels")
 @pytest.mark.parametrize("name", JOB_IDS)
 def test_upgrade_restarts_levels_without_weights(request, directory, is_control, name):
     if rerun_in_network_namespace(request):
