@@ -1,4 +1,4 @@
-# A product that is typed into a solver's LP file becomes a column (open)
+# A product that is typed into a solver's LP file became a column
 
 **Found by** the service tester, among 84 typed rows under four header comments.
 
@@ -11,4 +11,6 @@ Version 0.3.0 has the bug too, but refuses `load[1]*(1 - 0.5)`, which is a regre
 **Cause.** In `check_compound_name` (crates/model/src/read/lp/ambiguity.rs), `is_product` needs a name that ends with `)`, and a factor without `*`. `is_term` does not look into parentheses.
 `is_opening_term` splits at the first bracket, which in `load[1]*(1` is that of the index.
 
-**Test.** `test_compact_product_in_solver_file_becomes_column`, which is expected to fail.
+**Fix.** A name with an operator outside its brackets is refused if it consists only of columns, numbers, functions, operators and parentheses. An opening term is also tested at its last parenthesis.
+
+**Tests.** `test_compact_product_in_solver_file_becomes_column` and `test_names_with_operator_and_parentheses_are_read`.

@@ -1,4 +1,4 @@
-# A small job waits for the trivial solutions of all queued jobs (open)
+# A small job waited for the trivial solutions of all queued jobs
 
 **Found by** the service tester, in a test of the budget of verified problems.
 
@@ -11,4 +11,7 @@ The test shows the same under 1 GiB. Version 0.3.0 passes it, so this is a regre
 **Cause.** The commit of a presolve (crates/coordinator/src/connections.rs) calls `try_trivial_solution`, which waits in order for `trivial_solution_budget`, behind a completion of up to 5 s for each queued job.
 It compares the model with `MIN_TRIVIAL_NONZERO_COUNT` only afterwards, so the small job waits for a step that it then skips.
 
-**Test.** `test_small_job_waits_for_trivial_solutions`, which is expected to fail.
+**Fix.** A model whose blob is too small for that many nonzeros skips the step before the wait. Of the attempts that follow a submit, only one at a time waits for the budget,
+so the commit of a larger job waits for at most that one and those in progress.
+
+**Test.** `test_small_job_waits_for_trivial_solutions`.

@@ -179,7 +179,7 @@ async fn commit_presolve(
     blob: BlobHash,
 ) -> Result<(), CoordinatorError> {
     let bytes = coordinator.get_blob_size(blob);
-    coordinator.try_trivial_solution(run_id.job_id).await;
+    coordinator.try_trivial_solution(run_id.job_id, None).await;
     match coordinator
         .propose_in_run(
             Some(run_id),

@@ -114,6 +114,7 @@ pub(crate) struct Shared {
     pub problems: ProblemCache,
     pub served_blobs: ServedBlobs,
     pub trivial_solution_budget: ByteBudget,
+    pub early_trivial_solution_queue: tokio::sync::Mutex<()>,
     solution_locks: Mutex<FxHashMap<JobId, Weak<RwLock<()>>>>,
     /// Thousands of workers ask for the same blob at once.
     blobs: BlobCells<Bytes, CACHED_BLOB_COUNT>,
@@ -161,6 +162,7 @@ impl Coordinator {
             problems: ProblemCache::new(cache_bytes, budget_bytes),
             served_blobs: ServedBlobs::new(cache_bytes, budget_bytes),
             trivial_solution_budget: ByteBudget::new(budget_bytes),
+            early_trivial_solution_queue: tokio::sync::Mutex::default(),
             solution_locks: Mutex::default(),
             blobs: BlobCells::new(cache_bytes),
             changes: watch::Sender::new(0),

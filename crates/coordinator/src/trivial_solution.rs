@@ -11,6 +11,7 @@ use shunter_ledger::{BlobHash, JobId, Ledger};
 use shunter_model::Problem;
 use shunter_search::{CompletedStart, complete_start};
 use shunter_transport::run_blocking;
+use tokio::sync::MutexGuard;
 
 use crate::{Coordinator, byte_budget::BytePermit};
 
@@ -56,8 +57,19 @@ impl Coordinator {
         budget.acquire_bytes(stored_estimate.max(expanded_estimate)).await
     }
 
-    /// Runs after a submit, and again before a presolve commits, so that no search depends on its timing.
-    pub async fn try_trivial_solution(&self, job_id: JobId) {
+    /// Runs after a submit. Only one such attempt at a time waits for the budget, so that the commits of running jobs
+    /// do not wait behind all queued ones.
+    pub async fn try_early_trivial_solution(&self, job_id: JobId) {
+        let queue_guard = self.shared.early_trivial_solution_queue.lock().await;
+        self.try_trivial_solution(job_id, Some(queue_guard)).await;
+    }
+
+    /// Runs again before a presolve commits, so that no search depends on the timing of the early attempt.
+    pub(crate) async fn try_trivial_solution(
+        &self,
+        job_id: JobId,
+        queue_guard: Option<MutexGuard<'_, ()>>,
+    ) {
         let find_model = |ledger: &Ledger| {
             let record = &ledger.get_job(job_id).ok()?.record;
             let options = &record.spec.options;
@@ -70,7 +82,12 @@ impl Coordinator {
             .then_some((record.get_run_id(), record.spec.model))
         };
         let Some((_, model)) = self.read_local(find_model) else { return };
+        // Each nonzero takes more than one byte.
+        if self.measure_blob(model).await.is_some_and(|bytes| bytes < MIN_TRIVIAL_NONZERO_COUNT) {
+            return;
+        }
         let _permit = self.acquire_solution_memory(model).await;
+        drop(queue_guard);
         let Some((run_id, model)) = self.read_local(find_model) else { return };
         let Ok((problem, _, permit)) = self.load_problem(model).await else { return };
         if problem.nonzero_count() < MIN_TRIVIAL_NONZERO_COUNT {

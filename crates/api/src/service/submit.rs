@@ -142,7 +142,7 @@ impl Service {
         let mut job = submit.await.map_err(|error| error.with_request_id(&request_id))?;
         if job.model.nonzero_count >= shunter_coordinator::MIN_TRIVIAL_NONZERO_COUNT {
             let (coordinator, id) = (self.coordinator.clone(), super::parse_job_id(&job.job_id)?);
-            tokio::spawn(async move { coordinator.try_trivial_solution(id).await });
+            tokio::spawn(async move { coordinator.try_early_trivial_solution(id).await });
         }
         let ignored_names = list_ignored_options(&options, &job.options).join(", ");
         if !ignored_names.is_empty() {

@@ -22,11 +22,6 @@ End
 """
 
 
-@pytest.mark.xfail(
-    reason="an operator beside the parentheses, or an index before them, hides the expression",
-    raises=AssertionError,
-    strict=True,
-)
 @pytest.mark.parametrize(
     ("row", "optimum"),
     [
@@ -34,9 +29,20 @@ End
         ("2*(load[0]+load[1]) <= 4", 4),
         ("(load[0]+load[1])/2 <= 2", 8),
         ("load[1]*(1 - 0.5) <= 2", 13),
+        ("load[1](1 - 0.5) <= 2", 13),
+        ("load[1]/(2) <= 2", 13),
+        ("2*abs(load[1]) <= 8", 13),
     ],
 )
 def test_compact_product_in_solver_file_becomes_column(directory, is_control, row, optimum):
     path = directory / "model.lp"
     path.write_text(("" if is_control else HEADER) + MODEL.format(row=row))
     assert solve_model(directory, path)[0] in (optimum, REFUSED)
+
+
+def test_names_with_operator_and_parentheses_are_read(directory):
+    path = directory / "model.lp"
+    path.write_text(
+        HEADER + MODEL.format(row="load[1] + open(-1) + speed(km/h)/2 + ICE-1(open) <= 4")
+    )
+    assert solve_model(directory, path)[0] == 13

@@ -23,10 +23,6 @@ def format_model(rng, rows, binaries):
     return f"Minimize\n {objective}\nSubject To\n{rows}Binaries\n{' '.join(binaries)}\nEnd\n"
 
 
-@pytest.mark.xfail(
-    reason="the commit of its presolve waits for the budget of the trivial solutions",
-    raises=AssertionError,
-)
 def test_small_job_waits_for_trivial_solutions(directory, is_control):
     require_programs("prlimit")
     rng = random.Random(1)

@@ -207,22 +207,34 @@ pub(super) fn check_compound_name(
                 && is_expression(&split_outside_brackets(arguments, |c| c == ',' || is_operator(c)))
         },
     );
+    let is_nested_expression = split_outside_brackets(&text, is_operator).len() > 1 && {
+        let flat_text = text.replace(['(', ')'], "*");
+        let mut pieces = split_outside_brackets(&flat_text, is_operator);
+        pieces.retain(|piece| !is_function(piece));
+        is_expression(&pieces)
+    };
     // The first and the last term of a sum in parentheses, which somebody has typed into a solver's file.
     let is_opening_term = has_closing_name
         && compare_bracket_counts(&text).is_gt()
-        && text.split_once(['(', '[', '{']).is_some_and(|(factor, term)| {
-            let is_factor = |piece: &str| {
-                piece.is_empty() || is_number(piece) || is_function(piece) || is_term(piece)
-            };
-            factor.split(is_operator).all(is_factor) || term.split(is_operator).any(is_term)
-        });
+        && [text.split_once(['(', '[', '{']), text.rsplit_once('(')].into_iter().flatten().any(
+            |(factor, term)| {
+                let is_factor = |piece: &str| {
+                    piece.is_empty() || is_number(piece) || is_function(piece) || is_term(piece)
+                };
+                factor.split(is_operator).all(is_factor) || term.split(is_operator).any(is_term)
+            },
+        );
     let is_closing_term = !is_balanced(&text)
         && text.ends_with(')')
         && is_expression(&Vec::from_iter(text.trim_end_matches(')').split(is_operator)));
     if is_opening_term || is_closing_term {
         bail!("{} is not a column name; {PARENTHESES_CAUSE}", quote_text(name));
     }
-    if is_product || is_call || is_expression(&split_outside_brackets(&text, is_operator)) {
+    if is_product
+        || is_call
+        || is_nested_expression
+        || is_expression(&split_outside_brackets(&text, is_operator))
+    {
         bail!(
             "{} is either a column name or an expression of other columns; write each term as \
              SIGN COEFFICIENT COLUMN with spaces, rename the column, or use MPS",
