@@ -5,8 +5,6 @@ With --control, the large jobs have a cutoff, so that the coordinator tries no t
 
 import random
 
-import pytest
-
 from support.base import require_programs
 from support.cpu_time import wait_within_cpu_limit
 from support.limited_cluster import LimitedCluster
