@@ -1,4 +1,4 @@
-# The retry of a submit is refused, because its model counts twice (open)
+# The retry of a submit was refused, because its model counted twice
 
 **Found by** the tester of a coordinator's memory.
 
@@ -13,5 +13,8 @@ So a submit lowers the limit of its own retry. That affects an estimate above th
 the largest 27% of the accepted sizes on an idle cluster. A scenario of an active model is also counted twice. Any other job that starts between two attempts has the same effect.
 
 **Earlier versions.** 0.3.0 returns the job.
+
+**Fix.** The active jobs do not lower the limit of a submit whose request id belongs to a job of its user. That limit is then at least the first attempt's, whichever jobs have started since.
+A scenario is a new submit, so its model still counts beside the active one.
 
 **Test.** The test of this name.

@@ -127,6 +127,8 @@ struct ReservationState {
     active_model_bytes: OnceLock<usize>,
     /// The model of a submit.
     new_model_bytes: AtomicUsize,
+    /// Whether this submit has the request id of a job.
+    is_retry: AtomicBool,
     required_bytes: AtomicUsize,
     peak_bytes: AtomicUsize,
     allocation: Allocation,
@@ -158,6 +160,13 @@ impl Reservation {
         let memory = Self::new(service, RequestKind::default());
         memory.0.active_model_bytes.get_or_init(|| 0);
         memory
+    }
+
+    /// The retry of an accepted submit must be accepted too, so the active jobs, its own included, do not lower its limit.
+    pub fn set_request_id(&self, request_id: &str) {
+        let is_retry =
+            self.0.service.as_ref().is_some_and(|service| service.has_request_id(request_id));
+        self.0.is_retry.store(is_retry, Relaxed);
     }
 
     /// Counts the model that this request submits among those of the active jobs.
@@ -300,8 +309,10 @@ impl Reservation {
     fn estimate_job_bytes(&self) -> usize {
         let estimate_bytes =
             || self.0.service.as_ref().map_or(0, Service::estimate_active_model_bytes);
-        let model_bytes = self.0.active_model_bytes.get_or_init(estimate_bytes)
-            + self.0.new_model_bytes.load(Relaxed);
+        let mut model_bytes = self.0.new_model_bytes.load(Relaxed);
+        if !self.0.is_retry.load(Relaxed) {
+            model_bytes += self.0.active_model_bytes.get_or_init(estimate_bytes);
+        }
         (ACTIVE_MODEL_FACTOR * model_bytes)
             .min(get_process_limit_bytes() + get_request_limit() / SMALL_POOL_DIVISOR)
     }

@@ -141,6 +141,9 @@ pub async fn receive_submission(
     };
     let parse = async {
         let options = parse_json::<JobOptions>(&options.await.unwrap_or_default())?;
+        if let Some(request_id) = &options.request_id {
+            memory.set_request_id(request_id);
+        }
         let format = options.format.as_deref().map(parse_format).transpose()?;
         let describe = |_| ApiError::bad_input("the form has no `model` field");
         let (file_name, input) = model.await.map_err(describe)?;

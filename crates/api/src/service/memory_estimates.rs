@@ -155,6 +155,13 @@ impl Service {
         })
     }
 
+    /// Whether this replica's ledger has a job of the author with `request_id`.
+    pub(crate) fn has_request_id(&self, request_id: &str) -> bool {
+        self.coordinator
+            .get_replica()
+            .with_state(|state| self.find_own_job_id(&state.0, request_id).is_some())
+    }
+
     /// Counts a model that several jobs share once.
     pub(crate) fn estimate_active_model_bytes(&self) -> usize {
         let records = self.coordinator.get_replica().with_state(|state| {

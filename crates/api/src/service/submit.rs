@@ -78,6 +78,10 @@ impl Service {
         self.create_job(submission, None, StoredSolution::Keep).await
     }
 
+    pub(super) fn find_own_job_id(&self, ledger: &Ledger, request_id: &str) -> Option<JobId> {
+        Some(ledger.find_user_job(ledger.find_user(self.author)?, request_id)?.record.id)
+    }
+
     async fn create_job(
         &self,
         submission: Submission,
@@ -164,9 +168,7 @@ impl Service {
         findings: &mut Option<StartFindings>,
     ) -> Result<Operation, ApiError> {
         let request_id = submission.options.request_id.as_deref().unwrap_or_default();
-        let find_id = |ledger: &Ledger| {
-            Some(ledger.find_user_job(ledger.find_user(self.author)?, request_id)?.record.id)
-        };
+        let find_id = |ledger: &Ledger| self.find_own_job_id(ledger, request_id);
         let mut retired = None;
         if let Some(id) = self.coordinator.read(find_id).await.map_err(convert_error)? {
             let record = self.read_job(id, |job| job.record.clone()).await?;

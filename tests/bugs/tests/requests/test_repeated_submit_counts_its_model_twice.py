@@ -18,11 +18,6 @@ MEMORY_MIB = 256
 NAMES = [f"x{index}" for index in range(1000)]
 
 
-@pytest.mark.xfail(
-    reason="The limit of the retry counts its model as active and as new",
-    raises=AssertionError,
-    strict=True,
-)
 def test_repeated_submit_counts_its_model_twice(directory, is_control):
     require_programs("unshare", "mount")
     mock_path, text = directory / "meminfo", Path("/proc/meminfo").read_text()
