@@ -171,9 +171,11 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A delayed cancel of `--absolute-gap` stops a resumed job](absolute_gap_cancel_applies_twice.md)
 - [The command line refuses a coordinator whose host name ends in a period](absolute_host_name_fails_verification.md)
 - [A cheaper start that tied the first level was not kept](accepted_start_is_not_kept_before_its_level.md)
+- [The models of active jobs and a request together exceed a coordinator's cgroup](active_models_exceed_resident_limit.md)
 - [A scenario lost its start on nearly full disks](after_drops_start_on_full_disks.md)
 - [`--after` kept an earlier plan of a job with levels](after_keeps_stale_start_of_job_with_levels.md)
 - [Three disks that fill together](all_disks_full_prevent_delete.md)
+- [The allowance of a side above 2^32 can round away (open)](allowance_of_large_side_rounds_away.md)
 - [`solve` refused rounded capacities, and `check` accepted what `solve` refused](amplification_rule_disagrees_with_check.md)
 - [The audit checker passes a false count](audit_accepts_false_count.md)
 - [The audit checker passed false results of a job with levels](audit_accepts_false_result_with_levels.md)
@@ -204,6 +206,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The audit checker misread a decimal range row](audit_refutes_solution_at_side_of_range_row.md)
 - [The audit checker refuted a feasible solution with large row terms](audit_refutes_solution_with_large_row.md)
 - [The audit refuted a job of 0.3.0 that stopped at a proven level](audit_refutes_stopped_level_proven_by_lattice.md)
+- [After a timeout, the audit refuted a true result with an inexact point (partly open)](audit_refutes_true_result_after_timeout.md)
 - [The audit refutes `unbounded` at an earlier level](audit_refutes_unbounded_earlier_level.md)
 - [The cluster's CA can sign for any site](authority_enters_no_trust_store.md)
 - [The check of a backup passed an incomplete copy](backup_check_passes_incomplete_copy.md)
@@ -213,6 +216,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A binary model with a ray stayed undecided](binary_model_with_ray_is_undecided.md)
 - [One flipped bit proves a false optimum](bit_flip_proves_false_optimum.md)
 - [The transfer of one model deposed the leader](blob_on_shared_link_deposes_leader.md)
+- [The bound of a decomposition omitted the decimal error of the model's numbers](block_bound_omits_decimal_error.md)
 - [block_without_solution_starves_proofs](block_without_solution_starves_proofs.md)
 - [A blocked restore ran at the next election](blocked_restore_runs_at_next_election.md)
 - [A pinned worker kept the cores that it had borrowed](borrower_keeps_cores_of_lenders.md)
@@ -239,8 +243,11 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A clock that stepped back dropped the record of a deleted job](clock_step_drops_deleted_record.md)
 - [Workers on cloned machines fetched each blob one after another](cloned_cache_serializes_transfers.md)
 - [On four or more equal workers, last week's plan was not repaired](cluster_never_repairs_start_of_large_model.md)
+- [The peaks of independent budgets end a small coordinator](coinciding_peaks_abort_coordinator.md)
+- [A product that is typed into a solver's LP file became a column](compact_product_in_solver_file_becomes_column.md)
 - [`compare` called two different proven optima `equal`](compare_calls_different_optima_equal.md)
 - [`compare` called a count of 0 `unproven`](compare_calls_empty_count_unproven.md)
+- [`compare` calls a job `better` than the same model without its start](compare_calls_repeated_job_better.md)
 - [`compare` called an unbounded job `unproven`](compare_calls_unbounded_job_unproven.md)
 - [`compare` matched the variables of Pyomo jobs by label](compare_ignores_variable_keys.md)
 - [The range of `compare` excluded the true difference under an unproven level](compare_range_excludes_true_difference.md)
@@ -251,7 +258,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Jobs that start together end the coordinator](concurrent_jobs_exceed_coordinator_memory.md)
 - [Two overlapping `replica remove` commands stopped the cluster](concurrent_removals_leave_no_quorum.md)
 - [A repeated submit that overlapped the first one dropped its start](concurrent_repeated_submit_drops_start.md)
-- [The solutions of four concurrent jobs end a small coordinator (open)](concurrent_solutions_exceed_coordinator_memory.md)
+- [The solutions of four concurrent jobs end a small coordinator](concurrent_solutions_exceed_coordinator_memory.md)
 - [A bound that was confirmed just before the leader lost its quorum was lost for good](confirmed_bound_is_lost_with_leader.md)
 - [One conflict analysis blocked a thread for minutes](conflict_analysis_blocks_workers.md)
 - [Naming a conflict delayed `infeasible`](conflict_delays_infeasible.md)
@@ -272,6 +279,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A blob that changed under the running leader gave a wrong optimum](corrupt_mapped_blob_gives_wrong_optimum.md)
 - [A corrupt snapshot on the last disk discarded all jobs](corrupt_snapshot_discards_all_jobs.md)
 - [A flipped bit in a worker's cache file gave a wrong optimum](corrupt_worker_cache_gives_wrong_optimum.md)
+- [A count excluded a fractional member of an SOS1](count_excludes_fractional_member_of_sos.md)
 - [`--count` failed on a bounded polygon without column bounds](count_fails_without_upper_bounds.md)
 - [A count included a value beyond a shifted side](count_includes_value_beyond_shifted_side.md)
 - [A count passed its cutoff by the error of the objective constant](count_passes_cutoff_with_rounded_constant.md)
@@ -284,10 +292,11 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The CSV reader guessed, and skipped what did not fit](csv_header_detection_drops_fixings.md)
 - [The row numbers of a CSV file were read as names](csv_row_numbers_read_as_names.md)
 - [`GET /v1/token` refuses the cluster's own token](current_token_refuses_cluster_token.md)
+- [A backslash or a space in a name changed the optimum of a solver's LP file](cut_name_in_solver_file_changes_optimum.md)
 - [A cutoff excluded an optimum that needs the tolerance](cutoff_above_rounded_optimum_has_no_solution.md)
 - [A cutoff excluded the reported optimum of a model with times near 1.7e9](cutoff_at_optimum_with_epoch_times.md)
 - [A cutoff at the reported optimum had no solution](cutoff_at_reported_optimum_has_no_solution.md)
-- [A cutoff at the optimum stalls a model with long costs and wide ties (open)](cutoff_at_tied_optimum_stalls.md)
+- [A cutoff at the optimum stalled a model with long costs and wide ties](cutoff_at_tied_optimum_stalls.md)
 - [A point that moved to the cutoff skipped the strict rule](cutoff_becomes_objective_with_capped_penalties.md)
 - [An unattainable cutoff became the objective](cutoff_becomes_objective_with_relaxed_rows.md)
 - [A cutoff just below the optimum stalled after a merged cost dropped the lattice](cutoff_below_merged_optimum_stalls.md)
@@ -352,7 +361,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Fixed MPS with a blank column name was refused](fixed_mps_blank_column_name_refused.md)
 - [A strict threshold that `--fix` supplied was undone](fixed_threshold_is_undone.md)
 - [A partial `--fix` lost its strict threshold if the other variables could be 0](fixed_threshold_is_undone_if_zero_is_feasible.md)
-- [Fixing a job's own solution forgives a violation below 1e-6 (open)](fixing_forgives_small_violation.md)
+- [Fixing a job's own solution forgave a violation below 1e-6](fixing_forgives_small_violation.md)
 - [A follower times out a small submit](follower_times_out_small_submit.md)
 - [A follower turned the leader's refusal into `outcome_unknown`](follower_turns_bad_request_into_outcome_unknown.md)
 - [Forbidden deletes use up the space reserve](forbidden_deletes_exhaust_space_reserve.md)
@@ -378,6 +387,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A header comment changed a bound without a message](header_comment_changes_optimum.md)
 - [A heuristic's proof omitted the margin above a cutoff](heuristic_proof_omits_margin_above_cutoff.md)
 - [A huge lattice step rounded the threshold below the optimum](huge_lattice_step_rounds_threshold.md)
+- [After the rise of the cluster version, a read waited for each job that had improved](improved_job_has_stale_verdict.md)
 - [The big-M of an indicator rounded its side](indicator_big_m_gains_from_rounding.md)
 - [Presolve excluded the optimum of an indicator equation](indicator_equation_gives_wrong_optimum.md)
 - [One inexact reduction left a whole count unreduced](inexact_presolve_leaves_count_unreduced.md)
@@ -388,11 +398,13 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Small models stall if the result of an SOS must be integer](integer_results_of_sos_stall.md)
 - [A large coefficient kept tied nodes open](integer_share_quantities_never_end.md)
 - [An interrupted catch-up had removed a solution](interrupted_catch_up_removes_solution.md)
+- [An interrupted `rotate 3` blocked every later stage](interrupted_rotation_blocks_every_stage.md)
 - [Ctrl-C during a submit printed nothing, and left a running job](interrupted_submit_leaves_unreported_job.md)
 - [After a restore, `replace` stopped a job that got the id during the upload](job_identity_is_checked_before_upload.md)
 - [`jobs` is refused as `too_large` while submits are still accepted](job_list_is_too_large.md)
 - [A job's name forges rows of `shunter jobs`](job_name_forges_rows_of_job_list.md)
 - [This version certified the wrong proof of an earlier one](job_of_earlier_version_keeps_wrong_bound.md)
+- [A guest that had joined the job got no release](joined_guest_gets_no_release.md)
 - [A restored replica rejoins with other jobs under the same log ids](k16_restored_replica_diverges_after_growth.md)
 - [A solve that had lost a blob failed at every repetition](k19_lost_root_state_fails_every_resume.md)
 - [A flipped bit in a worker's best objective stopped all improvement](k1_flipped_objective_stops_improvement.md)
@@ -406,6 +418,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Fixing a job's own solution lowered its objective](k7_fixing_lowers_relaxed_objective.md)
 - [Kept cuts slowed a small schedule](kept_cuts_stall_small_schedule.md)
 - [`Priority: 2` and `max:` started another objective](keyword_with_colon_becomes_objective.md)
+- [A killed Python process left its solver running](killed_python_leaves_solver_running.md)
 - [After SIGKILL, a local solve with `--stall-time` ended at once](killed_solve_keeps_stall_clock.md)
 - [Killing workers in order failed a healthy job](killed_workers_fail_healthy_job.md)
 - [A knapsack submitted 100,000 solutions in one step](knapsack_completion_blocks_thread.md)
@@ -418,11 +431,13 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A model that did not fit `ulimit -v` aborted the process](large_model_aborts_under_address_limit.md)
 - [The bound of a large model was capped at 100 times its LP bound](large_model_bound_capped.md)
 - [The size of a model decided which points presolve kept](large_model_loses_tolerance.md)
+- [A large penalty made the duals suboptimal](large_penalty_makes_duals_suboptimal.md)
 - [A small rounded model stalls at the penalty 1e15](large_penalty_stalls_rounded_model.md)
 - [Terms from 1e10 on made a relaxed job infeasible](large_values_make_relaxed_job_infeasible.md)
 - [A job with levels returned an integer plan beyond its cutoff as optimal](last_level_begins_beyond_cutoff.md)
 - [The violation of the plan could rise again](later_plan_never_counts_for_earlier_level.md)
 - [A second start ends the repair of the first one](later_start_ends_repair_of_earlier_start.md)
+- [The lattice of a refused fixing hid the optimum](lattice_of_refused_fixing_hides_optimum.md)
 - [A start within the cutoff was ignored after presolve](lattice_rejects_start_within_cutoff.md)
 - [The slack of a lattice exceeds the optimality tolerance by a rounding error (open)](lattice_slack_exceeds_optimality_tolerance.md)
 - [A leader whose entries did not arrive kept leading](leader_that_cannot_append_keeps_leading.md)
@@ -441,6 +456,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Lent threads exceeded the address limit of the borrower](lent_threads_exceed_address_limit.md)
 - [A later level worsened a profit beyond its tolerance](level_limit_exceeds_tolerance_with_cancelling_terms.md)
 - [Coefficients with 12 digits left the next level empty](level_limit_makes_feasible_job_infeasible.md)
+- [The margin of a level forces an empty train](level_margin_forces_empty_train.md)
 - [A start that arrived during a level switch was accepted and lost](level_switch_drops_accepted_start.md)
 - [A level switch replaced a plan with continuous variables by a worse one](level_switch_replaces_plan_with_continuous_variables.md)
 - [A level switch waited for disk space without a reason](level_switch_waits_on_full_disks_without_reason.md)
@@ -514,13 +530,16 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [One-thread solves differed once the tree restarted](one_thread_solve_differs_after_tree_restart.md)
 - [One-thread solves differed with a gap or a start](one_thread_solve_differs_with_gap_or_start.md)
 - [One thread idled for 5 s after its proof](one_thread_solve_idles_after_its_proof.md)
+- [An optimal start that is 1e-6 above its lattice point stalled the job](optimal_start_beside_lattice_point_stalls.md)
 - [The oracle of the tolerance rule ignored computed numbers](oracle_ignores_data_noise.md)
 - [An override erased the jobs of an answering replica](override_erases_diverged_log.md)
 - [An override discarded the most recent log because of one corrupt blob](override_ignores_log_with_corrupt_blob.md)
 - [The override of an old image leads beside a leader with a quorum](override_of_old_image_ignores_leader.md)
 - [A submit that fitted on no disk stopped a majority of the coordinators](oversized_submit_stops_equal_disks.md)
+- [A job with its own plan as the start and its own objective as the cutoff ends as `cutoff`](own_plan_as_start_gives_cutoff.md)
 - [Shunter refused its own solution file](own_solution_file_refused.md)
 - [A job's own solution could not be fixed again if no allowance covered its rounding error](own_solution_with_short_value_cannot_be_fixed.md)
+- [A job's own plan, as a start, is beyond its own objective as the cutoff](own_start_is_beyond_its_cutoff.md)
 - [Valid gzip and bzip2 files were refused](padded_compressed_file_refused.md)
 - [pandas_series_csv_refused, highs_status_line_taken_for_column](pandas_series_csv_refused.md)
 - [Two concurrent removals passed the leadership back and forth](parallel_removals_exchange_leadership.md)
@@ -552,6 +571,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A failed write of PuLP's `NAME-pulp.sol` names no job](pulp_keep_files_error_names_no_job.md)
 - [PuLP got no duals for a linear program with a stated penalty](pulp_omits_duals_of_relaxed_program.md)
 - [PuLP 4 reported `GapLimit` for a plan beyond the cutoff](pulp_reports_gap_limit_beyond_cutoff.md)
+- [In PuLP 3, a member of an SOS replaced another variable with its name](pulp_set_member_replaces_namesake.md)
 - [The solve of a Pyomo block does not round the fixed integers of its parent](pyomo_block_keeps_unrounded_fixed_integer.md)
 - [A parameter such as 2/3 cut off the optimum in Pyomo](pyomo_computed_parameter_cuts_off_optimum.md)
 - [Pyomo constraints with equal names were refused](pyomo_constraints_with_equal_names.md)
@@ -565,6 +585,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A Pyomo quotient of timestamps kept its binary error](pyomo_microsecond_quotient_keeps_binary_error.md)
 - [Timestamps with microseconds cut off the optimum in Pyomo](pyomo_microsecond_timestamps_cut_off_optimum.md)
 - [Names that the plugins wrote and the readers refused](pyomo_names_give_bad_file.md)
+- [Pyomo's `options_string` converted job ids, names and paths to numbers](pyomo_options_string_converts_text.md)
 - [A quotient of epoch times cut off the optimum in Pyomo](pyomo_quotient_of_epoch_times_cuts_off_optimum.md)
 - [Pyomo refused `fix` after `Var.fix` changed a value](pyomo_refixed_variable_refuses_fix.md)
 - [The Pyomo plugin raises an exception for a row without an `expr`](pyomo_refuses_row_without_expression.md)
@@ -642,6 +663,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The repeated proof used another default penalty](repeated_proof_uses_other_default_penalty.md)
 - [A second restore waited for running replicas](repeated_restore_waits_without_cause.md)
 - [Repeating a solve of 6533434 with its own `--start` ended as `failed`](repeated_start_fails_upgraded_solve.md)
+- [The retry of a submit was refused, because its model counted twice](repeated_submit_counts_its_model_twice.md)
 - [A repeated submit ignored options without a warning](repeated_submit_drops_limits_silently.md)
 - [A repeated submit dropped its new start](repeated_submit_drops_start.md)
 - [A repeated submit did not return a lost model](repeated_submit_leaves_model_lost.md)
@@ -709,10 +731,12 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Rounded fixings made a job `infeasible` or `failed`](rounded_fixings.md)
 - [Probabilities with 9 digits ended a Markov model as `failed`](rounded_probabilities_fail_maintenance_job.md)
 - [The re-solve of an inexact solution blocked workers](rounded_start_freezes_every_worker.md)
-- [A small model with large values gets no proof (open)](rounding_at_large_values_prevents_proof.md)
+- [A small model with continuous costs of 1e15 got no proof](rounding_at_large_values_prevents_proof.md)
+- [A later plan's rounding error improved an earlier level, and emptied the next one](rounding_error_improves_earlier_level.md)
 - [A row with many slacks made each sweep quadratic](row_with_many_slacks_blocks_message_passing.md)
 - [One name in two encodings was two columns](same_name_in_two_encodings_is_two_columns.md)
 - [A row of integer variables that a point missed by 1e-15 kept the root open](scaled_integer_row_never_closes.md)
+- [An `and` constraint hid that SCIP had omitted a constraint from an MPS file](scip_and_constraint_hides_omitted_constraint.md)
 - [Two variables of a SCIP file with one name are merged (open)](scip_columns_with_one_name_are_merged.md)
 - [An MPS file of SCIP with a row without a finite side is refused (open)](scip_file_with_free_row_is_refused.md)
 - [A file in which SCIP had omitted a constraint was solved without it](scip_omits_constraints_silently.md)
@@ -727,7 +751,9 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A fixed 0.5 was violated and amplified beside a long fixing](short_fixing_is_amplified.md)
 - [Short-lived workers kept a trivial schedule for good](short_lived_workers_keep_trivial_schedule.md)
 - [Workers that lived less than 90 s never searched a large job](short_lived_workers_never_start_window_tree.md)
+- [A signed number in a name changed the optimum of SCIP's LP file](signed_number_in_scip_name_changes_optimum.md)
 - [SIGTERM lost up to 40 s of the decomposition](sigterm_loses_decomposition_results.md)
+- [The bound of a slack excluded the largest activity](slack_bound_excludes_largest_activity.md)
 - [A slow download keeps another job from its next level](slow_download_starves_level_switch.md)
 - [A blob never crossed a link with a low rate](slow_link_never_replicates_blob.md)
 - [Slow links delayed requests beyond 10 s, and `bootstrap` failed](slow_links_delay_requests.md)
@@ -743,6 +769,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Tie-breaking costs kept mas74 and mas76 from the dense engine](small_costs_disable_dense_engine.md)
 - [A small start file exhausted the coordinators](small_csv_start_aborts_quorum.md)
 - [A small integer model named no conflict](small_integer_model_names_no_conflict.md)
+- [A small job waited for the trivial solutions of all queued jobs](small_job_waits_for_trivial_solutions.md)
 - [A coordinator with less memory refused a request that had committed](smaller_coordinator_refuses_committed_request.md)
 - [A restart for a smaller gap chose another default penalty](smaller_gap_changes_default_penalty.md)
 - [A smaller gap replaced a plan of an earlier version with a worse one](smaller_gap_replaces_checked_plan_with_worse.md)
@@ -782,6 +809,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A start turned a violation of 1e-16 into 0](start_rounds_violation_to_zero.md)
 - [A start that committed beside a worker's solution skipped the pool](start_skips_pool_during_commit.md)
 - [A start that improved a large integral level by 1 counted as a tie](start_that_improves_large_level_counts_as_tie.md)
+- [A start that has spent a margin forces an empty train](start_with_spent_margin_forces_empty_train.md)
 - [`status` exits with 0 for a failed job](status_of_failed_job_exits_with_zero.md)
 - [The command line printed "uncovered: 0 (proven)" for a plan that leaves a train uncovered](status_text_hides_plan_value_of_level.md)
 - [A stopped completion still built two LPs](stopped_completion_builds_two_lps.md)
@@ -793,8 +821,8 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A strict inequality in an indicator on integer columns was undone](strict_indicator_on_integers_is_undone.md)
 - [A completion of least violation ignored the costs](strict_row_changes_optimum_of_rounded_transport.md)
 - [A strict row kept an unrelated search from ending](strict_row_makes_unrelated_search_endless.md)
-- [Under `ulimit -v`, an admitted submit ends the coordinator after a `duals` (open)](submit_after_duals_aborts_coordinator.md)
-- [Under `ulimit -v` or `ulimit -d`, admitted submits still end the coordinator (open)](submits_beside_duals_abort_coordinator.md)
+- [Under `ulimit -v`, an admitted submit ends the coordinator after a `duals`](submit_after_duals_aborts_coordinator.md)
+- [Under `ulimit -v` or `ulimit -d`, admitted submits still ended the coordinator](submits_beside_duals_abort_coordinator.md)
 - [A submitter could resume the retired job of another user](submitter_resumes_retired_job_of_other_user.md)
 - [A successor proves the wrong optimum for which its job was retired](successor_keeps_wrong_solution.md)
 - [The successor of a refuted job lost its objective levels](successor_of_refuted_job_loses_levels.md)
@@ -814,9 +842,10 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A start with a violation of 2e-10 lowers the optimum of a feasible blend](tiny_violation_of_blend_lowers_optimum.md)
 - [A reservoir plan with integer volumes enumerated its ties](tolerance_cover_stalls_integer_volumes.md)
 - [Further forms of a total cost left a large model without a usable bound](total_cost_variants_ruin_large_bound.md)
-- [The trivial solutions of compressed models end the coordinator (open)](trivial_solutions_exceed_coordinator_memory.md)
+- [The trivial solutions of compressed models end the coordinator](trivial_solutions_exceed_coordinator_memory.md)
 - [`resume` proves a wrong optimum for a job of 0.2.0 that 0.3.0 has retired](twice_upgraded_job_resumes_altered_model.md)
 - [Two tests of processor time once failed in CI](two_ci_failures_without_a_cause.md)
+- [Parentheses that are typed into an LP file of Gurobi became columns](typed_parentheses_in_gurobi_file_become_columns.md)
 - [An unbounded job with a cutoff ended undecided](unbounded_job_with_cutoff_between_lattice_points.md)
 - [Jobs with an unbounded relaxation did not end](unbounded_relaxation_never_ends.md)
 - [Six event times without an upper bound left a large model without any bound](unbounded_time_columns_leave_large_model_without_bound.md)
@@ -829,6 +858,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A start that cannot be repaired delayed each later one](unrepairable_start_delays_later_start.md)
 - [A worker whose threads did not stop went on as healthy](unstoppable_thread_keeps_worker_core.md)
 - [Three ordinary files were refused](unused_column_named_like_keyword_refused.md)
+- [Unused overtime removes the margin for a tie](unused_overtime_removes_tie_margin.md)
 - [`up` on a copy announces the original cluster](up_announces_nodes_that_exit.md)
 - [`up` deleted the process ids of running nodes](up_deletes_ids_of_running_nodes.md)
 - [`up` cannot start after a submit has filled its disk](up_exits_if_replica_lacks_space.md)
@@ -839,23 +869,33 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [After the rise of the cluster version, `jobs` waited for every stored model](upgrade_delays_job_list.md)
 - [The upgrade discarded the tree of a job with a scaled row](upgrade_discards_tree_of_scaled_row.md)
 - [The upgrade of a job discarded valid results, and missed an indicator's side](upgrade_discards_valid_rounded_solution.md)
+- [The upgrade kept an inexact lattice if the incumbent was far from the bound](upgrade_judges_lattice_at_poor_incumbent.md)
+- [The upgrade kept a block bound that a rounded constant had raised](upgrade_keeps_block_bound_of_rounded_constant.md)
+- [The upgrade kept four kinds of false bounds and cutoffs](upgrade_keeps_bound_of_rounded_lattice.md)
+- [The upgrade kept a false `cutoff` that rested on a row's rounding error](upgrade_keeps_cutoff_of_rounded_row.md)
+- [The upgrade kept a false `infeasible` of a fixed plan with a relaxed row](upgrade_keeps_infeasible_fixed_plan.md)
 - [The upgrade keeps a wrong optimum if a second equation links the penalty to the slack](upgrade_keeps_lattice_of_linked_penalty.md)
-- [The upgrade keeps a wrong optimum if a scaled equation or an inequality links the penalty (open)](upgrade_keeps_lattice_of_scaled_penalty.md)
+- [The upgrade kept the lattice of a refused fixing](upgrade_keeps_lattice_of_refused_fixing.md)
+- [The upgrade kept a wrong optimum if a scaled equation or an inequality linked the penalty](upgrade_keeps_lattice_of_scaled_penalty.md)
 - [A job of 0.2.0 stays `optimal` beyond an integer's bound (open)](upgrade_keeps_optimum_beyond_integer_bound.md)
 - [A job of 0.2.0 stays `optimal` although its file has allowances](upgrade_keeps_optimum_of_model_with_allowances.md)
 - [The upgrade keeps an optimum of 0.2.0 that gains from rounding errors](upgrade_keeps_optimum_that_gains_from_rounding.md)
 - [The upgrade kept an optimum of 0.2.0 beyond its cutoff](upgrade_keeps_point_beyond_cutoff.md)
 - [The upgrade keeps results that a rounded objective constant made wrong](upgrade_keeps_result_of_rounded_constant.md)
 - [The upgrade kept results that rounded costs made wrong](upgrade_keeps_result_of_rounded_costs.md)
-- [The upgrade of a local solve runs out of memory despite its guard (open)](upgrade_of_local_solve_exhausts_data_limit.md)
+- [The upgrade kept the result of a big-M or slack bound that was too small](upgrade_keeps_result_of_short_big_m.md)
+- [The upgrade of a local solve runs out of memory despite its guard](upgrade_of_local_solve_exhausts_data_limit.md)
 - [After an upgrade on full disks, an active job cannot be read, cancelled or deleted](upgrade_on_full_disks_blocks_delete.md)
+- [The unchanged command of a fully fixed job of 0.2.0 was refused](upgrade_refuses_fully_fixed_plan.md)
 - [A stored job of 0.2.0 with a change penalty refuses its own command](upgrade_refuses_solve_with_change_penalty.md)
 - [An upgrade refuses the unchanged model of a `--data-dir`](upgrade_refuses_unchanged_model.md)
 - [The upgrade replaced an acknowledged plan by that of the first level](upgrade_replaces_plan_within_tolerance.md)
 - [The upgrade's restart drops a pool whose check is slow](upgrade_restart_drops_slow_pool.md)
 - [The upgrade's restart drops a plan that it cannot confirm](upgrade_restart_drops_unconfirmed_plan.md)
 - [The upgrade's restart of a job overwrites what its release has reported](upgrade_restart_overwrites_release.md)
+- [The upgrade restarted a job with levels without their weights](upgrade_restarts_levels_without_weights.md)
 - [The rule search of an upgrade ignored a stop, and fails a valid job with `--fix`](upgrade_rule_search_blocks_fixed_job.md)
+- [The upgrade turned an optimum with `--change-penalty` into a false `cutoff`](upgrade_searches_rounded_change_penalty.md)
 - [A rolling upgrade keeps a lattice that 0.3.0 commits after the verdict](upgrade_verdict_ignores_later_lattice.md)
 - [An upgraded job with `--fix` ended as `optimal` with a plan that `check` refused](upgraded_fixed_job_returns_point_that_check_refuses.md)
 - [A file with a further objective was taken for the model of an upgraded job](upgraded_job_ignores_added_objectives.md)
