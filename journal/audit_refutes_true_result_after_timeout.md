@@ -8,7 +8,10 @@ The checker exited with 1, because HiGHS found -1825 with `extra` = 0, which vio
 **Cause.** After a timeout of the exact search, a point of HiGHS with violations of up to 1e-9 refutes a claim, even if that search has already excluded its integer values.
 
 **Fix.** Before such a refutation, an exact LP fixes the point's integers. If it is infeasible, its last tableau row names the integer columns that would have to move, and HiGHS solves the parts of the region in which one does.
-That repeats for each new point. The claim is confirmed only if HiGHS proves all parts. In every other case, and for a model with a coefficient or cost up to 1e-6, the refutation stands.
+That repeats for each new point. If HiGHS proves all parts, the exit code is 3. In every other case, and for a model with a coefficient or cost up to 1e-6, the refutation stands.
+
+**The first version confirmed such a claim,** and a second reader showed that this loosened the checker. For a model with a range of 2e-8, HiGHS proves the bound 787.6 of the parts, whose optimum is 783.
+So the false bound 787 passed, which the inexact point had refuted. `test_false_bound_of_highs_confirms_no_claim_with_inexact_point` shows it.
 
 **Open.** That step has one more `--time-limit`. If it expires too, a true result is still refuted. Exit code 3 instead would stop refuting the false claims of each model whose exact LP is too slow.
 

@@ -78,7 +78,8 @@ def check_empty_region(
     if violation := model.find_violation(result.values, SCALED_COUNTEREXAMPLE_TOLERANCE):
         raise DisputedClaimError(f"{message}, whose {violation}; raise --time-limit")
     if not model.has_tiny_number and confirm_bound(model, box, result.values, cutoff, time_limit):
-        return True
+        # The bounds of HiGHS can be false, so they never confirm a claim against its own point.
+        raise DisputedClaimError(f"{message}, which an exact LP excludes; raise --time-limit")
     raise AuditError(message)
 
 

@@ -1,5 +1,6 @@
 """The exact search decides the claims that the tolerances of HiGHS cannot."""
 
+import contextlib
 import math
 import random
 
@@ -11,7 +12,7 @@ from auditcheck import main
 from auditcheck.block_claims import NO_LATTICE
 from auditcheck.claims import check_empty_region
 from auditcheck.exact_search import ExactSearch
-from auditcheck.export import AuditError, read_export
+from auditcheck.export import AuditError, DisputedClaimError, read_export
 from auditcheck.model import read_model
 from auditcheck.replay import Claim
 
@@ -117,10 +118,12 @@ def check_bound_beside_equation(kind, sign, share, bound):
 @pytest.mark.parametrize("kind, sign", [("G", ""), ("L", "-")])
 def test_exactly_excluded_point_is_no_counterexample(monkeypatch, kind, sign):
     monkeypatch.setattr(ExactSearch, "find_objective", raise_timeout)
-    assert check_bound_beside_equation(kind, sign, "0.571427950310559", 783)
+    with pytest.raises(DisputedClaimError, match="an exact LP excludes"):
+        check_bound_beside_equation(kind, sign, "0.571427950310559", 783)
     for share, bound in ("0.571427950310559", 784), ("0.57142795031056", 783):
-        with pytest.raises(AuditError, match="HiGHS found one"):
+        with pytest.raises(AuditError, match="HiGHS found one") as error:
             check_bound_beside_equation(kind, sign, share, bound)
+        assert error.type is AuditError
 
 
 @pytest.mark.xfail(
@@ -128,7 +131,8 @@ def test_exactly_excluded_point_is_no_counterexample(monkeypatch, kind, sign):
 )
 def test_inexact_point_of_highs_refutes_after_timeout(monkeypatch):
     monkeypatch.setattr(ExactSearch, "_solve_relaxation", raise_timeout)
-    check_bound_beside_equation("G", "", "0.571427950310559", 783)
+    with contextlib.suppress(DisputedClaimError):
+        check_bound_beside_equation("G", "", "0.571427950310559", 783)
 
 
 def test_parts_without_the_hint_keep_the_optimum():
@@ -304,3 +308,15 @@ def test_false_bound_of_highs_passes_after_timeout(monkeypatch):
     monkeypatch.setattr(ExactSearch, "find_objective", raise_timeout)
     model = read_model(NARROW_RANGE_MPS)
     assert not check_empty_region(NO_LATTICE, model, Claim("the job", None, 4), 300)
+
+
+def test_false_bound_of_highs_confirms_no_claim_with_inexact_point(monkeypatch):
+    """HiGHS finds 4.6 with the inexact `extra` = 0, and proves 787.6 without it. The optimum is 783."""
+    monkeypatch.setattr(ExactSearch, "find_objective", raise_timeout)
+    columns = FIXED_COLUMN_MPS.format(kind="G", sign="", share=0).split("COLUMNS\n")[1]
+    columns = columns.split("RHS\n")[0] + " share quota 1\n"
+    text = NARROW_RANGE_MPS.replace("COLUMNS\n", " G cover\n E quota\nCOLUMNS\n")
+    text = text.replace("RHS\n", f"{columns}RHS\n rhs cover 0.919999 quota 0.571427950310559\n")
+    model = read_model(text.replace("ENDATA", " UP bound extra 1\nENDATA"))
+    with pytest.raises(AuditError, match="HiGHS found one"):
+        check_empty_region(NO_LATTICE, model, Claim("the job", None, 787), 300)
