@@ -9,5 +9,6 @@ The test allows 2.5 times that time, so a slowdown by 1.4 between its two solves
 
 **Tests.** `test_binary_model_with_ray_is_decided`. `test_undecided_model_with_ray_ends` keeps the case of the work limit, with a general integer.
 Its ratio of 2.1 to the reference is too near 2.5 for a limit in processor time, so it has that limit in counted work: 28 s, of which every run takes 23.7 s.
+That reading was the same to the nanosecond in runs of 33, 103 and 167 s, with pauses of up to 12 s.
 
 **Cost.** A model with binary and continuous columns for which the dense engine is the wrong choice can now reach the work limit. None is known.

@@ -43,6 +43,13 @@ def test_fixing_forgives_small_violation(directory, is_control, extra_cost, patt
     assert fixed_job["plan"]["violated_row_count"] == 1
 
 
+def test_fixing_keeps_violation_of_repeating_decimal(directory):
+    model_path = directory / "model.lp"
+    model_path.write_text(MODEL.format("", "x >= 1", "3000000 x <= 2999999"))
+    job, fixed_job = solve_round_trip(directory, model_path, f"--relax-rows={PENALTY}")
+    assert fixed_job["objective"] == pytest.approx(job["objective"], abs=1e-6)
+
+
 def test_fixed_value_does_not_move_toward_violated_row(directory, is_control):
     model_path = directory / "model.lp"
     capacity = f"x <= {0.999 if is_control else 0.999999}"

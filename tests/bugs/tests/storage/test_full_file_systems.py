@@ -67,7 +67,7 @@ def test_delete_commits_after_restarts_on_full_disk(request, directory, file_sys
         assert cluster.run_command("delete", job_id)["exit_code"] == 0
 
 
-@pytest.mark.xfail(reason="released blocks refill the share of root")
+@pytest.mark.xfail(reason="released blocks refill the share of root", strict=True)
 def test_ext4_root_writer_voids_space_reserve(request, directory):
     if rerun_as_root_in_mount_namespace(request, "ext4"):
         return
