@@ -10,6 +10,9 @@
 | The sizing table differs from the code | Refuted: both have 64 and 160 bytes for a nonzero, and the other figures of a submit and of `duals` agree too |
 | `up` counts a copy of a blob for a stopped replica | True, and needed. That replica can return at any time, and exits if its copy does not fit, as `test_up_starts_without_replica_that_cannot_catch_up` shows |
 | A small `submit` takes over 10 s with seed 38128 | Not reproduced |
+| A job exceeds `max_threads` after a fault | [Reproduced, and open](replaced_worker_returns_beyond_max_threads.md) |
+| A submit on full disks gets HTTP 500 | Reproduced, and as documented. A file that fits on no majority gets `failed` with the missing bytes, and creates no job. The HTTP table now names that case |
+| The objective of CPLEX's MPS file of a maximization is off by twice the constant | A fault of CPLEX 22.2, which negates the costs but not the constant. For a maximum of 114 with the constant 100, CPLEX itself, HiGHS, SCIP and Shunter all read a minimum of 86. The file has no trace of the sense, so no reader can correct it. The manual's "other sign" was wrong, and is corrected |
 | The unsafe code of the allocator and of the restart | No unsoundness found |
 
 ## Seed 38128

@@ -74,6 +74,27 @@ fn new_leader_keeps_the_thread_limit_while_workers_return() {
     }
 }
 
+/// Worker 1 was paused, and worker 2 replaced it under the previous leader.
+#[test]
+#[should_panic(expected = "2 workers keep a job with max_thread_count 1")]
+fn replaced_worker_returns_beyond_the_thread_limit() {
+    let options = JobOptions { max_thread_count: Some(1), ..JobOptions::default() };
+    let mut fixture = Fixture::create_presolved(options);
+    fixture.scheduler =
+        Scheduler::new(SchedulerConfig::default(), &fixture.ledger, Time::default());
+    for connection in [1, 2] {
+        let held_leaves = vec![fixture.root];
+        let resumption =
+            Resumption { run_id: RUN, checkpoints: Vec::new(), held_leaves, conflict: None };
+        fixture.register_worker(connection, connection.into(), Some(resumption));
+    }
+    let is_dismissal =
+        |message: &ToWorker| matches!(message, ToWorker::LeaveJob | ToWorker::SetJob(None));
+    let worker_count =
+        fixture.inboxes.values().filter(|inbox| !inbox.iter().any(is_dismissal)).count();
+    assert!(worker_count <= 1, "{worker_count} workers keep a job with max_thread_count 1");
+}
+
 #[test]
 fn ledger_far_over_its_budget_gets_releases_only_for_idle_workers() {
     for (open_node_budget, is_pushing) in [(1, true), (0, false)] {
