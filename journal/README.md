@@ -673,6 +673,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A replacement blocks the solutions of another job](replace_blocks_solutions_of_other_job.md)
 - [`--replace` missed the last plan of a guide](replace_misses_last_plan_of_guide.md)
 - [After a worker restart, the tree of a large job was never searched again](replaced_worker_never_searches.md)
+- [A replaced worker returns to its job beyond `--max-threads` (open)](replaced_worker_returns_beyond_max_threads.md)
 - [`--replace` started from an older plan than the replaced job's last](replacement_starts_from_outdated_plan.md)
 - [Repeated submits that were refused, or silently kept the job's limits](replanning_retry_refused_after_upgrade.md)
 - [`replica add` failed at a round trip of 0.8 s](replica_add_fails_over_slow_link.md)
