@@ -311,7 +311,7 @@ def test_false_bound_of_highs_passes_after_timeout(monkeypatch):
 
 
 def test_false_bound_of_highs_confirms_no_claim_with_inexact_point(monkeypatch):
-    """HiGHS finds 4.6 with the inexact `extra` = 0, and proves 787.6 without it. The optimum is 783."""
+    """HiGHS finds 4.6 at the inexact `extra` = 0, and proves 787.6 at 1. The optimum is 783."""
     monkeypatch.setattr(ExactSearch, "find_objective", raise_timeout)
     columns = FIXED_COLUMN_MPS.format(kind="G", sign="", share=0).split("COLUMNS\n")[1]
     columns = columns.split("RHS\n")[0] + " share quota 1\n"
