@@ -1,4 +1,4 @@
-# The margin for rounded costs forces an empty train (open)
+# The margin for rounded costs forces an empty train
 
 **Found by** the tester of the margins, in 61 of 538 random models of this shape.
 
@@ -14,4 +14,6 @@ The factor includes the ratio of the two levels' costs, so the units of a level 
 
 **Version 0.3.0** is right, as is the parent of commit e9d88f60.
 
-**Test.** The case of this name in `tests/numerics/cases/levels.toml`, which is expected to fail.
+**Fix.** That margin is undone, so [the ties that it kept](unused_overtime_removes_tie_margin.md) are a known issue.
+
+**Test.** The case of this name in `tests/numerics/cases/levels.toml`.

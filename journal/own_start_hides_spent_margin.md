@@ -1,4 +1,4 @@
-# A job's own start hides the margin that it has spent (open)
+# A job's own start hides the margin that it has spent
 
 **Found by** the tester of the margins, in 2 of about 3,400 random models with short numbers and no stated tolerance.
 
@@ -12,4 +12,6 @@ With 0.25 instead of 0.3 wagons per ton the first level is exact, and all three 
 
 **Version 0.3.0** gives 26,000 in all three solves, as does commit f818462d.
 
-**Test.** The case of this name in `tests/numerics/cases/levels.toml`, which is expected to fail.
+**Fix.** The same as for [the start of an earlier version](start_with_spent_margin_forces_empty_train.md), which the tested build did not have: the spent margin counts from the best completion.
+
+**Test.** The case of this name in `tests/numerics/cases/levels.toml`.

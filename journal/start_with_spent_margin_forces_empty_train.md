@@ -14,7 +14,7 @@ which runs the spot train with 1.2e-9 tons, it is `optimal` at 21,000. So are 6 
 A start that gains more than the optimality tolerance at the middle level [still moves its limit](start_changes_optimum_of_later_level.md).
 
 **Result.** Of 394 models with three or four levels and short numbers, the plan of 0.3.0 as a start gave 57 a wrong train, and now 1, which was not examined.
-In 5 of 53 models with [costs of 8 places](unused_overtime_removes_tie_margin.md), the job's own plan as a start now moves the last level beyond its tolerance. In the one examined, it lowers 12,000 by 3e-5, and both plans have a wrong train.
+In 5 of 53 models with [costs of 8 places](unused_overtime_removes_tie_margin.md), while those had a margin, the job's own plan as a start moved the last level beyond its tolerance. In the one examined, it lowers 12,000 by 3e-5, and both plans have a wrong train.
 
 **Cost.** One more LP for each earlier level with a continuous variable off its best bound. The LPs of one switch share the time that the first one had.
 

@@ -1,4 +1,4 @@
-# A stated tolerance counts as a spent margin (open)
+# A stated tolerance counts as a spent margin
 
 **Found by** the tester of the margins. Of about 930 random models with `AbsTol=1e-6`, which is Gurobi's default, 3 end as `cutoff` in this build alone.
 
@@ -12,4 +12,6 @@ level's limit is 8.8e-5 above its value, instead of 1e-6. The third level spends
 
 **Version 0.3.0** gives 27,000 in all three solves, as does commit f818462d. Both have a false `cutoff` for some other models with this tolerance, since a start gets a stated tolerance again.
 
-**Test.** The case of this name in `tests/numerics/cases/levels.toml`, which is expected to fail.
+**Fix.** An excess within the level's stated tolerance does not count as a spent margin.
+
+**Test.** The case of this name in `tests/numerics/cases/levels.toml`.

@@ -1,4 +1,4 @@
-# Unused overtime removes the margin for a tie
+# Unused overtime removes the margin for a tie (open)
 
 **Found by** the core tester.
 
@@ -13,13 +13,13 @@ With the continuous columns at their best bounds the margin is 0, so the limit e
 
 **Version 0.3.0** has it too, also without the overtime.
 
-**Fix.** The margin of a level with continuous variables is at least the relative rounding error of its integer costs, times the size of its terms: 3e-15 here. That also holds between the bounds, where an exact plan had the margin 0.
-Short costs get none, so their plans stay exact.
+**Failed attempt.** The margin of a level with continuous variables was at least the relative rounding error of its integer costs, times the size of its terms: 3e-15 here. That also held between the bounds, where an exact plan had the margin 0.
+Short costs got none.
 
-**What failed.** With a cap of 9.99e-7 at every level, a middle level [spent the margin on a fixed charge](level_margin_forces_empty_train.md). Before another limited level with continuous variables, the cap is therefore 5e-10.
+With a cap of 9.99e-7 at every level, a middle level [spent the margin on a fixed charge](level_margin_forces_empty_train.md). Before another limited level with continuous variables, the cap was therefore 5e-10.
 These are the models of this shape whose cost differs from that with exact fractions, among 1,000:
 
-| Levels, digits of the cost | Models | Before | Cap of 9.99e-7 | Now |
+| Levels, digits of the cost | Models | No margin | Cap of 9.99e-7 | Cap of 5e-10 |
 |---|---|---|---|---|
 | Two, 8 places to 17 digits | 392 | 53 | 0 | 0 |
 | Three, 12 to 17 digits | 262 | 40 | 0 | 0 |
@@ -27,6 +27,9 @@ These are the models of this shape whose cost differs from that with exact fract
 | Three, 8 places | 93 | 16 | 28 | 16 |
 | Two and three, 6 places | 177 | 45 | 74 | 45 |
 
-**What remains.** The ties beyond the cap. In the 6 models with 10 places, the job's own plan as a start changes the cost.
+That margin is undone, because [a middle level spent even 5e-10 on a fixed charge](cost_margin_forces_empty_train.md) without any start, where 0.3.0 is right.
+It is also wrong to keep it only for the last limited level: with two levels, the second ended at 9,999.9001 instead of 10,000.
 
-**Test.** The case of this name in `tests/numerics/cases/levels.toml`. `rounded_cost_loses_tie_of_early_level` is expected to fail.
+**Lead.** A margin of a few ulps, only for costs of 15 or more digits, was not tried.
+
+**Test.** The case of this name and `rounded_cost_loses_tie_of_early_level` in `tests/numerics/cases/levels.toml`, which are expected to fail.

@@ -22,7 +22,7 @@ pub struct LevelSolution<'a> {
     /// The solver's objective, which can be that of an unrounded point.
     pub objective: f64,
     pub values: &'a [f64],
-    /// The objective and the values of the best point with the same integer values.
+    /// The objective and the values of a better point with the same integer values.
     pub optimized: Option<(f64, &'a [f64])>,
     /// See [`JobModel::measure_spent_margin`].
     pub spent_margin: f64,
@@ -33,36 +33,37 @@ pub struct LevelSolution<'a> {
 }
 
 impl JobModel {
-    /// Returns the upper side for the last row of `next`, which has the costs of the level with `index`.
+    /// Returns the upper side for the last row of `next`, which has the costs of `level`.
     pub(crate) fn compute_level_limit(
         &self,
-        index: usize,
+        level: &ObjectiveLevel,
         next: &Problem,
         solution: LevelSolution,
     ) -> f64 {
-        let level = &self.get_levels()[index];
-        let limit = self.compute_solution_limit(index, next, solution);
+        let limit = self.compute_solution_limit(level, next, solution);
         let Some((objective, values)) = solution.optimized else { return limit };
         // The plan of an earlier job has spent the margin of this limit, and must not get it again.
         let optimized = LevelSolution { objective, values, ..solution };
         let activity = next.compute_activity_ceiling(next.row_count() - 1, solution.values);
         let tolerance = level.compute_tolerance(activity + level.offset, solution.values);
         let lowest_limit = add_margin(activity, tolerance);
-        self.compute_solution_limit(index, next, optimized).max(lowest_limit).min(limit)
+        self.compute_solution_limit(level, next, optimized).max(lowest_limit).min(limit)
     }
 
-    fn compute_solution_limit(&self, index: usize, next: &Problem, solution: LevelSolution) -> f64 {
-        let level = &self.get_levels()[index];
+    fn compute_solution_limit(
+        &self,
+        level: &ObjectiveLevel,
+        next: &Problem,
+        solution: LevelSolution,
+    ) -> f64 {
         let (problem, row) = (&self.linear.problem, next.row_count() - 1);
         let activity = next.compute_activity_ceiling(row, solution.values);
         let tolerance = level.compute_tolerance(activity + level.offset, solution.values);
-        let cost_margin = self.compute_cost_margin(index, solution.values);
         let (value, tie_margin) = if let Some(values) = round_to_bounds(problem, level, solution) {
             let has_fractional_cost = level.entries.iter().any(|entry| !is_integer(entry.1));
             // No continuous column can spend this margin.
             let is_discrete = iterate_continuous_entries(problem, level).next().is_none();
-            let margin =
-                if is_discrete && has_fractional_cost { ABSOLUTE_TIE_MARGIN } else { cost_margin };
+            let margin = if is_discrete && has_fractional_cost { ABSOLUTE_TIE_MARGIN } else { 0.0 };
             (next.compute_activity_ceiling(row, &values), margin)
         } else {
             let mut value = bound_exact_value(problem, level, solution, activity);
@@ -72,8 +73,7 @@ impl JobModel {
                 value = value.min(activity);
             }
             let least = activity.min(solution.objective / level.scale.abs() - level.offset);
-            let margin = self.compute_tie_margin(level, solution).max(cost_margin);
-            (value, margin - (value - least).max(0.0))
+            (value, self.compute_tie_margin(level, solution) - (value - least).max(0.0))
         };
         add_margin(value, tolerance.max(tie_margin))
     }

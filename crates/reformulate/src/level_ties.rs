@@ -7,7 +7,7 @@
 use std::{iter::zip, mem::replace};
 
 use shunter_model::{
-    Decimal, LiteralSides, MAX_ALLOWANCE, MAX_FEASIBILITY_TOLERANCE, ObjectiveLevel,
+    LiteralSides, MAX_ALLOWANCE, MAX_FEASIBILITY_TOLERANCE, ObjectiveLevel,
     multiply_decimals_exactly,
 };
 
@@ -30,8 +30,6 @@ const MAX_WEIGHTED_NUMBER: f64 = 1e6;
 /// A limit covers a gain of up to this multiple of the earlier margins that its solution has spent. For the margin of
 /// a weighted level, that is the optimality tolerance.
 const MAX_MARGIN_GAIN: f64 = 2.0 * SPENDABLE_LEVEL_WEIGHT;
-/// A cost with more decimal places is taken as the rounding of a fraction, as in the table of allowances.
-const MAX_EXACT_PLACE_COUNT: i32 = 5;
 
 impl JobModel {
     /// Sets `literal_sides`, and the weights of the levels that depend on them. `self` is the first level.
@@ -54,7 +52,7 @@ impl JobModel {
         let earlier_levels = self.get_levels().split_last().map_or(&[][..], |split| split.1);
         let is_continuous =
             |level: &ObjectiveLevel| iterate_continuous_entries(problem, level).next().is_some();
-        let last_continuous_index = self.find_last_continuous_index();
+        let last_continuous_index = earlier_levels.iter().rposition(is_continuous);
         let has_integer = problem.is_integer.contains(&true);
         let find_weight = |(index, level): (usize, &ObjectiveLevel)| {
             let mut numbers = level.entries.iter().map(|entry| entry.1).chain([level.offset]);
@@ -75,38 +73,22 @@ impl JobModel {
         earlier_levels.iter().enumerate().filter_map(find_weight).collect()
     }
 
-    /// Returns the index of the last level that gets a limit and has a continuous column.
-    fn find_last_continuous_index(&self) -> Option<usize> {
-        let (_, earlier_levels) = self.get_levels().split_last()?;
-        let problem = &self.linear.problem;
-        earlier_levels
-            .iter()
-            .rposition(|level| iterate_continuous_entries(problem, level).next().is_some())
-    }
-
-    /// Returns by how much the rounded costs of the integer columns can separate a plan from `values` at the level
-    /// with `index`, if their terms have the same size.
-    pub(crate) fn compute_cost_margin(&self, index: usize, values: &[f64]) -> f64 {
-        let (entries, problem) = (&self.get_levels()[index].entries, &self.linear.problem);
-        let integer_entries = entries.iter().filter(|entry| problem.is_integer[entry.0]);
-        let relative_errors = integer_entries.filter_map(|&(_, cost)| {
-            let exponent = Decimal::from_f64(cost).exponent;
-            (exponent < -MAX_EXACT_PLACE_COUNT).then(|| 10f64.powi(exponent) / cost.abs())
-        });
-        let terms = entries.iter().map(|&(column, cost)| (cost * values[column]).abs());
-        // A later limit has to cover what its level gains from this margin.
-        let gain =
-            if Some(index) < self.find_last_continuous_index() { MAX_MARGIN_GAIN } else { 1.0 };
-        (relative_errors.fold(0.0, f64::max) * terms.sum::<f64>()).min(ABSOLUTE_TIE_MARGIN / gain)
-    }
-
-    /// Returns how much of the margins of the earlier levels a plan uses, in the user's units. Both arguments begin
-    /// with the first level, and have the solver's units.
-    pub fn measure_spent_margin(&self, earlier_objectives: &[f64], plan_objectives: &[f64]) -> f64 {
+    /// Returns how much of the margins of the earlier levels the plan with `values` uses, in the user's units. Both
+    /// lists of objectives begin with the first level, and have the solver's units.
+    pub fn measure_spent_margin(
+        &self,
+        earlier_objectives: &[f64],
+        plan_objectives: &[f64],
+        values: &[f64],
+    ) -> f64 {
         let levels = zip(earlier_objectives, plan_objectives).zip(self.get_levels());
-        let excesses = levels.map(|((best, value), level)| (value - best) / level.scale.abs());
-        // A larger excess comes from a stated tolerance, which is meant to be spent.
-        excesses.filter(|excess| (0.0..=ABSOLUTE_TIE_MARGIN).contains(excess)).sum()
+        let spent_margins = levels.filter_map(|((best, value), level)| {
+            let excess = (value - best) / level.scale.abs();
+            let tolerance = level.compute_tolerance(best / level.scale.abs(), values);
+            // Any other excess comes from a stated tolerance, which is meant to be spent.
+            (tolerance < excess && excess <= ABSOLUTE_TIE_MARGIN).then_some(excess)
+        });
+        spent_margins.sum()
     }
 
     /// `level` has a continuous column that is not at its best bound in `solution`.

@@ -135,7 +135,7 @@ impl JobModel {
         let row = Row::from_side(level.entries.clone(), 1.0, f64::INFINITY);
         draft.add_row(format!("{} (level {})", level.name, level_index + 1), row);
         let mut next = draft.build_problem();
-        let limit = self.compute_level_limit(level_index, &next, solution);
+        let limit = self.compute_level_limit(level, &next, solution);
         next.row_upper = problem.row_upper.iter().copied().chain([limit]).collect();
         Self { linear: Model { problem: next.round_integer_rows(), ..draft.model }, ..self.clone() }
     }

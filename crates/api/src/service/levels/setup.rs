@@ -162,7 +162,7 @@ impl Service {
             Some((objective, ref values)) => {
                 let literal_sides = &literal_sides;
                 let spent_margin =
-                    model.measure_spent_margin(&earlier_objectives, &plan_objectives);
+                    model.measure_spent_margin(&earlier_objectives, &plan_objectives, values);
                 let optimized =
                     optimized.as_ref().map(|start| (start.objective, &start.values[..]));
                 let solution = LevelSolution {
