@@ -13,6 +13,6 @@ as it is, and no later step of this job optimizes its continuous variables. So t
 **Version 0.3.0** is right at this distance. It also stalls at a larger one, as with `--feasibility-tolerance 1e-5`. The build before the fix does so with `hours` at 2.1 too.
 One LP with the integer values of each accepted start would end all these jobs.
 
-**Fix.** That attempt is undone. The LP for each start was not built.
+**Fix.** That attempt is undone. The stall at a larger distance has [its own fix](start_with_suboptimal_continuous_value_stalls.md).
 
 **Test.** `test_optimal_start_beside_lattice_point_stalls`.

@@ -4,6 +4,7 @@ mod conflict_search;
 mod diving;
 mod first_order_rounding;
 pub(crate) mod fixing;
+mod incumbent_completion;
 mod jump;
 mod locks;
 mod neighbourhood;
@@ -25,7 +26,10 @@ use self::{
     propagation::FixAndPropagate,
     tabu::TabuHeuristic,
 };
-pub(crate) use self::{neighbourhood::NeighbourhoodSizes, rounding_ties::register_tie_search};
+pub(crate) use self::{
+    incumbent_completion::register_incumbent_completion, neighbourhood::NeighbourhoodSizes,
+    rounding_ties::register_tie_search,
+};
 use crate::{
     pool::{Heuristic, Shared},
     restriction::Restriction,

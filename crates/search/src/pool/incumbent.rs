@@ -11,7 +11,8 @@ use shunter_task::Solution;
 
 use super::{SearchEvent, Shared, State};
 use crate::{
-    completion::complete_solution, heuristics::register_tie_search,
+    completion::complete_solution,
+    heuristics::{register_incumbent_completion, register_tie_search},
     start_solution::record_start_solution,
 };
 
@@ -114,7 +115,8 @@ impl Shared {
         }
         self.wait_for_final_checkpoint(objective);
         let values: Arc<[f64]> = values.into();
-        if is_admitted && !self.settings.has_parent && shunter_task::is_repairing_start() {
+        let is_start = !self.settings.has_parent && shunter_task::is_repairing_start();
+        if is_admitted && is_start {
             record_start_solution(Solution { objective, values: values.clone() });
         }
         let is_accepted = self.update_state(|state| {
@@ -124,6 +126,9 @@ impl Shared {
                 self.emit_event(SearchEvent::Solution { objective, values: values.clone() });
                 state.incumbent_objective = Some(objective);
                 state.best_solution = Some(Solution { objective, values: values.clone() });
+                if is_start {
+                    register_incumbent_completion(self, state);
+                }
             }
             is_accepted
         });
@@ -185,6 +190,7 @@ impl Shared {
                 && state.best_solution.as_ref().is_none_or(|best| objective < best.objective)
             {
                 state.best_solution = Some(Solution { objective, values });
+                register_incumbent_completion(self, state);
             }
         });
     }
