@@ -32,6 +32,7 @@ from .types import (
     convert_numpy_values,
     encode_assignment,
     format_deadline,
+    needs_header,
     parse_solution,
     read_file,
     validate_option_names,
@@ -74,7 +75,8 @@ class Client:
             if key in fields:
                 assignment = fields.pop(key)
                 file_name = key if isinstance(assignment, Mapping) else Path(assignment).name
-                parts[key] = (file_name, encode_assignment(assignment))
+                content = encode_assignment(assignment, keeps_header=needs_header(key, fields))
+                parts[key] = (file_name, content)
         for key in ("decomposition", "variable_keys"):
             if key in fields:
                 path = fields.pop(key)

@@ -40,6 +40,7 @@ from .types import (
     convert_numpy_values,
     encode_assignment,
     format_deadline,
+    needs_header,
     parse_solution,
     validate_option_names,
 )
@@ -301,7 +302,8 @@ def format_options(options: Mapping[str, Any], scratch_directory: Path) -> list[
     for key, value in convert_numpy_values(options).items():
         flag = "--" + key.replace("_", "-")
         if isinstance(value, Mapping):
-            (scratch_directory / key).write_bytes(encode_assignment(value))
+            content = encode_assignment(value, keeps_header=needs_header(key, options))
+            (scratch_directory / key).write_bytes(content)
             arguments.append(f"{flag}={scratch_directory / key}")
         elif isinstance(value, list | tuple):
             arguments += [f"{flag}={element}" for element in value]

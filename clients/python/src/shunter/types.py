@@ -264,14 +264,24 @@ def read_file(path: StrPath) -> bytes:
         raise ShunterError("bad_file", f"cannot read {path}: {error.strerror}") from error
 
 
-def encode_assignment(assignment: Assignment) -> bytes:
+def needs_header(key: str, options: Mapping[str, Any]) -> bool:
+    """Return whether the job's model depends on the `header` of the assignment `options[key]`.
+
+    A repeated submit has to send the same bytes, also after an upgrade from 0.3.0.
+    """
+    relaxations = options.get("relax_rows")
+    return key == "fix" and relaxations is not None and len(relaxations) > 0
+
+
+def encode_assignment(assignment: Assignment, *, keeps_header: bool = False) -> bytes:
     """Return the content of a solution file for `assignment`."""
     if not isinstance(assignment, Mapping):
         return read_file(assignment)
     entries = include_listed_zeros(assignment).items()
     text = "".join(f"{name} {float(value)!r}\n" for name, value in entries)
     if is_complete_solution(assignment):
-        return f"{assignment.header}\n{text}".encode()
+        header = assignment.header if keeps_header else SolutionValues.header
+        return f"{header}\n{text}".encode()
     # The reader refuses an empty file, and takes such a first line for a header. Gurobi's
     # comment, whose objective is unused, prevents both and leaves omitted variables undecided.
     if not text or text.lower().startswith(("=obj=", "objective value:")):

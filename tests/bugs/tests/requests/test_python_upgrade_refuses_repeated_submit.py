@@ -10,14 +10,22 @@ import shunter
 from support.cluster import Cluster
 
 MODEL = "Minimize\n cost: 3 x + 5 y\nSubject To\n demand: x + 2 y >= 7\nGenerals\n x y\nEnd\n"
-
-
-@pytest.mark.xfail(
+HEADER_MARK = pytest.mark.xfail(
     reason="the hash of a submit includes the first line of the values",
     raises=shunter.ShunterError,
     strict=True,
 )
-@pytest.mark.parametrize(("key", "options"), [("fix", {}), ("start", {"change_penalty": 1})])
+
+
+@pytest.mark.parametrize(
+    ("key", "options"),
+    [
+        ("fix", {}),
+        ("start", {"change_penalty": 1}),
+        ("start", {"change_penalty": 1, "relax_rows": "demand=100"}),
+        pytest.param("fix", {"relax_rows": "demand=100"}, marks=HEADER_MARK),
+    ],
+)
 def test_python_upgrade_refuses_repeated_submit(directory, is_control, key, options):
     with Cluster(directory, replica_count=1) as cluster:
         cluster.bootstrap_cluster()
