@@ -1,4 +1,4 @@
-# A typed product of a name with an index in parentheses becomes a column (open)
+# A typed product of a name with an index in parentheses became a column
 
 **Found by** the late tester, among 111 typed terms under five header comments, in a test of [an earlier fix](compact_product_in_solver_file_becomes_column.md).
 
@@ -10,6 +10,8 @@
 **Cause.** In `check_compound_name` (crates/model/src/read/lp/ambiguity.rs), `is_nested_expression` replaces every parenthesis by `*`, which also splits the column `open(1)`.
 It needs an operator outside the parentheses, which `(1/2)x` lacks.
 
-**Test.** The test of this name, which is expected to fail.
+**Fix.** `flatten_groups` keeps the parentheses that follow a name, and either reading counts. A name that starts with a parenthesis needs no operator outside it.
+
+**Test.** The test of this name, with names of a similar form that stay columns.
 
 **In 0.3.0.** It has the same wrong optima.

@@ -23,7 +23,6 @@ End
 """
 
 
-@pytest.mark.xfail(reason="the product is a new column", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
     ("row", "optimum"),
     [
@@ -37,3 +36,10 @@ def test_product_of_indexed_name_becomes_column(directory, is_control, row, opti
     path = directory / "model.lp"
     path.write_text(("" if is_control else HEADER) + MODEL.format(row=row))
     assert solve_model(directory, path)[0] in (optimum, REFUSED)
+
+
+@pytest.mark.parametrize("name", ["load(1-2)", "(1-2)other", "open(2)-open(1)", "a/(load(1))"])
+def test_name_that_is_no_expression_stays_a_column(directory, name):
+    path = directory / "model.lp"
+    path.write_text(HEADER + MODEL.format(row=f"load(1) - {name} <= 4"))
+    assert solve_model(directory, path)[0] == 16

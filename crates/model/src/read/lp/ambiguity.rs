@@ -108,6 +108,36 @@ fn is_number(text: &str) -> bool {
     parse_number(text.as_bytes()).is_ok()
 }
 
+fn is_function(text: &str) -> bool {
+    FUNCTION_NAMES.contains(&text.to_lowercase().as_str())
+}
+
+fn is_operator(character: char) -> bool {
+    "+-*/^<>=".contains(character) || !character.is_ascii() && DASHES.contains(character)
+}
+
+/// Replaces the parentheses of `text` by `*`, except those of an index, which follows a name as in `open(1)`.
+fn flatten_groups(text: &str) -> String {
+    let (mut flat_text, mut index_depth) = (String::new(), 0);
+    for segment in text.split_inclusive(['(', ')']) {
+        flat_text.push_str(segment);
+        if let Some(head) = segment.strip_suffix('(') {
+            let factor = head.rsplit(is_operator).next().unwrap_or_default();
+            if index_depth > 0 || !(factor.is_empty() || is_number(factor) || is_function(factor)) {
+                index_depth += 1;
+                continue;
+            }
+        } else if !segment.ends_with(')') {
+            continue;
+        } else if index_depth > 0 {
+            index_depth -= 1;
+            continue;
+        }
+        flat_text.replace_range(flat_text.len() - 1.., "*");
+    }
+    flat_text
+}
+
 /// Returns `Greater` if `text` has more opening brackets than closing ones.
 fn compare_bracket_counts(text: &str) -> Ordering {
     text.matches(['(', '[', '{']).count().cmp(&text.matches([')', ']', '}']).count())
@@ -187,7 +217,6 @@ pub(super) fn check_compound_name(
         let symbolless = strip_number(piece.trim_start_matches(is_symbol)).trim_matches(is_symbol);
         is_column(strip_number(piece)) || is_column(symbolless)
     };
-    let is_operator = |c: char| "+-*/^<>=".contains(c) || !c.is_ascii() && DASHES.contains(c);
     let is_expression = |pieces: &[&str]| {
         pieces.iter().any(|piece| is_term(piece))
             && pieces.iter().all(|piece| piece.is_empty() || is_number(piece) || is_term(piece))
@@ -200,19 +229,20 @@ pub(super) fn check_compound_name(
                 && is_expression(&split_outside_brackets(sum, is_operator))
         },
     );
-    let is_function = |text: &str| FUNCTION_NAMES.contains(&text.to_lowercase().as_str());
     let is_call = text.strip_suffix(')').and_then(|text| text.split_once('(')).is_some_and(
         |(function, arguments)| {
             is_function(function)
                 && is_expression(&split_outside_brackets(arguments, |c| c == ',' || is_operator(c)))
         },
     );
-    let is_nested_expression = split_outside_brackets(&text, is_operator).len() > 1 && {
-        let flat_text = text.replace(['(', ')'], "*");
-        let mut pieces = split_outside_brackets(&flat_text, is_operator);
-        pieces.retain(|piece| !is_function(piece));
-        is_expression(&pieces)
-    };
+    let has_outer_operator = split_outside_brackets(&text, is_operator).len() > 1;
+    let is_nested_expression = (has_outer_operator
+        || text.starts_with('(') && text.contains(is_operator))
+        && [text.replace(['(', ')'], "*"), flatten_groups(&text)].iter().any(|flat_text| {
+            let mut pieces = split_outside_brackets(flat_text, is_operator);
+            pieces.retain(|piece| !is_function(piece));
+            is_expression(&pieces)
+        });
     // The first and the last term of a sum in parentheses, which somebody has typed into a solver's file.
     let is_opening_term = has_closing_name
         && compare_bracket_counts(&text).is_gt()
