@@ -279,6 +279,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A blob that changed under the running leader gave a wrong optimum](corrupt_mapped_blob_gives_wrong_optimum.md)
 - [A corrupt snapshot on the last disk discarded all jobs](corrupt_snapshot_discards_all_jobs.md)
 - [A flipped bit in a worker's cache file gave a wrong optimum](corrupt_worker_cache_gives_wrong_optimum.md)
+- [The margin for rounded costs forces an empty train](cost_margin_forces_empty_train.md)
 - [A count excluded a fractional member of an SOS1](count_excludes_fractional_member_of_sos.md)
 - [`--count` failed on a bounded polygon without column bounds](count_fails_without_upper_bounds.md)
 - [A count included a value beyond a shifted side](count_includes_value_beyond_shifted_side.md)
@@ -539,6 +540,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A job with its own plan as the start and its own objective as the cutoff ends as `cutoff`](own_plan_as_start_gives_cutoff.md)
 - [Shunter refused its own solution file](own_solution_file_refused.md)
 - [A job's own solution could not be fixed again if no allowance covered its rounding error](own_solution_with_short_value_cannot_be_fixed.md)
+- [A job's own start hides the margin that it has spent](own_start_hides_spent_margin.md)
 - [A job's own plan, as a start, is beyond its own objective as the cutoff](own_start_is_beyond_its_cutoff.md)
 - [Valid gzip and bzip2 files were refused](padded_compressed_file_refused.md)
 - [pandas_series_csv_refused, highs_status_line_taken_for_column](pandas_series_csv_refused.md)
@@ -565,6 +567,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Loading and presolve exceeded a stated `--memory-limit`](presolve_exceeds_memory_limit.md)
 - [Rounding errors of presolve changed optima and counts from 1e11 on](presolve_rounds_large_numbers.md)
 - [Probing cuts ignored their timeout on one thread](probing_cuts_stall_one_thread_solve.md)
+- [A typed product of a name with an index in parentheses became a column](product_of_indexed_name_becomes_column.md)
 - [A proven optimum in cents ended as `gap_limit`](proven_optimum_in_cents_ends_as_gap_limit.md)
 - [PuLP 3 dropped a decimal side that was no integer](pulp_decimal_side_is_dropped.md)
 - [The decimal subtraction of the PuLP 3 plugin cut off the optimum](pulp_decimal_subtraction_turns_error_into_margin.md)
@@ -611,6 +614,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A local Python solve deleted its solution after an error](python_solve_deletes_state_after_disk_error.md)
 - [A repeated Python solve with a smaller gap was reported as optimal, without a warning](python_solve_drops_submit_warnings.md)
 - [A standard stream as an output replaced the log file](python_stdout_output_replaces_log_file.md)
+- [The upgraded Python client could not repeat a submit of 0.3.0](python_upgrade_refuses_repeated_submit.md)
 - [`start=result.values` was a partial start](python_values_omit_zeros_of_reference.md)
 - [Python's `wait_for_job` could return a running job](python_wait_returns_running_job.md)
 - [The files of pzstd were taken for text](pzstd_file_is_not_read.md)
@@ -734,6 +738,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The re-solve of an inexact solution blocked workers](rounded_start_freezes_every_worker.md)
 - [A small model with continuous costs of 1e15 got no proof](rounding_at_large_values_prevents_proof.md)
 - [A later plan's rounding error improved an earlier level, and emptied the next one](rounding_error_improves_earlier_level.md)
+- [A row that is missed by 1e-17 stalls a small job (open)](row_missed_by_rounding_error_stalls.md)
 - [A row with many slacks made each sweep quadratic](row_with_many_slacks_blocks_message_passing.md)
 - [One name in two encodings was two columns](same_name_in_two_encodings_is_two_columns.md)
 - [A row of integer variables that a point missed by 1e-15 kept the root open](scaled_integer_row_never_closes.md)
@@ -752,6 +757,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A fixed 0.5 was violated and amplified beside a long fixing](short_fixing_is_amplified.md)
 - [Short-lived workers kept a trivial schedule for good](short_lived_workers_keep_trivial_schedule.md)
 - [Workers that lived less than 90 s never searched a large job](short_lived_workers_never_start_window_tree.md)
+- [A side above 2^53 is rounded, which makes a feasible model `infeasible` (open)](side_above_exact_integers_is_rounded.md)
 - [A signed number in a name changed the optimum of SCIP's LP file](signed_number_in_scip_name_changes_optimum.md)
 - [SIGTERM lost up to 40 s of the decomposition](sigterm_loses_decomposition_results.md)
 - [The bound of a slack excluded the largest activity](slack_bound_excludes_largest_activity.md)
@@ -809,8 +815,11 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A start kept a gain of up to one optimality tolerance](start_keeps_small_gain.md)
 - [A start turned a violation of 1e-16 into 0](start_rounds_violation_to_zero.md)
 - [A start that committed beside a worker's solution skipped the pool](start_skips_pool_during_commit.md)
+- [A start that has spent the margin of a costly level forces an empty train (open)](start_spends_margin_of_costly_level.md)
 - [A start that improved a large integral level by 1 counted as a tie](start_that_improves_large_level_counts_as_tie.md)
 - [A start that has spent a margin forces an empty train](start_with_spent_margin_forces_empty_train.md)
+- [A start with a suboptimal continuous value stalled the job](start_with_suboptimal_continuous_value_stalls.md)
+- [A stated tolerance counts as a spent margin](stated_tolerance_counts_as_spent_margin.md)
 - [`status` exits with 0 for a failed job](status_of_failed_job_exits_with_zero.md)
 - [The command line printed "uncovered: 0 (proven)" for a plan that leaves a train uncovered](status_text_hides_plan_value_of_level.md)
 - [A stopped completion still built two LPs](stopped_completion_builds_two_lps.md)
@@ -859,7 +868,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A start that cannot be repaired delayed each later one](unrepairable_start_delays_later_start.md)
 - [A worker whose threads did not stop went on as healthy](unstoppable_thread_keeps_worker_core.md)
 - [Three ordinary files were refused](unused_column_named_like_keyword_refused.md)
-- [Unused overtime removes the margin for a tie](unused_overtime_removes_tie_margin.md)
+- [Unused overtime removes the margin for a tie (open)](unused_overtime_removes_tie_margin.md)
 - [`up` on a copy announces the original cluster](up_announces_nodes_that_exit.md)
 - [`up` deleted the process ids of running nodes](up_deletes_ids_of_running_nodes.md)
 - [`up` cannot start after a submit has filled its disk](up_exits_if_replica_lacks_space.md)
