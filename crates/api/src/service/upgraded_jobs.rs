@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use shunter_client::{ApiError, RESTART_WARNING};
-use shunter_ledger::{Action, JobId, JobRecord, JobUpgrade, SearchRestart};
-use shunter_model::{Array, Problem};
+use shunter_ledger::{
+    Action, CheckedStart, JobId, JobRecord, JobSpec, JobUpgrade, SearchRestart, Start, StartOutcome,
+};
+use shunter_model::{Array, Problem, decode_solution};
 use shunter_reformulate::JobModel;
 use shunter_search::{
     derive_stored_lattice, may_gain_from_rounding, may_have_hidden_rounding_error,
@@ -297,6 +299,31 @@ impl Service {
         Ok(result.await.unwrap_or(OUTDATED))
     }
 
+    /// Checks the accepted starts of a job with levels again, since the earlier rules compared them at one level only.
+    async fn check_accepted_starts(
+        &self,
+        record: &JobRecord,
+        spec: &JobSpec,
+    ) -> Result<Vec<CheckedStart>, ApiError> {
+        let is_accepted = |start: &&Start| {
+            start.outcome == StartOutcome::Accepted
+                && !record.levels.is_empty()
+                && self.contains_blob(start.blob)
+        };
+        let mut starts = Vec::new();
+        for start in record.starts.iter().filter(is_accepted) {
+            let (model, blob) =
+                (self.load_model_blob(spec.model).await?, self.get_blob(start.blob).await?);
+            let values = decode_solution(&blob, model.linear.problem.column_count())
+                .map_err(ApiError::failed)?;
+            let prepare = move |_: &_| prepare_start(&model, &model.name_solution(&values));
+            starts.push(self.check_start(spec, run_preparation(prepare).await).await?);
+        }
+        // Any other stays stored, and each later level tries it.
+        starts.retain(|checked| checked.solution.is_some());
+        Ok(starts)
+    }
+
     /// The incumbent of an earlier level sets that level's limit, so that no tolerance is added twice.
     /// The inner error says why the check of an incumbent has stopped. Unchecked, it could prove a wrong optimum.
     async fn prepare_restart(
@@ -307,7 +334,7 @@ impl Service {
         let incumbents = record.list_levels().into_iter().flat_map(|level| level.incumbent);
         let mut incumbents = Vec::from_iter(incumbents.chain(record.get_best_solution().cloned()));
         incumbents.dedup();
-        let mut starts = Vec::new();
+        let mut starts = self.check_accepted_starts(record, &spec).await?;
         for incumbent in incumbents {
             let values = self.load_incumbent(&incumbent).await?;
             let model = self.load_model_blob(record.spec.model).await?;
@@ -336,7 +363,12 @@ impl Service {
 
 #[cfg(test)]
 mod tests {
-    use crate::service::{Submission, tests::start_service};
+    use crate::service::{
+        Submission,
+        tests::{start_coordinator, start_service},
+    };
+    use shunter_client::{JobOptions, JobUpdate};
+    use shunter_ledger::Rules;
     use shunter_model::ProblemBuilder;
 
     use super::*;
@@ -351,6 +383,27 @@ mod tests {
             builder.add_row(1.0, 5.0, [(column, coefficient)]);
             assert_eq!(may_be_normalized(&builder.build()), expected, "{coefficient}");
         }
+    }
+
+    #[tokio::test]
+    async fn restart_publishes_an_accepted_start_that_ties_the_first_level() {
+        let (coordinator, members, _directory) = start_coordinator(4..=4).await;
+        let service = Service::new(coordinator, members);
+        let text = "Minimize\n cost: x\nSubject To\n need: y + z >= 3\nGenerals\n x\nBinaries\n y z\nEnd\n";
+        let model = shunter_model::parse_model(text.as_bytes(), "model.lp", None).unwrap();
+        let options = JobOptions { relax_rows: vec!["*".into()], ..JobOptions::default() };
+        let (start, fix, decomposition, variable_keys) = Default::default();
+        let submission = Submission { model, options, start, fix, decomposition, variable_keys };
+        service.submit_job(submission, None).await.unwrap();
+        for cost in [9, 4, 6] {
+            let update =
+                JobUpdate { start: Some(format!("x {cost}\ny 1\nz 0\n")), ..JobUpdate::default() };
+            service.update_job("1", update, None).await.unwrap();
+        }
+        service.coordinator.propose(Action::AdoptRules(Rules::LATEST)).await.unwrap();
+        let record = service.read_record(JobId(1)).await.unwrap();
+        assert!(record.status.is_active() && record.get_rules() == Rules::LATEST);
+        assert_eq!(service.load_values(&record).await.unwrap().unwrap()[0], 4.0);
     }
 
     #[tokio::test]
