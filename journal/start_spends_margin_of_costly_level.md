@@ -11,7 +11,14 @@ Of 408 models with penalties from 25 to 5,000, the plan of 0.3.0 changed 5, and 
 **Cause.** `measure_spent_margin` in `crates/reformulate/src/level_ties.rs` ignores an excess above `ABSOLUTE_TIE_MARGIN`, which it takes for a stated tolerance.
 This start exceeds the first level's 4e7 by 1.4e-6, which is within the relative optimality tolerance.
 
-**Not attempted.** The filter could admit an excess up to the relative tolerance. But the excess is multiplied by 2,048, and [wider margins](stated_tolerance_counts_as_spent_margin.md) have been spent on fixed charges, so that needs a fuzzing run with four levels.
+**A failed attempt.** In `measure_spent_margin`, the upper limit of the excess became `(RELATIVE_TIE_MARGIN * (best / level.scale).abs()).max(ABSOLUTE_TIE_MARGIN)`.
+The case passed, as did the rest of `tests/numerics`. But a model of four levels with an `AbsTol` of 1e-6 or 2e-6 and a first level from 10,000 on went from 27,000 to 32,000, in 8 of 25 variants.
+A stated tolerance that is used in full is exceeded by a rounding error, and the whole excess is then multiplied by 2,048.
+
+**An attempt that passed, and is not applied,** because it came too late for an independent tester. It keeps that limit, and returns `then_some(excess - tolerance)` instead of `then_some(excess)`.
+The case passes, as does the rest of `tests/numerics`. The model of four levels gives 27,000 in all 35 variants, with an `AbsTol` from 0 to 1e-4 and a first level from 0 to 1e7.
+On 300 new models of a fuzzer for levels, each count of deviations from the oracle is unchanged. The 408 models above and the Rust tests were not run.
+Both attempts were built together with [that for large integers](side_above_exact_integers_is_rounded.md).
 
 **Test.** The case of this name in `tests/numerics/cases/levels.toml`, which is expected to fail.
 
