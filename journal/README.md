@@ -346,6 +346,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Branching on unbounded integers that cancel did not end](endless_search_on_integer_ray.md)
 - [One leaf with epoch times repeats the search without presolve, and fails the job](epoch_leaf_repeats_search_without_presolve.md)
 - [An error after a submit names no job](error_after_submit_names_no_job.md)
+- [A stated tolerance that is used in full counts as a spent margin (open)](exhausted_tolerance_counts_as_spent_margin.md)
 - [A process of root voids the space reserve on ext4 (open)](ext4_root_writer_voids_space_reserve.md)
 - [After a failover, a job has more threads than `--max-threads` for a second](failover_exceeds_max_threads.md)
 - [A failover lost the conflict of an infeasible job](failover_loses_conflict_rows.md)
