@@ -346,7 +346,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Branching on unbounded integers that cancel did not end](endless_search_on_integer_ray.md)
 - [One leaf with epoch times repeats the search without presolve, and fails the job](epoch_leaf_repeats_search_without_presolve.md)
 - [An error after a submit names no job](error_after_submit_names_no_job.md)
-- [A stated tolerance that is used in full counts as a spent margin (open)](exhausted_tolerance_counts_as_spent_margin.md)
+- [A stated tolerance that is used in full counted as a spent margin](exhausted_tolerance_counts_as_spent_margin.md)
 - [A process of root voids the space reserve on ext4 (open)](ext4_root_writer_voids_space_reserve.md)
 - [After a failover, a job has more threads than `--max-threads` for a second](failover_exceeds_max_threads.md)
 - [A failover lost the conflict of an infeasible job](failover_loses_conflict_rows.md)
@@ -698,6 +698,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A restarting worker loses SIGTERM if it is process 1 of a container](restart_of_container_process_loses_sigterm.md)
 - [A restart of an empty replica blocked a restore](restart_of_empty_replica_blocks_restore.md)
 - [A restart of an unemptied replica blocks a restore](restart_of_unemptied_replica_blocks_restore.md)
+- [The restart of an upgraded job published a worse plan than an accepted start](restart_omits_accepted_start.md)
 - [One restart of three workers stops the elastic dives](restarted_workers_stop_elastic_dives.md)
 - [Restarting followers bypassed the space check](restarting_followers_bypass_space_check.md)
 - [A restore during an election erased a running cluster](restore_during_election_erases_cluster.md)

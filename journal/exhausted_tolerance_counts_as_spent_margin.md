@@ -1,4 +1,4 @@
-# A stated tolerance that is used in full counts as a spent margin (open)
+# A stated tolerance that is used in full counted as a spent margin
 
 **Found by** the last tester, in a review of [the fix for a tolerance of 1e-6](stated_tolerance_counts_as_spent_margin.md).
 
@@ -14,4 +14,6 @@ So any stated tolerance below 9.99e-7 can be affected.
 
 **Version 0.3.0** gives 27,000, as does commit f818462d.
 
-**Test.** The case of this name in `tests/numerics/cases/levels.toml`, which is expected to fail.
+**Fix.** Only the part of the excess beyond the tolerance counts.
+
+**Test.** The case of this name in `tests/numerics/cases/levels.toml`.

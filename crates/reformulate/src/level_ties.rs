@@ -85,8 +85,8 @@ impl JobModel {
         let spent_margins = levels.filter_map(|((best, value), level)| {
             let excess = (value - best) / level.scale.abs();
             let tolerance = level.compute_tolerance(best / level.scale.abs(), values);
-            // Any other excess comes from a stated tolerance, which is meant to be spent.
-            (tolerance < excess && excess <= ABSOLUTE_TIE_MARGIN).then_some(excess)
+            // A stated tolerance is meant to be spent.
+            (tolerance < excess && excess <= ABSOLUTE_TIE_MARGIN).then_some(excess - tolerance)
         });
         spent_margins.sum()
     }
