@@ -445,6 +445,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A leader whose entries did not arrive kept leading](leader_that_cannot_append_keeps_leading.md)
 - [A leader with a closed port kept leading](leader_with_closed_port_keeps_leading.md)
 - [The leads of 0.3.0](leads_of_0_3_0.md)
+- [Leads that remain at version 0.4.0](leads_of_0_4_0.md)
 - [Leads on answers that were no bug of the solver](leads_of_answers.md)
 - [Leads about levels, guides, starts and the pool](leads_of_levels.md)
 - [Leads in a coordinator's memory, the clients and the allocator](leads_of_memory_and_clients.md)

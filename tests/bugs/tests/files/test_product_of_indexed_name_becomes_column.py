@@ -43,3 +43,10 @@ def test_name_that_is_no_expression_stays_a_column(directory, name):
     path = directory / "model.lp"
     path.write_text(HEADER + MODEL.format(row=f"load(1) - {name} <= 4"))
     assert solve_model(directory, path)[0] == 16
+
+
+@pytest.mark.xfail(reason="no operator is outside the brackets", raises=AssertionError, strict=True)
+def test_implicit_product_of_indexed_name_becomes_column(directory):
+    path = directory / "model.lp"
+    path.write_text(HEADER + MODEL.format(row="open(1)(load(0)+load(1)) <= 4"))
+    assert solve_model(directory, path)[0] == REFUSED

@@ -1,0 +1,16 @@
+# Leads that remain at version 0.4.0
+
+The testers saw or suspected these, and none has a test.
+
+| Lead | State |
+|---|---|
+| An `unbounded` job on one thread, with a start and `--change-penalty`, reports another objective in 12 to 23% of the runs (A19) | Seen, also in earlier builds |
+| With 40,000 continuous columns, a poor start was not improved in 35 s | Seen |
+| With `AbsTol=1e-6`, a job's own plan as its start gets that tolerance again, and changed the result of 6 in 2,112 models | Seen, not examined |
+| Two of 696 round trips through `--fix` with levels reported two violated rows instead of one | Seen, not examined |
+| Queued jobs lower the memory limit of a level switch's completion (`create_completion_guard`) | One stall of 23 s at 128 MiB, without a control |
+| The completions of several unproven levels run one after another, for up to 5 s each, and hold the budget of verified problems | Read |
+| A stored job of `penalty_on_data_noise_stalls_job` is kept, and stalls where a new job does not | Seen for 10 s |
+| `inspect` ends at its start under a `ulimit` within a window of 256 KiB near 1 GiB | Seen |
+| `check` refuses CPLEX's solution for the range rows of an LP file, and SCIP's with `indslack_*` variables | Seen |
+| `test_reserve_resize_passes_space_check` failed its set-up once, on a machine that needed 102 s to fill the log. No snapshot followed, probably because the job's state had grown to half of the log | 55 repetitions passed |
