@@ -345,6 +345,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [One pass could take a worker's only thread without end](endless_pass_takes_only_thread.md)
 - [Branching on unbounded integers that cancel did not end](endless_search_on_integer_ray.md)
 - [One leaf with epoch times repeats the search without presolve, and fails the job](epoch_leaf_repeats_search_without_presolve.md)
+- [Levels with equal tolerances lose a tie, and pay a fixed charge (open)](equal_tolerances_lose_tie.md)
 - [An error after a submit names no job](error_after_submit_names_no_job.md)
 - [A stated tolerance that is used in full counted as a spent margin](exhausted_tolerance_counts_as_spent_margin.md)
 - [A process of root voids the space reserve on ext4 (open)](ext4_root_writer_voids_space_reserve.md)
@@ -500,6 +501,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Eight wagon types made message passing panic](many_vehicle_types_panic_message_passing.md)
 - [Many workers hid that presolve fits into none of them](many_workers_hide_memory_shortage.md)
 - [Hundreds of workers on one machine starved the coordinators](many_workers_starve_coordinators.md)
+- [After a stated tolerance, a margin forces an empty train (open)](margin_above_stated_tolerance_forces_empty_train.md)
 - [The optimum of a Markov model exceeds a point that `check` accepts](markov_optimum_exceeds_checked_solution.md)
 - [`--memory-limit` was exceeded without an error](memory_limit_below_minimum_gives_no_error.md)
 - [A job that waited for memory preempted the next job every minute](memory_retries_preempt_other_job_every_minute.md)
@@ -814,6 +816,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [With `--relax-rows`, a start changes the optimum of a feasible model](start_changes_optimum_of_relaxed_feasible_model.md)
 - [A start decides the status of a model that is infeasible by 1e-30 (open)](start_decides_status_of_barely_infeasible_model.md)
 - [A start for an earlier level failed a stopped job](start_fails_stopped_job_with_levels.md)
+- [A start gets a stated tolerance again, which gives a false cutoff (open)](start_gets_stated_tolerance_again.md)
 - [A start improves the optimum of a model with share limits](start_improves_optimum_of_share_limits.md)
 - [A start kept a gain of up to one optimality tolerance](start_keeps_small_gain.md)
 - [A start turned a violation of 1e-16 into 0](start_rounds_violation_to_zero.md)
