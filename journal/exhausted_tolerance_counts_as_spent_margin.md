@@ -16,4 +16,7 @@ So any stated tolerance below 9.99e-7 can be affected.
 
 **Fix.** Only the part of the excess beyond the tolerance counts.
 
+**Cost.** Of 2,042 models with small stated tolerances, 57 became right and 9 wrong, since the wider margin had hidden [a tolerance that is added twice](start_gets_stated_tolerance_again.md)
+and [a lost tie](equal_tolerances_lose_tie.md).
+
 **Test.** The case of this name in `tests/numerics/cases/levels.toml`.
