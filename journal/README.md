@@ -819,6 +819,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A start gets a stated tolerance again, which gives a false cutoff (open)](start_gets_stated_tolerance_again.md)
 - [A start improves the optimum of a model with share limits](start_improves_optimum_of_share_limits.md)
 - [A start kept a gain of up to one optimality tolerance](start_keeps_small_gain.md)
+- [With a tolerance of 0, `--relax-rows` keeps a violation of 1e-16 in a feasible model (open)](start_keeps_tiny_violation_of_feasible_model.md)
 - [A start turned a violation of 1e-16 into 0](start_rounds_violation_to_zero.md)
 - [A start that committed beside a worker's solution skipped the pool](start_skips_pool_during_commit.md)
 - [A start that has spent the margin of a costly level forces an empty train (open)](start_spends_margin_of_costly_level.md)

@@ -12,4 +12,6 @@ and the tie margin, not their sum, so the limit stays below 10. This is from rea
 
 **Version 0.3.0** and the previous commit give 4,000 for the first case. They give 22,000 for the second, which has `AbsTol=1e-3`.
 
+**An attempt.** With the sum of the tolerance and the tie margin, `equal_tolerances_lose_tie` passes, but the case of two levels still fails. It is not applied, because it had no tester, and wider margins have caused several regressions.
+
 **Test.** The cases `equal_tolerances_lose_tie` and `equal_tolerances_lose_tie_of_two_levels` in `tests/numerics/cases/levels.toml`, which are expected to fail.

@@ -12,4 +12,6 @@ The second level uses that, and `compute_tie_margin` multiplies it by 2,048. Com
 
 **Version 0.3.0** gives 17,000.
 
+**An attempt.** If no excess of a level with a stated tolerance counts as a spent margin, the case no longer fails as expected. That was not examined further, had no tester, and is not applied.
+
 **Test.** The case of this name in `tests/numerics/cases/levels.toml`, which is expected to fail.

@@ -13,6 +13,6 @@ The start stayed stored, so the next level would have tried it, but a job that s
 
 **Fix.** The restart checks each accepted start again, and offers it under the new rules.
 
-**Cost.** One check for each accepted start of a restarted job with levels.
+**Cost.** One check for each accepted start of a restarted job with levels. With 242 starts and 40,000 columns, the restart took 3.3 s instead of 0.3 s (debug builds, one run).
 
 **Test.** `restart_publishes_an_accepted_start_that_ties_the_first_level` in `crates/api`.

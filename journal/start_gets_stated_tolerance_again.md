@@ -12,4 +12,6 @@ The third level gains 2.2e-5 instead of 1.1e-5, which exceeds its optimality tol
 
 **Version 0.3.0** gives 40,000 in all three solves. It has a false `cutoff` for other models of this kind.
 
+**A failed attempt.** With `lowest_limit` as the start's activity, without the tolerance, the case still fails.
+
 **Test.** The case of this name in `tests/numerics/cases/levels.toml`, which is expected to fail.

@@ -15,10 +15,12 @@ This start exceeds the first level's 4e7 by 1.4e-6, which is within the relative
 The case passed, as did the rest of `tests/numerics`. But a model of four levels with an `AbsTol` of 1e-6 or 2e-6 and a first level from 10,000 on went from 27,000 to 32,000, in 8 of 25 variants.
 A stated tolerance that is used in full is exceeded by a rounding error, and the whole excess is then multiplied by 2,048.
 
-**An attempt that passed, and is not applied,** because it came too late for an independent tester. It keeps that limit, and returns `then_some(excess - tolerance)` instead of `then_some(excess)`.
+**A second failed attempt.** It keeps that limit, and returns `then_some(excess - tolerance)` instead of `then_some(excess)`.
 The case passes, as does the rest of `tests/numerics`. The model of four levels gives 27,000 in all 35 variants, with an `AbsTol` from 0 to 1e-4 and a first level from 0 to 1e7.
 On 300 new models of a fuzzer for levels, each count of deviations from the oracle is unchanged. The 408 models above and the Rust tests were not run.
-Both attempts were built together with [that for large integers](side_above_exact_integers_is_rounded.md).
+But the costly-level tester found that it makes 6 of 603 models wrong without a start, such as 23,000 for 6,000, while it repairs 52 with a start. Each one that was inspected has a stated tolerance
+at a large first level, whose limit lies 1e-9 above that tolerance. Using the wider limit only without a stated tolerance was not tried.
+Both attempts were first built together with [that for large integers](side_above_exact_integers_is_rounded.md).
 
 **Test.** The case of this name in `tests/numerics/cases/levels.toml`, which is expected to fail.
 
