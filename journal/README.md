@@ -710,6 +710,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A rehearsed restore erases the commit mark of the real cluster](restore_rehearsal_erases_commit_mark.md)
 - [A power loss after a restore destroys the restored cluster](restored_blobs_are_never_synced.md)
 - [A restored decomposition stayed idle](restored_decomposition_stays_idle.md)
+- [A restored replica stays without a leader, and logs no refusal (open)](restored_replica_stays_without_leader.md)
 - [`resume` of a retired job changed an unrelated job](resume_changes_job_with_reused_request_id.md)
 - [`resume` or a worker restart discarded the whole tree](resume_discards_tree.md)
 - [A local solve offered its directory before it was synced](resume_hint_before_sync.md)

@@ -13,4 +13,5 @@ The testers saw or suspected these, and none has a test.
 | A stored job of `penalty_on_data_noise_stalls_job` is kept, and stalls where a new job does not | Seen for 10 s |
 | `inspect` ends at its start under a `ulimit` within a window of 256 KiB near 1 GiB | Seen |
 | `check` refuses CPLEX's solution for the range rows of an LP file, and SCIP's with `indslack_*` variables | Seen |
+| `test_worker_churn_stalls_rail` failed once on a slow machine, with a gap of 10.04% at its limit of 240 s. It needs 43 to 210 s of processor time, depending on the machine | 44 repetitions passed |
 | `test_reserve_resize_passes_space_check` failed its set-up once, on a machine that needed 102 s to fill the log. No snapshot followed, probably because the job's state had grown to half of the log | 55 repetitions passed |
