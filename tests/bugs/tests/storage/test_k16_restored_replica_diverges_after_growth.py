@@ -129,8 +129,15 @@ def test_k16_restored_replica_diverges_after_growth(
                 cluster.send_signal(replica_id, signal.SIGCONT)
         if 1 not in cluster.processes:
             cluster.start_coordinator(1)
-        assert_refusal_or_equal_jobs(cluster, [1, 2, 3])
-        recovery = require_success(
-            run_shunter("recover", "--data-dir", cluster.get_data_directory(2))
-        )
-        assert [job["name"] for job in recovery["jobs"]] == ["weekly plan"]
+        try:
+            assert_refusal_or_equal_jobs(cluster, [1, 2, 3])
+        except UnsettledReplicaError:
+            statuses = [cluster.api.fetch_path(i, "/v1/leader")[0] for i in [1, 2, 3]]
+            assert statuses[0] != 204 and statuses.count(204) == 1, statuses
+            raise
+        finally:
+            stop_replicas(cluster)
+            for replica_id in [2, 3]:
+                disk = cluster.get_data_directory(replica_id)
+                recovery = require_success(run_shunter("recover", "--data-dir", disk))
+                assert [job["name"] for job in recovery["jobs"]] == ["weekly plan"]
