@@ -5,20 +5,14 @@ Rows and columns are shuffled and have opaque names. Do not tune on the held_out
 """
 
 import argparse
-import gzip
-from collections.abc import Iterable
 from pathlib import Path
 from random import Random
 
-from formulations import MIN_VARIABLE_COUNT, SHAPES
+from models.formulations import MIN_VARIABLE_COUNT, SHAPES
+from models.formulations.model import write_lines
 
 # The seed prefix defaults to the shape name. These values reproduce the benchmarked instances.
 SEED_PREFIXES = {"districts": "held_out_a", "refueling": "held_out_b"}
-
-
-def write_lines(path: Path, lines: Iterable[str]) -> None:
-    content = "".join(lines).encode()
-    path.write_bytes(gzip.compress(content, 6, mtime=0) if path.suffix == ".gz" else content)
 
 
 def main() -> None:

@@ -11,9 +11,8 @@ from random import Random
 
 import highspy
 
-from formulations.model import Model
-from formulations.rewritings import REWRITINGS, rewrite_model
-from generate_formulation import write_lines
+from models.formulations.model import Model, write_lines
+from models.formulations.rewritings import REWRITINGS, rewrite_model
 
 
 def read_model(path: Path, witness_path: Path) -> Model:

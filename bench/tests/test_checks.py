@@ -101,7 +101,7 @@ def test_list_subset_and_seed_offset(tmp_path):
 
 @pytest.mark.parametrize("program", ["gurobi", "xpress", "cplex", "ortools"])
 def test_fixed_binaries_stay_fixed(program):
-    directory = Path(__file__).parents[2] / "crates/model/tests/data/writers"
+    directory = Path(__file__).parents[2] / "crates/shared/model/tests/data/writers"
     columns = read_model(directory / f"{program}_plain.mps", "mps").columns
     bounds = [(columns[name].lower, columns[name].upper) for name in ("frozen", "banned", "open")]
     assert bounds == [(1, 1), (0, 0), (0, 1)]

@@ -8,9 +8,9 @@ from random import Random
 import highspy
 import pytest
 
-from formulations import SHAPES
-from formulations.model import Model, make_terms
-from formulations.rewritings import MIN_CAPACITY_ROW_LENGTH, REWRITINGS, rewrite_model
+from models.formulations import SHAPES
+from models.formulations.model import Model, make_terms
+from models.formulations.rewritings import MIN_CAPACITY_ROW_LENGTH, REWRITINGS, rewrite_model
 
 GENERATOR = Path(__file__).parents[1] / "generate_formulation.py"
 

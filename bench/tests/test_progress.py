@@ -4,9 +4,9 @@ from pathlib import Path
 
 import pytest
 
-from progress import Record, Sample, format_record, parse_peer_output, verify_with_highs
+from compare.progress import Record, Sample, format_record, parse_peer_output, verify_with_highs
 
-GENERATOR = Path(__file__).parents[1] / "generate_weekly.py"
+GENERATOR = Path(__file__).parents[1] / "models/generate_weekly.py"
 
 
 def test_table_has_the_first_solution_and_the_changed_checkpoints():

@@ -1,4 +1,4 @@
-# Five replicas. docs/operations.md has the commands that create the secret and bootstrap them.
+# Five replicas. docs/operations/operations.md has the commands that create the secret and bootstrap them.
 apiVersion: v1
 kind: Service
 metadata:

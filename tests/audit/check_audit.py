@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the output of `shunter audit`; see docs/guarantees.md."""
+"""Checks the output of `shunter audit`; see docs/user/guarantees.md."""
 
 import sys
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks Shunter's promises under faults; see docs/guarantees.md."""
+"""Checks Shunter's promises under faults; see docs/user/guarantees.md."""
 
 import sys
 

@@ -1,4 +1,4 @@
-//! Joins emulated workers to a running cluster, for `bench/interface.py`.
+//! Joins emulated workers to a running cluster, for `bench/compare/interface.py`.
 //!
 //! They walk one synthetic tree whatever job runs, so give them a cluster of their own, and submit
 //! only the model file that this program writes.

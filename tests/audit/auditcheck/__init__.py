@@ -1,4 +1,4 @@
-"""Checks an audit export (docs/audit.md) without trusting Shunter or sharing code with it.
+"""Checks an audit export (docs/user/audit.md) without trusting Shunter or sharing code with it.
 
 1. `replay` rebuilds the tree, which shows that its leaves partition the root.
 2. `conclusions` checks that the reported result follows from the leaves' claims.

@@ -1,4 +1,4 @@
-"""The promises of docs/security.md, on the test's own cluster."""
+"""The promises of docs/operations/security.md, on the test's own cluster."""
 
 import itertools
 import json

@@ -1,4 +1,4 @@
-"""The promises of docs/http-api.md and docs/cli.md that no history shows."""
+"""The promises of docs/user/http-api.md and docs/user/cli.md that no history shows."""
 
 import json
 import resource

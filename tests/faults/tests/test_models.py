@@ -83,7 +83,7 @@ def test_mixed_optimum_matches_the_best_fixed_overtime(seed):
 
 @pytest.mark.parametrize("program", ["gurobi", "pulp"])
 def test_fixed_binaries_stay_fixed(program):
-    directory = Path(__file__).parents[3] / "crates/model/tests/data/writers"
+    directory = Path(__file__).parents[3] / "crates/shared/model/tests/data/writers"
     columns = read_mps(directory / f"{program}_plain.mps").columns
     bounds = [(columns[name].lower, columns[name].upper) for name in ("frozen", "banned", "open")]
     assert bounds == [(1, 1), (0, 0), (0, 1)]

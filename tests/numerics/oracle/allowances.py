@@ -1,4 +1,4 @@
-"""The rule of docs/guarantees.md, Tolerances: builds the canonical model of a file."""
+"""The rule of docs/user/guarantees.md, Tolerances: builds the canonical model of a file."""
 
 import math
 from collections.abc import Iterator

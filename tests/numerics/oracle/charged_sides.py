@@ -1,4 +1,4 @@
-"""The rule of docs/guarantees.md, Relaxed rows: the side from which a violation is charged."""
+"""The rule of docs/user/guarantees.md, Relaxed rows: the side from which a violation is charged."""
 
 import math
 from collections import defaultdict

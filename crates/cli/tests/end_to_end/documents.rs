@@ -59,7 +59,7 @@ fn readme_commands_solve_the_examples() {
 #[test]
 fn weekly_example_keeps_the_published_duties() {
     let sandbox = Sandbox::new();
-    assert_duties_are_kept(&sandbox, &run_page(&sandbox, "docs/weekly-example.md"));
+    assert_duties_are_kept(&sandbox, &run_page(&sandbox, "docs/user/weekly-example.md"));
     assert_scenarios_are_reported(&sandbox);
     assert_infeasible_week_is_explained(&sandbox);
 }
@@ -117,6 +117,6 @@ fn assert_infeasible_week_is_explained(sandbox: &Sandbox) {
 fn curl_example_submits_a_job() {
     let cluster = Cluster::start(3, 1);
     cluster.write_file("model.mps", SMALL_MODEL);
-    assert_contains(&run_page(&cluster, "docs/http-api.md"), r#""request_id":"week-12""#);
+    assert_contains(&run_page(&cluster, "docs/user/http-api.md"), r#""request_id":"week-12""#);
     assert_eq!(cluster.run_json("wait 1")["objective"], 18.0);
 }

@@ -8,7 +8,7 @@ use crate::{
     process::{Sandbox, assert_contains, send_signal, wait_until},
 };
 
-/// Returns an address that is free, and outside the ranges of `up`, `tests/bugs` and outgoing connections.
+/// Returns an address that is free, and outside the ranges of `up`, `tests/regressions` and outgoing connections.
 fn find_free_address() -> String {
     let addresses =
         std::iter::repeat_with(|| format!("127.0.0.1:{}", rand::random_range(2000..3000)));

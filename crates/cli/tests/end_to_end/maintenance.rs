@@ -1,4 +1,4 @@
-//! The procedures of `docs/operations.md`.
+//! The procedures of `docs/operations/operations.md`.
 
 use std::path::Path;
 

@@ -8,7 +8,7 @@ use crate::{
     process::{Sandbox, assert_contains},
 };
 
-const LOGIC_MODEL: &str = include_str!("../../../model/tests/data/writers/gurobi_logic.lp");
+const LOGIC_MODEL: &str = include_str!("../../../shared/model/tests/data/writers/gurobi_logic.lp");
 
 /// Runs `test` with a local solve, and with a cluster.
 fn run_in_both_modes(test: impl Fn(&Sandbox)) {

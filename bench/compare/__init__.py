@@ -1,0 +1,1 @@
+"""Comparisons with peers, and timings of single stages."""

@@ -1,0 +1,1 @@
+"""Benchmarks of many processes, faults and shared clusters."""

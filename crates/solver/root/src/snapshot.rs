@@ -1,0 +1,100 @@
+//! The state of a [`FirstOrderRoot`] in a form that other processes can use or continue from.
+
+use serde::{Deserialize, Serialize};
+use shunter_cuts::Cut;
+use shunter_model::Problem;
+use shunter_task::RootRelaxation;
+
+use crate::{
+    cut_loop::FirstOrderRoot,
+    cut_lp::CutLp,
+    cut_rows::append_cuts,
+    method_scores::MethodScores,
+    packing::{PackedCut, PackedIterate},
+    schedule::RoundSchedule,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RootSnapshot {
+    cuts: Vec<PackedCut>,
+    iterate: PackedIterate,
+    bound: f64,
+    objective_limit: f64,
+    schedule: RoundSchedule,
+    scores: MethodScores,
+}
+
+impl RootSnapshot {
+    /// `model` is the presolved problem that the snapshot was taken of.
+    pub fn build_relaxation(&self, model: &Problem) -> RootRelaxation {
+        RootRelaxation {
+            problem: append_cuts(&Default::default(), model, &self.unpack_cuts()),
+            values: self.iterate.values.unpack_vector(),
+            duals: self.iterate.duals.unpack_vector(),
+            round_count: self.schedule.get_round_count(),
+            bound: self.bound,
+            objective_limit: self.objective_limit,
+        }
+    }
+
+    fn unpack_cuts(&self) -> Vec<Cut> {
+        self.cuts.iter().map(PackedCut::unpack_cut).collect()
+    }
+}
+
+impl FirstOrderRoot {
+    /// Returns a function that finishes the snapshot of the current state, on any thread.
+    pub fn start_snapshot(&self) -> impl FnOnce() -> RootSnapshot + use<> {
+        let (cuts, solver) = (self.lp.cuts.clone(), &self.lp.solver);
+        let (columns, rows) =
+            (0..solver.get_primal_values().len(), 0..solver.get_row_duals().len());
+        let snapshot = RootSnapshot {
+            cuts: Vec::new(),
+            iterate: PackedIterate::pack_iterate(
+                solver,
+                &solver.export_step_adaptations(),
+                columns,
+                rows,
+            ),
+            bound: self.bound.get_value(),
+            objective_limit: self.objective_limit,
+            schedule: self.schedule.clone(),
+            scores: self.scores.clone(),
+        };
+        move || RootSnapshot {
+            cuts: cuts.iter().map(|cut| PackedCut::pack_cut(cut)).collect(),
+            ..snapshot
+        }
+    }
+
+    /// Continues from a snapshot of the same `model`.
+    pub fn from_snapshot(model: &Problem, snapshot: RootSnapshot) -> Self {
+        let mut lp = CutLp::new(model, snapshot.unpack_cuts());
+        snapshot.iterate.load_into(&mut lp.solver);
+        Self {
+            bound: snapshot.bound.into(),
+            objective_limit: snapshot.objective_limit,
+            schedule: snapshot.schedule,
+            scores: snapshot.scores,
+            ..Self::from_lp(lp)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+    use crate::packing::decode_payload;
+
+    #[test]
+    fn snapshot_of_commit_d1d5aa71_is_readable() {
+        let archive =
+            concat!(env!("CARGO_MANIFEST_DIR"), "/../../cli/tests/data/rail-format-4.tar.xz");
+        let name = "state/blob-2fdd48ef69eb9c2a3bee5d4e15d9c26d94fc753d784e40da460c3007e8b41203";
+        let payload = Command::new("tar").args(["-xOf", archive, name]).output().unwrap().stdout;
+        let snapshot: RootSnapshot = decode_payload(&payload).unwrap();
+        assert!(!snapshot.cuts.is_empty() && (200_000.0..216_144.0).contains(&snapshot.bound));
+    }
+}
