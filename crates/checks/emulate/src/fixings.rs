@@ -1,7 +1,7 @@
 //! Emulates the shared root of the tree: workers probe shards of the points, the combiner publishes
 //! the shards without a point of interest, and all workers close their nodes there.
 
-use shunter_policy::{Recipient, TaskKind};
+use shunter_assignment::{Recipient, TaskKind};
 use shunter_task::Job;
 
 use crate::{Region, SyntheticTree, threads::Threads};

@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use shunter_policy::{Recipient, Report, TaskKind};
+use shunter_assignment::{Recipient, Report, TaskKind};
 use shunter_protocol::MemberStatus;
 use shunter_task::{BoundOffer, Job};
 use shunter_worker::{CertificateEvaluator, SearchEvent, SearchSetup};

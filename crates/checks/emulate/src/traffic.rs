@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::Rng;
-use shunter_policy::{Recipient, TaskKind};
+use shunter_assignment::{Recipient, TaskKind};
 use shunter_task::Job;
 
 const MOVE_BYTES: usize = 2000;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shunter_assignment::TaskKind;
 use shunter_coordinator::{Coordinator, CoordinatorConfig, RampUp, SchedulerConfig};
 use shunter_emulate::{BoundFault, EmulatedBackend};
 use shunter_encoding::decode_stored;
@@ -15,7 +16,6 @@ use shunter_ledger::{
     Action, ChangeKind, Command, JobChange, JobOptions, JobRecord, JobSpec, JobStatus, Ledger,
     NewJob, Operation, Reply,
 };
-use shunter_policy::TaskKind;
 use shunter_transport::Role;
 use shunter_worker::{WorkerConfig, run_worker};
 use tokio::time::{Instant, sleep};

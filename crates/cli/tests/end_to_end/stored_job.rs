@@ -8,9 +8,9 @@
 use std::{path::Path, sync::Arc};
 
 use serde_json::Value;
+use shunter_assignment::TaskKind;
 use shunter_coordinator::LedgerMachine;
 use shunter_ledger::{Job, Ledger};
-use shunter_policy::TaskKind;
 use shunter_replication::{FileDisk, Health, Replica, ReplicaOptions, read_offline_state};
 use shunter_transport::{ClusterId, Endpoint, MemoryNetwork, Role};
 

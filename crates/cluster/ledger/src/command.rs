@@ -1,7 +1,7 @@
 //! The entries of the replicated log, and their replies.
 
 use serde::{Deserialize, Serialize};
-use shunter_policy::TaskKind;
+use shunter_assignment::TaskKind;
 use shunter_tree::{LeafId, ObjectiveLattice, Refinement, Statistics};
 
 use crate::{

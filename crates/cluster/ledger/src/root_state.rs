@@ -1,7 +1,7 @@
 //! What the workers have learned about the whole problem of a job, apart from its tree.
 
 use serde::{Deserialize, Serialize};
-use shunter_policy::{ByKind, TaskKind};
+use shunter_assignment::{ByKind, TaskKind};
 
 use crate::BlobHash;
 
@@ -34,7 +34,7 @@ impl From<f64> for ConfirmedBound {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RootState {
-    #[serde(with = "shunter_policy::by_kind")]
+    #[serde(with = "shunter_assignment::by_kind")]
     pub parts: ByKind<Option<RootPart>>,
     /// The restarts of the tree so far. It is part of every leaf id.
     pub tree_epoch: u64,

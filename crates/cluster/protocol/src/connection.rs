@@ -1,8 +1,8 @@
 //! The messages that open a connection.
 
 use serde::{Deserialize, Serialize};
+use shunter_assignment::{ByKind, TaskKind};
 use shunter_ledger::{BlobHash, Conflict, WorkerId};
-use shunter_policy::{ByKind, TaskKind};
 use shunter_tree::{LeafId, ObjectiveLattice};
 
 use crate::{CheckpointReport, JobDescription, LinkScope, Pacing, PeerId, RunId};
@@ -40,7 +40,7 @@ pub struct AssumedState {
     /// The worker's id, and the sequence number of its last acknowledged checkpoint.
     pub last_checkpoint: Option<(WorkerId, u64)>,
     /// The latest version of each root state, or 0.
-    #[serde(with = "shunter_policy::by_kind")]
+    #[serde(with = "shunter_assignment::by_kind")]
     pub root_versions: ByKind<u64>,
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use shunter_policy::ByKind;
+use shunter_assignment::ByKind;
 
 use crate::{RunId, TaskMessage, VectorUpdate};
 
@@ -25,7 +25,7 @@ pub struct Topology {
     /// Rises with each change of the members or roles. A worker gets only the epochs that affect it.
     pub epoch: u64,
     pub process_index: usize,
-    #[serde(with = "shunter_policy::by_kind")]
+    #[serde(with = "shunter_assignment::by_kind")]
     pub combiner_indices: ByKind<Option<usize>>,
     pub neighbours: Vec<Neighbour>,
     /// The group of which this worker is the head.

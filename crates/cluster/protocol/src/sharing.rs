@@ -4,8 +4,8 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shunter_assignment::{Assignment, ByKind, Report, TaskKind};
 use shunter_ledger::{BlobHash, RootPart};
-use shunter_policy::{Assignment, ByKind, Report, TaskKind};
 use shunter_tree::Decision;
 
 use crate::{PeerId, Topology};
@@ -169,7 +169,7 @@ pub struct Team {
     pub assignment: Assignment,
     /// A copy of the confirmed bound, for decisions that prove nothing.
     pub root_bound: f64,
-    #[serde(with = "shunter_policy::by_kind")]
+    #[serde(with = "shunter_assignment::by_kind")]
     pub root_parts: ByKind<Option<RootPart>>,
     pub is_audited: bool,
 }

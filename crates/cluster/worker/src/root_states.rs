@@ -3,8 +3,8 @@
 use std::{io, time::Duration};
 
 use bytes::Bytes;
+use shunter_assignment::{ByKind, TaskKind};
 use shunter_ledger::{BlobHash, RootPart};
-use shunter_policy::{ByKind, TaskKind};
 use shunter_protocol::{PackedBlob, Request, RunId, Team, send_blob};
 use shunter_task::PublishedState;
 use shunter_transport::run_blocking;

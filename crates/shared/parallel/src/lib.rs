@@ -11,6 +11,7 @@ use std::{
 };
 
 use rayon::prelude::*;
+use shunter_settings::Scope;
 
 /// The loops are bound by memory from here on.
 const MAX_THREAD_COUNT: usize = 16;
@@ -26,7 +27,7 @@ pub fn set_thread_limit(thread_count: usize) {
     THREAD_LIMIT.store(thread_count.min(MAX_THREAD_COUNT), Relaxed);
 }
 
-/// Its threads end when it is dropped.
+/// Its threads are inside the [`Scope`] of its creator, and end when it is dropped.
 pub struct ThreadPool(Option<rayon::ThreadPool>);
 
 impl ThreadPool {
@@ -43,7 +44,11 @@ impl ThreadPool {
 
     /// The loops are serial if the system refuses the threads.
     pub fn with_thread_count(thread_count: usize) -> Self {
-        let builder = rayon::ThreadPoolBuilder::new().thread_name(|index| format!("load-{index}"));
+        let builder = rayon::ThreadPoolBuilder::new().spawn_handler(|thread| {
+            let scope = Scope::get_current();
+            let builder = std::thread::Builder::new().name(format!("load-{}", thread.index()));
+            builder.spawn(move || scope.run_inside(|| thread.run())).map(drop)
+        });
         Self((thread_count > 1).then(|| builder.num_threads(thread_count).build().ok()).flatten())
     }
 

@@ -3,27 +3,16 @@
 use std::time::Duration;
 
 use ordered_float::OrderedFloat;
-use serde::{Deserialize, Serialize};
 
 use crate::{
-    TaskKind,
+    Diver, MIN_DEDICATING_PROCESS_COUNT, TaskKind,
     roles::{Member, REPLACEMENT_FACTOR, Roles},
 };
 
-/// In a smaller cluster, each process divides its threads between the dives and the other kinds.
-pub(crate) const MIN_PROCESS_COUNT: usize = 8;
 /// For each kind: the processes for one diver, and the factor on the square root of all that limits the divers.
 /// The best of many dives is little better than the best of a few.
 const DIVER_DENSITIES: [(TaskKind, usize, f64); 2] =
     [(TaskKind::PassMessages, 6, 1.8), (TaskKind::Construct, 10, 1.0)];
-
-/// The role of a process that gives all its threads to the dives of one kind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Diver {
-    pub kind: TaskKind,
-    /// Among the divers of `kind`. It selects the variant of the dives.
-    pub index: usize,
-}
 
 /// A dive is lost with its role, so a member keeps that unless it is slow or has become a combiner.
 pub(crate) fn elect_divers<Id: Copy + Eq>(
@@ -48,7 +37,7 @@ pub(crate) fn elect_divers<Id: Copy + Eq>(
     for (kind, process_count_per_diver, root_factor) in DIVER_DENSITIES {
         let max_count = (root_factor * (process_count as f64).sqrt()) as usize;
         let diver_count = match process_count {
-            ..MIN_PROCESS_COUNT => 0,
+            ..MIN_DEDICATING_PROCESS_COUNT => 0,
             _ => process_count.div_ceil(process_count_per_diver).min(max_count),
         };
         let spare_capacity =

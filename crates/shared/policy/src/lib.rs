@@ -7,25 +7,19 @@
 //! Invariants: there is no I/O and no clock, and no answer depends on a decision made here.
 
 mod allocator;
-mod assignment;
-pub mod by_kind;
 mod divers;
 mod gains;
 mod lifetimes;
 mod memory;
 mod placement;
 mod policy;
-mod report;
 mod roles;
 mod shares;
 
 pub use allocator::{Slot, ThreadAllocator};
-pub use assignment::{Assignment, ByKind, Recipient, TaskKind};
-pub use divers::Diver;
 pub use memory::{MemoryController, MemoryUsage};
 pub use policy::Policy;
-pub use report::{Report, Usage, get_batch_interval, get_report_interval};
-pub use shares::{Share, reserve_thread};
-
-/// The method of a solution that repairs a start.
-pub const START_REPAIR_METHOD: &str = "repair of a start";
+use shunter_assignment::{
+    Assignment, ByKind, Diver, MIN_DEDICATING_PROCESS_COUNT, Report, Share, TaskKind,
+    get_report_interval,
+};

@@ -95,21 +95,6 @@ pub(crate) struct ClusterShares {
 }
 
 impl ClusterShares {
-    /// Returns the shares before the first report.
-    pub fn create_initial() -> Self {
-        Self {
-            weights: crate::gains::get_initial_weights(),
-            relax_claim: 0.0,
-            is_relaxation_leading: true,
-            has_solution: false,
-            schedule: Schedule::MissingOrTrivial,
-            is_improvement_gaining: false,
-            is_diving: false,
-            relax_factor: 1.0,
-            separation_share: 0.0,
-        }
-    }
-
     /// Returns the shares of a process without a placed stage.
     pub fn get_shares(&self) -> ByKind<Share> {
         let mut shares = self.weights.map(|_, weight| Share {

@@ -4,9 +4,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use shunter_assignment::{Assignment, ByKind, Recipient, Share, TaskKind};
 use shunter_clock::Instant;
 use shunter_model::Problem;
-use shunter_policy::{Assignment, ByKind, Recipient, Share, TaskKind};
 
 use crate::{BoundOffer, OfferedPlan, StartPlan, backpressure::UnsentBytes};
 
@@ -370,7 +370,7 @@ impl Job {
             state.is_state_requested.into_iter().filter(|(_, is_requested)| *is_requested);
         (state.start_kind.into_iter().chain(requests.map(|(kind, _)| kind)))
             .fold(shares, |shares, kind| {
-                shunter_policy::reserve_thread(shares, kind, self.thread_count)
+                shunter_assignment::reserve_thread(shares, kind, self.thread_count)
             })
     }
 

@@ -26,6 +26,6 @@ pub use context::{
 pub use job::{Job, JobEvent, Message, PublishedState, RootRelaxation, Solution};
 pub use log::{SolverLog, describe_method, is_repairing_start, run_as_method, run_as_start_repair};
 pub use offer::BoundOffer;
+pub use shunter_assignment::{Assignment, ByKind, Diver, Recipient, TaskKind};
 pub use shunter_engine::Submission;
-pub use shunter_policy::{Assignment, ByKind, Diver, Recipient, TaskKind};
 pub use start::{OfferedPlan, StartCallback, StartPlan};

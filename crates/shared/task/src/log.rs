@@ -3,7 +3,7 @@
 use std::{cell::Cell, collections::VecDeque};
 
 use parking_lot::Mutex;
-use shunter_policy::TaskKind;
+use shunter_assignment::TaskKind;
 
 /// Further lines are dropped until the process has taken these.
 const MAX_PENDING_LINE_COUNT: usize = 16;
@@ -19,12 +19,12 @@ pub fn run_as_method<T>(method: &'static str, run: impl FnOnce() -> T) -> T {
 
 /// Credits the solutions that this thread submits in `run` to the pending start, whatever an outer call has named.
 pub fn run_as_start_repair<T>(run: impl FnOnce() -> T) -> T {
-    replace_method(shunter_policy::START_REPAIR_METHOD, run)
+    replace_method(shunter_assignment::START_REPAIR_METHOD, run)
 }
 
 /// Returns whether this thread is inside [`run_as_start_repair`].
 pub fn is_repairing_start() -> bool {
-    METHOD.get() == Some(shunter_policy::START_REPAIR_METHOD)
+    METHOD.get() == Some(shunter_assignment::START_REPAIR_METHOD)
 }
 
 fn replace_method<T>(method: &'static str, run: impl FnOnce() -> T) -> T {

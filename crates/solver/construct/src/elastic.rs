@@ -7,9 +7,12 @@ use rand::Rng;
 use shunter_clock::Instant;
 use shunter_cover::{ElasticProblem, ElasticRoot, ElasticSearch, PartitionSearch};
 use shunter_model::Problem;
+use shunter_settings::define_switch;
 use shunter_task::{Job, Solution, Submission, TaskContext};
 
 use crate::attempt::compute_gap;
+
+define_switch!(ELASTIC, "construct.elastic", true, "Lagrangian dives for partitioning rows");
 
 /// The relaxation of a larger problem is too slow on one thread.
 const MAX_ROW_COUNT: usize = 20_000;
@@ -65,7 +68,8 @@ pub struct ElasticTasks {
 
 impl ElasticTasks {
     pub fn new(problem: &Problem, job: Arc<Job>) -> Self {
-        let is_suitable = problem.row_count() <= MAX_ROW_COUNT
+        let is_suitable = ELASTIC.is_on()
+            && problem.row_count() <= MAX_ROW_COUNT
             && BYTES_PER_NONZERO * problem.nonzero_count() as u64
                 <= job.get_spare_memory_bytes() / 2;
         let stage = if is_suitable { Stage::Undetected } else { Stage::Unsuitable };
@@ -114,7 +118,7 @@ impl ElasticTasks {
                 let root = root.clone();
                 drop(stage);
                 let mut search = self.select_search(root, context);
-                self.continue_search(&mut search, context);
+                ELASTIC.run_method(|| self.continue_search(&mut search, context));
                 if let Stage::Searching { idle_searches, .. } = &mut *self.stage.lock() {
                     idle_searches.push(search);
                 }

@@ -2,6 +2,16 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use shunter_settings::{Switch, define_switch};
+
+define_switch!(QUICK_DIVE, "construct.quick_dive", true, "Fast first-order dives");
+define_switch!(ROUNDING, "construct.rounding", true, "Repair of the rounded relaxation");
+define_switch!(ORIGIN, "construct.origin", true, "Repair of the point nearest to zero");
+define_switch!(PROPAGATION, "construct.propagation", true, "Fixing with propagation and repair");
+define_switch!(CAREFUL_DIVE, "construct.careful_dive", true, "Slow first-order dives with cuts");
+define_switch!(FEASIBILITY_DIVE, "construct.feasibility_dive", true, "Dives without the objective");
+define_switch!(CONTINUATION, "construct.continuation", true, "More repair of the nearest point");
+
 /// A quick dive is unlikely to beat an incumbent with a smaller gap, such as a repaired start.
 pub const QUICK_DIVE_GAP: f64 = 0.15;
 /// The share of the threads for the first dive of a method. Later ones get less and less.
@@ -52,6 +62,27 @@ impl Method {
         (Self::Origin, 0.5),
         (Self::Propagation, 0.5),
     ];
+
+    fn get_switch(self) -> Option<&'static Switch> {
+        match self {
+            Self::QuickDive => Some(&QUICK_DIVE),
+            Self::Rounding => Some(&ROUNDING),
+            Self::Origin => Some(&ORIGIN),
+            Self::Propagation => Some(&PROPAGATION),
+            Self::CarefulDive => Some(&CAREFUL_DIVE),
+            Self::FeasibilityDive => Some(&FEASIBILITY_DIVE),
+            Self::Continuation => Some(&CONTINUATION),
+            Self::Start => None,
+        }
+    }
+
+    fn is_on(self) -> bool {
+        self.get_switch().is_none_or(Switch::is_on)
+    }
+
+    pub fn get_name(self) -> &'static str {
+        self.get_switch().map_or("start repair", Switch::get_name)
+    }
 
     pub fn is_single_threaded(self) -> bool {
         matches!(self, Self::Origin | Self::Propagation)
@@ -272,7 +303,8 @@ impl<State> Portfolio<State> {
 
     /// Returns a dive for a first solution that is due and has not started. It can lack a thread.
     fn find_untried_dive(&self, status: JobStatus) -> Option<Method> {
-        let is_untried = |&method: &Method| self.records[method as usize].is_untried();
+        let is_untried =
+            |&method: &Method| method.is_on() && self.records[method as usize].is_untried();
         let is_due = status.is_second_dive_due && !status.has_incumbent && !status.has_start;
         [Method::FeasibilityDive, Method::QuickDive].into_iter().find(is_untried).filter(|_| is_due)
     }
@@ -299,6 +331,7 @@ impl<State> Portfolio<State> {
         };
         let careful = &self.records[Method::CarefulDive as usize];
         match self.last_careful_dive {
+            _ if !Method::CarefulDive.is_on() => false,
             // Its point is far easier to repair than those of the dives that have failed.
             _ if !status.has_incumbent => {
                 let feasibility = &self.records[Method::FeasibilityDive as usize];
@@ -385,7 +418,7 @@ impl<State> Portfolio<State> {
             }
         };
         (Method::FIRST.iter())
-            .filter(|(method, _)| can_start(*method))
+            .filter(|(method, _)| method.is_on() && can_start(*method))
             .min_by(|first, second| get_usage(first).total_cmp(&get_usage(second)))
             .map(|&(method, _)| method)
     }
@@ -398,6 +431,9 @@ impl<State> Portfolio<State> {
     }
 
     fn is_continuation_due(&self, status: JobStatus) -> bool {
+        if !Method::Continuation.is_on() {
+            return false;
+        }
         self.records[Method::Continuation as usize].running_count == 0
             && status.violation_count.is_some_and(|count| count <= MAX_CONTINUED_VIOLATION_COUNT)
     }
@@ -415,6 +451,7 @@ impl<State> Portfolio<State> {
             && status.round_count.is_none_or(|count| count == 0);
         // The first quick dive can have paid dearly for its margins, so its success ends nothing.
         if status.gap > QUICK_DIVE_GAP
+            && Method::QuickDive.is_on()
             && quick.running_count == 0
             && !self.is_quick_dive_superseded(status)
             && !awaits_relaxation

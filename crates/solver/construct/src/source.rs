@@ -300,10 +300,10 @@ impl TaskSource for ConstructionSource {
                 .map(|soft| &soft.capped_problem),
             ..Attempt::new(context, job, problem, structure)
         };
-        let objective = match start {
+        let objective = shunter_settings::run_timed(method.get_name(), || match start {
             Some(start) => run_start_repair(&mut attempt, start, &mut plan.state),
             None => run_method(&mut attempt, &mut plan),
-        };
+        });
         tracing::debug!(effort, objective, time = ?attempt.started_at.elapsed(), "end");
         if method == Method::CarefulDive && objective.is_some() {
             *self.dive_objective.lock() = objective;

@@ -13,6 +13,7 @@ use crate::{
     local::LocalSeparator,
     point::{Point, TOLERANCE},
     pool::SelectionRule,
+    switches,
     variable_bounds::VariableBound,
 };
 
@@ -142,26 +143,43 @@ impl Separator<'_> {
                     CutKind::ALL.into_iter().filter(|&kind| kind != CutKind::ZeroHalf).collect();
                 self.run_row_separators(&mut generator, &[], rotation);
             }
-            SeparationMethod::ZeroHalf => generator.separate_zero_half(rotation),
+            SeparationMethod::ZeroHalf => generator
+                .run_separator(&switches::ZERO_HALF, |generator| {
+                    generator.separate_zero_half(rotation)
+                }),
             SeparationMethod::WideZeroHalf { row_count } => {
                 generator.block_row_count = row_count;
-                generator.separate_zero_half(rotation);
+                generator.run_separator(&switches::ZERO_HALF, |generator| {
+                    generator.separate_zero_half(rotation)
+                });
             }
-            SeparationMethod::Elimination => generator.separate_eliminated_rows(rotation),
-            SeparationMethod::Descent => {
+            SeparationMethod::Elimination => generator
+                .run_separator(&switches::ELIMINATION, |generator| {
+                    generator.separate_eliminated_rows(rotation)
+                }),
+            SeparationMethod::Descent => generator.run_separator(&switches::DESCENT, |generator| {
                 generator.separate_by_descent(self.model_row_count, rotation)
-            }
+            }),
             SeparationMethod::LocalHulls { is_choice_only, row_count } => {
-                let separator = LocalSeparator::new(&point, self.model_row_count);
-                generator.cuts =
-                    separator.separate_windows(is_choice_only, row_count, random, should_stop);
+                generator.run_separator(&switches::LOCAL_HULLS, |generator| {
+                    let separator = LocalSeparator::new(&point, self.model_row_count);
+                    generator.cuts =
+                        separator.separate_windows(is_choice_only, row_count, random, should_stop);
+                });
             }
-            SeparationMethod::Products => generator.separate_products(self.model_row_count, random),
+            SeparationMethod::Products => generator
+                .run_separator(&switches::PRODUCTS, |generator| {
+                    generator.separate_products(self.model_row_count, random)
+                }),
             SeparationMethod::ProbingHulls { column_count } => {
-                generator.separate_probing_hulls(self.model_row_count, column_count, random);
+                generator.run_separator(&switches::PROBING_HULLS, |generator| {
+                    generator.separate_probing_hulls(self.model_row_count, column_count, random)
+                });
             }
             SeparationMethod::Splits { row_count } => {
-                generator.separate_splits(self.model_row_count, row_count, random);
+                generator.run_separator(&switches::SPLITS, |generator| {
+                    generator.separate_splits(self.model_row_count, row_count, random)
+                });
             }
         }
         let mut cuts = generator.cuts;

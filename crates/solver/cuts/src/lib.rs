@@ -36,6 +36,7 @@ mod projection;
 mod root_loop;
 mod separator;
 mod splits;
+mod switches;
 mod variable_bounds;
 mod window_rounds;
 mod zero_half;

@@ -14,6 +14,7 @@ use crate::{
     network::Network,
     point::{Point, TOLERANCE},
     pool::{CutPool, SelectionRule},
+    switches,
     variable_bounds::{VariableBound, collect_variable_bounds},
 };
 
@@ -125,23 +126,31 @@ impl<'a> Separator<'a> {
             .max(longest_row.unwrap_or(0));
         self.run_row_separators(&mut generator, simplex.get_row_duals(), self.round_count);
         if kinds.contains(CutKind::MixedIntegerRounding) {
-            generator.separate_by_descent(self.model_row_count, self.round_count);
+            generator.run_separator(&switches::DESCENT, |generator| {
+                generator.separate_by_descent(self.model_row_count, self.round_count)
+            });
         }
         if kinds.contains(CutKind::Network) {
             let create_network =
                 || Network::new(&problem, self.model_row_count, &self.variable_bounds);
-            generator.separate_network(
-                self.network.get_or_insert_with(create_network),
-                self.round_count,
-            );
+            generator.run_separator(&switches::NETWORK, |generator| {
+                generator.separate_network(
+                    self.network.get_or_insert_with(create_network),
+                    self.round_count,
+                )
+            });
         }
         if kinds.contains(CutKind::Cycle) {
-            generator.separate_cycles(self.model_row_count, self.round_count);
+            generator.run_separator(&switches::CYCLES, |generator| {
+                generator.separate_cycles(self.model_row_count, self.round_count)
+            });
         }
         if kinds.contains(CutKind::Gomory) {
             let positions = list_fractional_positions(&point, simplex.get_basic_variables());
-            generator.separate_tableau_rows(&positions, &mut |position| {
-                simplex.get_tableau_multipliers(position)
+            generator.run_separator(&switches::GOMORY, |generator| {
+                generator.separate_tableau_rows(&positions, &mut |position| {
+                    simplex.get_tableau_multipliers(position)
+                })
             });
         }
         let work = MICROSECONDS_PER_WORK
@@ -180,22 +189,30 @@ impl<'a> Separator<'a> {
         let (point, kinds) = (generator.point, generator.kinds);
         if kinds.contains(CutKind::ImpliedBound) {
             let bounds = self.variable_bounds.iter();
-            for bound in bounds.filter(|bound| bound.get_slack(point) < -TOLERANCE) {
-                generator.add_inequality(&bound.to_inequality(), CutKind::ImpliedBound);
-            }
+            generator.run_separator(&switches::IMPLIED_BOUNDS, |generator| {
+                for bound in bounds.filter(|bound| bound.get_slack(point) < -TOLERANCE) {
+                    generator.add_inequality(&bound.to_inequality(), CutKind::ImpliedBound);
+                }
+            });
         }
         if kinds.contains(CutKind::Clique) && self.cliques.clique_count() > 1 {
-            generator.separate_cliques(&self.cliques, row_duals);
+            generator.run_separator(&switches::CLIQUES, |generator| {
+                generator.separate_cliques(&self.cliques, row_duals)
+            });
         }
         let row_kinds = [CutKind::MixedIntegerRounding, CutKind::KnapsackCover, CutKind::FlowCover];
         if row_kinds.into_iter().any(|kind| kinds.contains(kind)) {
             let work_budget = generator.work_budget;
             generator.work_budget = (self.effort * work_budget as f64) as u64;
-            generator.separate_row_paths(self.model_row_count, rotation);
+            generator.run_separator(&switches::ROW_PATHS, |generator| {
+                generator.separate_row_paths(self.model_row_count, rotation)
+            });
             generator.work_budget = work_budget;
         }
         if kinds.contains(CutKind::ZeroHalf) {
-            generator.separate_zero_half(rotation);
+            generator.run_separator(&switches::ZERO_HALF, |generator| {
+                generator.separate_zero_half(rotation)
+            });
         }
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use shunter_clock::Instant;
 use shunter_lns::{GuidedRelaxation, Move, Subproblem, TrialPoint, WorkingPoint, rebase_move};
+use shunter_settings::{record_results, run_as_part_of_caller};
 use shunter_task::TaskContext;
 
 use crate::{
@@ -59,6 +60,7 @@ impl NeighbourhoodSearch<'_> {
             (is_smallest
                 || (strategy.expected_seconds <= limits.get_max_seconds(size)
                     && !running_indices.contains(&strategy.index)))
+                && strategy.method.get_switch().is_on()
                 && (!strategy.method.is_nested() || self.population.is_some())
                 && (strategy.selection != Selection::PopulationDifference
                     || !self.selector.donors.is_empty())
@@ -69,7 +71,7 @@ impl NeighbourhoodSearch<'_> {
         if strategy.is_untried {
             lineage.untried_strategies.lock().push(strategy.index);
         }
-        self.run_attempt(context, lineage, strategy);
+        strategy.method.get_switch().run_method(|| self.run_attempt(context, lineage, strategy));
         if strategy.is_untried {
             lineage.untried_strategies.lock().retain(|&index| index != strategy.index);
         }
@@ -91,7 +93,8 @@ impl NeighbourhoodSearch<'_> {
             deadline,
             should_cancel: Some(&is_obsolete),
         };
-        let mut step = self.find_move(context, lineage, &start, strategy).unwrap_or_default();
+        let find_move = || self.find_move(context, lineage, &start, strategy);
+        let mut step = run_as_part_of_caller(find_move).unwrap_or_default();
         let found_gain = start.estimate_gain(&step);
         if strategy.size >= MIN_REBASED_SIZE && !step.0.is_empty() {
             step = rebase_move(&start, step, &lineage.get_point(), context.get_random());
@@ -99,6 +102,7 @@ impl NeighbourhoodSearch<'_> {
         let (Strategy { method, selection, size, .. }, duration) = (strategy, started_at.elapsed());
         let (gain, seconds) = (start.estimate_gain(&step), duration.as_secs_f64());
         let is_main = self.population.is_some();
+        record_results(usize::from(is_main && gain > 0.0), if is_main { gain } else { 0.0 });
         tracing::trace!(
             ?method,
             ?selection,

@@ -1,10 +1,40 @@
 //! The order of the reductions and their work limits.
 
+use shunter_settings::{Switch, define_switch, record_results};
+
 use crate::{
     Implication, Mode,
     probing::ProbingState,
     working::{Outcome, WorkingProblem},
 };
+
+define_switch!(DOUBLETONS, "presolve.doubletons", true, "Substitution in equations of two columns");
+define_switch!(PARALLEL_ROWS, "presolve.parallel_rows", true, "Merging of parallel rows");
+define_switch!(SWITCHED_COLUMNS, "presolve.switched_columns", true, "Dual substitution");
+define_switch!(FREE_COLUMNS, "presolve.free_columns", true, "Implied integers and free columns");
+define_switch!(
+    DOMINATED_COLUMNS,
+    "presolve.dominated_columns",
+    true,
+    "Parallel and dominated columns"
+);
+define_switch!(NESTED_ROWS, "presolve.nested_rows", true, "Rows that contain another row");
+define_switch!(
+    CLIQUE_ACTIVITIES,
+    "presolve.clique_activities",
+    true,
+    "Activity bounds from cliques"
+);
+define_switch!(PROBING, "presolve.probing", true, "Probing of binary columns");
+define_switch!(CLIQUE_MERGING, "presolve.clique_merging", true, "Merging of cliques");
+define_switch!(EXCLUSIVE_ROWS, "presolve.exclusive_rows", true, "Merging of exclusive rows");
+define_switch!(SPARSIFICATION, "presolve.sparsification", true, "Cancellation of nonzeros");
+define_switch!(RESOURCE_LEVELS, "presolve.resource_levels", true, "Elimination of resource levels");
+define_switch!(PRECEDENCES, "presolve.precedences", true, "Equations from precedences");
+define_switch!(SMALL_BLOCKS, "presolve.small_blocks", true, "Convex hulls of small blocks");
+define_switch!(DUAL_BOUNDS, "presolve.dual_bounds", true, "Column bounds from duality");
+define_switch!(RAYS, "presolve.rays", true, "Removal of rays without a cost");
+define_switch!(SYMMETRY, "presolve.symmetry", true, "Symmetry breaking");
 
 const ROUND_LIMIT: usize = 12;
 /// A reduction runs again once the changes since its last start exceed this share of the rows and
@@ -30,18 +60,18 @@ enum Reduction {
     Sparsification,
 }
 
-const REDUCTIONS: [Reduction; 11] = [
-    Reduction::Doubletons,
-    Reduction::ParallelRows,
-    Reduction::SwitchedColumns,
-    Reduction::FreeColumns,
-    Reduction::DominatedColumns,
-    Reduction::NestedRows,
-    Reduction::CliqueActivities,
-    Reduction::Probing,
-    Reduction::CliqueMerging,
-    Reduction::ExclusiveRows,
-    Reduction::Sparsification,
+const REDUCTIONS: [(Reduction, &Switch); 11] = [
+    (Reduction::Doubletons, &DOUBLETONS),
+    (Reduction::ParallelRows, &PARALLEL_ROWS),
+    (Reduction::SwitchedColumns, &SWITCHED_COLUMNS),
+    (Reduction::FreeColumns, &FREE_COLUMNS),
+    (Reduction::DominatedColumns, &DOMINATED_COLUMNS),
+    (Reduction::NestedRows, &NESTED_ROWS),
+    (Reduction::CliqueActivities, &CLIQUE_ACTIVITIES),
+    (Reduction::Probing, &PROBING),
+    (Reduction::CliqueMerging, &CLIQUE_MERGING),
+    (Reduction::ExclusiveRows, &EXCLUSIVE_ROWS),
+    (Reduction::Sparsification, &SPARSIFICATION),
 ];
 
 impl WorkingProblem<'_> {
@@ -70,13 +100,15 @@ impl WorkingProblem<'_> {
         let reformulates_schedules =
             self.mode == Mode::Full && self.nonzero_count < LARGE_NONZERO_COUNT;
         if reformulates_schedules {
-            self.eliminate_resource_levels();
+            self.run_step(&RESOURCE_LEVELS, Self::eliminate_resource_levels);
             self.log_step("resource levels");
         }
         // Substitution can dissolve a block, and fixing can create one.
         self.tighten_small_blocks()?;
         self.run_rounds(&mut probing)?;
-        if reformulates_schedules && self.add_precedence_equations() {
+        if reformulates_schedules
+            && self.run_step(&PRECEDENCES, Self::add_precedence_equations) == Some(true)
+        {
             self.log_step("precedences");
             self.propagate_changes()?;
             self.run_rounds(&mut probing)?;
@@ -84,18 +116,18 @@ impl WorkingProblem<'_> {
         self.tighten_small_blocks()?;
         // These bounds do not follow from the rows, so they would block substitutions earlier.
         if self.allows_dual_reductions() {
-            self.tighten_bounds_by_duality();
+            self.run_step(&DUAL_BOUNDS, Self::tighten_bounds_by_duality);
             self.propagate_changes()?;
         }
         if self.mode == Mode::Full && !self.is_knapsack() && !self.is_set_cover() {
             let first_step = self.steps.len();
-            self.remove_zero_cost_rays();
+            self.run_step(&RAYS, Self::remove_zero_cost_rays);
             self.drop_stale_implications(&mut probing.implications, first_step);
             if self.steps.len() > first_step {
                 self.propagate_changes()?;
             }
             self.log_step("rays");
-            let has_fixed_columns = self.break_symmetry();
+            let has_fixed_columns = self.run_step(&SYMMETRY, Self::break_symmetry) == Some(true);
             self.log_step("symmetry");
             if has_fixed_columns {
                 self.propagate_changes()?;
@@ -109,7 +141,7 @@ impl WorkingProblem<'_> {
 
     fn tighten_small_blocks(&mut self) -> Outcome {
         if self.mode != Mode::Fast && !self.is_knapsack() {
-            self.replace_small_blocks();
+            self.run_step(&SMALL_BLOCKS, Self::replace_small_blocks);
             self.log_step("hulls");
         }
         self.propagate_changes()
@@ -123,12 +155,13 @@ impl WorkingProblem<'_> {
         // The change count from which each reduction runs again.
         let mut due_counts = [0; REDUCTIONS.len()];
         for _ in 0..round_limit {
-            for (reduction, due_count) in REDUCTIONS.into_iter().zip(&mut due_counts) {
+            for ((reduction, switch), due_count) in REDUCTIONS.into_iter().zip(&mut due_counts) {
                 let start_count = self.change_count;
                 if start_count < *due_count || self.should_stop(work_limit) {
                     continue;
                 }
-                self.run_reduction(reduction, probing, work_limit)?;
+                self.run_step(switch, |this| this.run_reduction(reduction, probing, work_limit))
+                    .transpose()?;
                 self.credit_start_count = u64::MAX;
                 self.work += self.nonzero_count / 2;
                 let is_successful = self.change_count != start_count;
@@ -232,6 +265,16 @@ impl WorkingProblem<'_> {
         }
         self.log_step("propagation");
         Ok(())
+    }
+
+    /// Runs `step` unless `switch` is off, and credits it with its changes.
+    fn run_step<R>(&mut self, switch: &Switch, step: impl FnOnce(&mut Self) -> R) -> Option<R> {
+        switch.run_method(|| {
+            let start_count = self.change_count;
+            let result = step(self);
+            record_results((self.change_count - start_count) as usize, 0.0);
+            result
+        })
     }
 
     fn log_step(&self, step: impl std::fmt::Debug) {

@@ -8,7 +8,8 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
-use shunter_policy::{Assignment, MemoryUsage, Report};
+use shunter_assignment::{Assignment, Report};
+use shunter_policy::MemoryUsage;
 use shunter_relax::CertifiedBound;
 use shunter_tree::{Frontier, Statistics};
 
@@ -120,8 +121,10 @@ impl SearchPool {
         }
         drop(state);
         self.shared.job.iter().for_each(|job| job.set_assignment(assignment));
-        self.root_schedule.start_due_jobs(&self.shared);
-        self.root_exchange.schedule_step(&self.shared, assignment.job_bound);
+        self.shared.scope.run_inside(|| {
+            self.root_schedule.start_due_jobs(&self.shared);
+            self.root_exchange.schedule_step(&self.shared, assignment.job_bound);
+        });
     }
 
     /// Runs `access` under the pool's lock, then wakes threads for added leaves and interrupts the
@@ -220,6 +223,11 @@ impl SearchPool {
     /// Returns the work done since the previous call.
     pub fn take_statistics(&self) -> Statistics {
         self.shared.lock_state().take_statistics()
+    }
+
+    /// Returns what the methods have cost and gained since the previous call.
+    pub fn take_methods(&self) -> shunter_settings::MethodStatistics {
+        self.shared.scope.take_statistics()
     }
 
     /// Returns whether a leaf may have been closed although the presolved problem has a better point in it.

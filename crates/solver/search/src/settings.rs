@@ -1,6 +1,21 @@
 //! The parameters in which searches of one problem may differ.
 
+use shunter_settings::{define_number, define_switch};
+
 use crate::Witness;
+
+define_number!(HEURISTIC_SHARE: f64, "tree.heuristic_share", 0.06, 0.0..=10.0, "Heuristic work per unit of node work");
+define_number!(CUT_ROUNDS: usize, "tree.cut_rounds", 400, 0..=10_000, "The most rounds of cuts at the simplex root");
+define_number!(RELIABILITY: u32, "tree.reliability", 4, 0..=1000, "The samples that end strong branching on a column");
+define_switch!(CUT_RACE, "tree.cut_race", true, "A provisional tree during the cut loop");
+define_switch!(RESTARTS, "tree.restarts", true, "A new root after many fixings");
+define_switch!(LOCAL_ROOTS, "tree.local_roots", true, "Presolve and cuts for large subtrees");
+define_switch!(NODE_CUTS, "tree.node_cuts", true, "Cuts at expensive nodes");
+define_switch!(SUM_BRANCHING, "tree.sum_branching", true, "Branching on sums of columns");
+define_switch!(PASSES, "tree.passes", true, "Depth-first passes over a full frontier");
+define_switch!(DUAL_PROOFS, "tree.dual_proofs", true, "Propagation of the duals of pruned nodes");
+define_switch!(CONFLICTS, "tree.conflicts", true, "Conflict analysis of infeasible nodes");
+define_switch!(TOP_PROBING, "tree.top_probing", true, "More strong branching at the first nodes");
 
 /// Whether the nodes of the general engine change the cuts of their LP.
 #[derive(Clone, Copy, Debug, PartialEq, serde::Deserialize)]
@@ -89,30 +104,31 @@ pub struct Settings {
 }
 
 impl Default for Settings {
+    /// Takes the values of `--set` from the scope of this thread.
     fn default() -> Self {
         Self {
-            heuristic_share: 0.06,
-            cut_round_limit: 400,
+            heuristic_share: HEURISTIC_SHARE.get_value(),
+            cut_round_limit: CUT_ROUNDS.get_value(),
             window_round_limit: 0,
             limits_cut_work: false,
-            races_cuts: true,
-            reliability: 4,
+            races_cuts: CUT_RACE.is_on(),
+            reliability: RELIABILITY.get_value(),
             conflict_score_weight: 0.01,
             plunge_gap_fraction: 1.0,
             deep_plunge_share: 0.25,
             uses_special_engines: true,
-            uses_restarts: true,
-            local_root_work_factor: Some(6.0),
-            node_cuts: NodeCuts::WhereExpensive,
-            branches_on_sums: true,
-            uses_passes: true,
-            uses_dual_proofs: true,
-            learns_conflicts: true,
+            uses_restarts: RESTARTS.is_on(),
+            local_root_work_factor: LOCAL_ROOTS.is_on().then_some(6.0),
+            node_cuts: if NODE_CUTS.is_on() { NodeCuts::WhereExpensive } else { NodeCuts::Never },
+            branches_on_sums: SUM_BRANCHING.is_on(),
+            uses_passes: PASSES.is_on(),
+            uses_dual_proofs: DUAL_PROOFS.is_on(),
+            learns_conflicts: CONFLICTS.is_on(),
             uses_conflict_search: true,
             searches_neighbourhoods: true,
             uses_auxiliary_searches: true,
             strong_branching_share: 1.0,
-            probes_top_nodes: true,
+            probes_top_nodes: TOP_PROBING.is_on(),
             limits_engine_work: false,
             diagnoses_root: true,
             logs_progress: true,

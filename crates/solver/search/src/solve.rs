@@ -9,8 +9,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use shunter_assignment::get_report_interval;
 use shunter_model::Problem;
-use shunter_policy::{Policy, get_report_interval};
+use shunter_policy::Policy;
 use shunter_task::Job;
 use shunter_tree::{CutoffRule, Frontier, Leaf, LeafId, Statistics, SubtreeNode};
 

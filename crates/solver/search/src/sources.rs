@@ -12,9 +12,18 @@ use shunter_model::Problem;
 use shunter_presolve::{CostRelaxation, Presolved};
 use shunter_relax::{CertifiedBound, Certifier};
 use shunter_root::{RelaxSource, SeparateSource};
+use shunter_settings::{Switch, define_switch};
 use shunter_task::{ByKind, Job, TaskKind, TaskSource};
 
 use crate::pool::{PoolSource, Shared, SourceTable, State, ThreadContext};
+
+define_switch!(RELAX, "task.relax", true, "The first-order root relaxation");
+define_switch!(SEPARATE, "task.separate", true, "Cuts for that relaxation outside its own threads");
+define_switch!(DECOMPOSE, "task.decompose", true, "Block bounds and the restricted master");
+define_switch!(CONSTRUCT, "task.construct", true, "Solutions from scratch or from a start");
+define_switch!(IMPROVE, "task.improve", true, "Neighbourhood search and recombination");
+define_switch!(PASS_MESSAGES, "task.pass_messages", true, "Dives by message passing");
+define_switch!(SATISFY, "task.satisfy", true, "Conflict-driven search without a relaxation");
 
 /// Below either size, the dual simplex solves a typical root within seconds.
 const LARGE_ROW_COUNT: usize = 4000;
@@ -23,6 +32,25 @@ const LARGE_NONZERO_COUNT: usize = 50_000;
 const UNRACED_ROW_COUNT: usize = 20_000;
 /// Most smaller problems are solved before this time, and never pay for a source.
 const SMALL_PROBLEM_DELAY: Duration = Duration::from_secs(1);
+
+/// Returns `None` for the tree, without which no job ends.
+fn get_switch(kind: TaskKind) -> Option<&'static Switch> {
+    match kind {
+        TaskKind::Tree => None,
+        TaskKind::Relax => Some(&RELAX),
+        TaskKind::Separate => Some(&SEPARATE),
+        TaskKind::Decompose => Some(&DECOMPOSE),
+        TaskKind::Construct => Some(&CONSTRUCT),
+        TaskKind::Improve => Some(&IMPROVE),
+        TaskKind::PassMessages => Some(&PASS_MESSAGES),
+        TaskKind::Satisfy => Some(&SATISFY),
+    }
+}
+
+/// Returns the name under which the statistics list the tasks of `kind`.
+pub(crate) fn get_method_name(kind: TaskKind) -> &'static str {
+    get_switch(kind).map_or("tree.nodes", Switch::get_name)
+}
 
 /// Returns the source of `kind`. It runs as the first task of that kind, so it may take a while.
 fn create_source(
@@ -126,6 +154,7 @@ pub(crate) fn create_sources(shared: &Shared, state: &State) -> Option<SourceTab
     })?;
     let separation = Arc::new(OnceLock::new());
     let create_lazy_source = |kind| {
+        get_switch(kind).filter(|switch| switch.is_on())?;
         let (problem, job, separation) = (problem.clone(), job.clone(), separation.clone());
         Some(Arc::new(LazySource {
             kind,

@@ -105,6 +105,14 @@ impl<'a> SubMipSearch<'a> {
         context: &mut ThreadContext,
         on_solution: impl Fn(&[f64]) + Send + Sync + 'static,
     ) -> SubMipOutcome {
+        shunter_settings::run_as_part_of_caller(|| self.run_own_pool(context, on_solution))
+    }
+
+    fn run_own_pool(
+        &self,
+        context: &mut ThreadContext,
+        on_solution: impl Fn(&[f64]) + Send + Sync + 'static,
+    ) -> SubMipOutcome {
         let problem = self.sub_mip.problem;
         context.add_work(0.02 * (problem.column_count() + problem.nonzero_count()) as f64);
         let is_proof = self.sub_mip.effort == SubMipEffort::Proof;

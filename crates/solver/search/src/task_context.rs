@@ -59,6 +59,8 @@ impl TaskContext for ThreadContext<'_> {
             sources.record_bound(self.kind, offer.bound);
         }
         if let Some(job) = &self.shared.job {
+            let gain = offer.bound - job.get_bound().max(job.get_assignment().job_bound);
+            shunter_settings::record_results(usize::from(gain > 0.0), gain);
             job.queue_offer(offer);
         }
         self.shared.wait_if_result_is_final(&mut self.shared.lock_state());
@@ -117,7 +119,8 @@ impl TaskContext for BackgroundContext<'_> {
     }
 
     fn submit_solution(&mut self, values: &[f64]) -> Submission {
-        self.0.submit_solution(values)
+        let name = crate::sources::get_method_name(self.0.kind);
+        shunter_settings::run_timed(name, || self.0.submit_solution(values))
     }
 
     fn offer_bound(&self, _offer: BoundOffer) {

@@ -1,7 +1,7 @@
 //! The promises that the ledger keeps by itself, as short scripts.
 
+use shunter_assignment::TaskKind;
 use shunter_ledger::*;
-use shunter_policy::TaskKind;
 use shunter_tree::SubtreeNode::{self, Open};
 use shunter_tree::{Branch, LeafId, ObjectiveLattice, Refinement, Statistics, Subtree};
 

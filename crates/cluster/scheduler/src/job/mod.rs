@@ -9,8 +9,8 @@ mod worker_events;
 
 use std::time::Duration;
 
+use shunter_assignment::TaskKind;
 use shunter_ledger::{Action, BlobHash, Job, JobClock};
-use shunter_policy::TaskKind;
 use shunter_protocol::{JobDescription, RunId, SingleThreadRun, ToWorker};
 
 use crate::{

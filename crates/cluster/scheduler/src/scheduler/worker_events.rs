@@ -114,7 +114,7 @@ impl Scheduler {
                 self.update_current_run(id, ledger, |job, context| {
                     if let ToCoordinator::OfferSolution { values: Some(_), method, start, .. } =
                         &message
-                        && method == shunter_policy::START_REPAIR_METHOD
+                        && method == shunter_assignment::START_REPAIR_METHOD
                     {
                         job.record_repaired_start(connection, *start, &context.job.record);
                     }

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use shunter_policy::get_batch_interval;
+use shunter_assignment::get_batch_interval;
 use shunter_protocol::{SharingUpdate, TaskMessage, ToWorker};
 
 use super::topology::Groups;
@@ -84,7 +84,7 @@ impl MessageRelay {
 
 #[cfg(test)]
 mod tests {
-    use shunter_policy::{ByKind, TaskKind};
+    use shunter_assignment::{ByKind, TaskKind};
 
     use super::*;
     use crate::{Output, sharing::topology::tests::create_groups};

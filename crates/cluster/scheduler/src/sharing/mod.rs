@@ -155,7 +155,7 @@ impl Sharing {
         kinds.filter(|&kind| self.team.policy.get_combiner(kind) == Some(connection)).count() as u32
     }
 
-    pub fn get_combiner(&self, kind: shunter_policy::TaskKind) -> Option<ConnectionId> {
+    pub fn get_combiner(&self, kind: shunter_assignment::TaskKind) -> Option<ConnectionId> {
         self.team.policy.get_combiner(kind)
     }
 

@@ -3,9 +3,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use shunter_assignment::{ByKind, TaskKind};
 use shunter_defects::{Defect, is_enabled};
 use shunter_ledger::{Action, ConfirmedBound, Job, RootPart};
-use shunter_policy::{ByKind, Policy, TaskKind};
+use shunter_policy::Policy;
 use shunter_protocol::{
     CertificateBound, MemberStatus, SharingUpdate, Team, ToWorker, TreeShortage,
 };

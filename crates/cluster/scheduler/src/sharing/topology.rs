@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 
-use shunter_policy::ByKind;
+use shunter_assignment::ByKind;
 use shunter_protocol::{
     Neighbour, PeerId, SharingUpdate, TaskMessage, ToWorker, Topology, WorkerDescription,
 };

@@ -1,10 +1,10 @@
 //! The state of a returning worker against ledgers from earlier times and of other jobs.
 
+use shunter_assignment::{ByKind, TaskKind};
 use shunter_ledger::{
     Action, BlobHash, ChangeKind, Incumbent, JobChange, JobOptions, JobSpec, Ledger, LimitChange,
     NewJob, Operation, Preparation, RootPart, WorkerId,
 };
-use shunter_policy::{ByKind, TaskKind};
 use shunter_protocol::{AssumedState, ToWorker};
 use shunter_scheduler::find_state_mismatch;
 

@@ -1,7 +1,7 @@
 //! Bounds on the whole problem, with confirmers that are lost, slow or wrong. Worker 0 is the author.
 
+use shunter_assignment::Report;
 use shunter_ledger::{Action, BlobHash, ChangeKind, JobChange, JobOptions, LimitChange, Operation};
-use shunter_policy::Report;
 use shunter_protocol::{
     CertificateBound, MemberStatus, SharingReport, SharingUpdate, ToCoordinator, ToWorker,
 };

@@ -1,7 +1,7 @@
 //! A fault costs time, but neither stalls the job nor discards its tree.
 
+use shunter_assignment::Report;
 use shunter_ledger::{JobOptions, JobSpec, JobStatus, NewJob, Operation};
-use shunter_policy::Report;
 use shunter_protocol::{
     BlobSource, Load, MemberStatus, MemoryShortage, SharingReport, ToCoordinator, ToWorker,
 };

@@ -3,9 +3,9 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use shunter_assignment::START_REPAIR_METHOD;
 use shunter_ledger::{BlobHash, StartOutcome};
 use shunter_model::encode_solution;
-use shunter_policy::START_REPAIR_METHOD;
 use shunter_protocol::{Refutation, RunId, SharingReport, ToCoordinator};
 use shunter_task::Solution;
 use tokio::time::Instant;

@@ -109,7 +109,7 @@ fn find_neighbour(topology: &Topology, peer: PeerId) -> Option<&Neighbour> {
 
 #[cfg(test)]
 mod tests {
-    use shunter_policy::TaskKind;
+    use shunter_assignment::TaskKind;
 
     use super::{Hop::*, *};
 

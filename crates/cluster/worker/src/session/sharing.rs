@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use shunter_policy::{Recipient, TaskKind, get_batch_interval, get_report_interval};
+use shunter_assignment::{Recipient, TaskKind, get_batch_interval, get_report_interval};
 use shunter_protocol::{
     PeerId, PeerMessage, PeerTraffic, SharingReport, SharingUpdate, TaskMessage, Team,
     ToCoordinator, VectorUpdate,

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use shunter_policy::{ByKind, Share, Slot, TaskKind, TaskKind::*, ThreadAllocator};
+use shunter_assignment::{ByKind, Share, TaskKind, TaskKind::*};
+use shunter_policy::{Slot, ThreadAllocator};
 
 /// Each entry is a kind with its demand and its weight.
 fn set_demands(allocator: &mut ThreadAllocator, time_ms: u64, entries: &[(TaskKind, usize, f32)]) {

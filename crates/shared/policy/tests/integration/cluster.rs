@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use shunter_policy::{
-    Assignment, ByKind, Diver, Policy, Report, Slot, TaskKind, TaskKind::*, ThreadAllocator,
-    get_report_interval,
+use shunter_assignment::{
+    Assignment, ByKind, Diver, Report, TaskKind, TaskKind::*, get_report_interval,
 };
+use shunter_policy::{Policy, Slot, ThreadAllocator};
 
 const STEP: Duration = Duration::from_millis(20);
 /// These kinds run one task, on as many threads as they get.

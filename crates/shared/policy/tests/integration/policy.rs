@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use shunter_policy::{Assignment, Policy, Report, TaskKind, TaskKind::*, Usage};
+use shunter_assignment::{Assignment, Report, TaskKind, TaskKind::*, Usage};
+use shunter_policy::Policy;
 
 const STEP: Duration = Duration::from_millis(600);
 

@@ -10,6 +10,7 @@ mod trial;
 
 use shunter_heuristics::ChoiceMethod;
 use shunter_model::Problem;
+use shunter_settings::{Switch, define_switch};
 
 pub(crate) use self::{
     choice::search_choices,
@@ -21,6 +22,15 @@ pub(crate) use self::{
 };
 
 use crate::selection::Selection;
+
+define_switch!(SUB_MIP, "improve.sub_mip", true, "Sub-MIPs on regions");
+define_switch!(CHOICE, "improve.choice", true, "Message passing on choice rows");
+define_switch!(DIVE, "improve.dive", true, "First-order dives near the plan");
+define_switch!(RESTART, "improve.restart", true, "Unbiased dives with a nested search");
+define_switch!(ALTERNATION, "improve.alternation", true, "Searches that may violate link rows");
+define_switch!(CYCLE, "improve.cycle", true, "Negative cycles with local repairs");
+define_switch!(ANNEALING, "improve.annealing", true, "Sub-MIPs with random costs");
+define_switch!(PASSING, "improve.passing", true, "Message passing on regions");
 
 const FIRST_CHOICE_SIZE: usize = 40_000;
 /// The largest size is about this multiple of the whole problem.
@@ -60,6 +70,19 @@ impl Method {
             Self::Cycle => 5,
             Self::Annealing => 6,
             Self::Passing => 7,
+        }
+    }
+
+    pub fn get_switch(self) -> &'static Switch {
+        match self {
+            Self::SubMip => &SUB_MIP,
+            Self::Choice(_) => &CHOICE,
+            Self::Dive => &DIVE,
+            Self::Restart => &RESTART,
+            Self::Alternation => &ALTERNATION,
+            Self::Cycle => &CYCLE,
+            Self::Annealing => &ANNEALING,
+            Self::Passing => &PASSING,
         }
     }
 

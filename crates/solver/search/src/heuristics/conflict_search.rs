@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 use shunter_engine::SearchContext;
 use shunter_relax::{CertifiedBound, LpStatus};
+use shunter_settings::{Switch, define_switch};
 
 use crate::{
     atomic_float::AtomicFloat,
@@ -27,6 +28,13 @@ use crate::{
     root::{RootModel, report_conflict_of_unsolved_root},
     sources::{are_sources_due, is_unraced},
 };
+
+define_switch!(
+    CONFLICT_SEARCH,
+    "heuristic.conflict_search",
+    true,
+    "Propagation with conflict learning"
+);
 
 const LIMITS: ConflictLimits =
     ConflictLimits { max_length: usize::MAX, max_exported_length: 6, max_count: 6000 };
@@ -81,6 +89,10 @@ impl ConflictSearch {
 impl Heuristic for ConflictSearch {
     fn get_name(&self) -> &'static str {
         "conflict search"
+    }
+
+    fn get_switch(&self) -> Option<&'static Switch> {
+        Some(&CONFLICT_SEARCH)
     }
 
     fn is_applicable(&self, has_solution: bool) -> bool {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rand::Rng;
 use shunter_engine::{SearchContext, Submission};
 use shunter_relax::{LpStatus, State};
+use shunter_settings::{Switch, define_switch};
 use shunter_tree::Side;
 
 use super::locks::Locks;
@@ -15,6 +16,12 @@ use crate::{
     relaxation::{Fractional, INTEGRALITY_TOLERANCE, Relaxation},
     root::{NodeSample, RootModel},
 };
+
+define_switch!(ROUND_UP, "heuristic.dive_round_up", true, "LP dives that round up");
+define_switch!(COEFFICIENT, "heuristic.dive_coefficient", true, "LP dives by locks");
+define_switch!(VECTOR_LENGTH, "heuristic.dive_vector_length", true, "LP dives by cost per row");
+define_switch!(PSEUDOCOST, "heuristic.dive_pseudocost", true, "LP dives by pseudocosts");
+define_switch!(GUIDED, "heuristic.dive_guided", true, "LP dives toward the incumbent");
 
 /// A dive gives up after this many roundings that had to be reversed.
 const MAX_BACKTRACK_COUNT: usize = 30;
@@ -55,6 +62,16 @@ impl Heuristic for Diving {
             DiveRule::Pseudocost => "pseudocost dive",
             DiveRule::Guided => "guided dive",
         }
+    }
+
+    fn get_switch(&self) -> Option<&'static Switch> {
+        Some(match self.rule {
+            DiveRule::RoundUp => &ROUND_UP,
+            DiveRule::Coefficient => &COEFFICIENT,
+            DiveRule::VectorLength => &VECTOR_LENGTH,
+            DiveRule::Pseudocost => &PSEUDOCOST,
+            DiveRule::Guided => &GUIDED,
+        })
     }
 
     fn is_applicable(&self, has_solution: bool) -> bool {

@@ -8,6 +8,7 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use shunter_clock::Instant;
 use shunter_model::Problem;
+use shunter_settings::{Switch, define_switch};
 use shunter_task::{Job, RootRelaxation, TaskKind};
 use shunter_tree::Side;
 
@@ -19,6 +20,8 @@ use crate::{
     relaxation::{Fractional, price_columns},
     sub_mip::SubMipSearch,
 };
+
+define_switch!(ROUNDING, "heuristic.first_order_rounding", true, "Rounding before a simplex root");
 
 /// The time limit of a sub-MIP grows by this with each pass over the variants.
 const TIME_LIMIT_STEP: Duration = Duration::from_secs(4);
@@ -61,6 +64,10 @@ impl FirstOrderRounding {
 impl Heuristic for FirstOrderRounding {
     fn get_name(&self) -> &'static str {
         "first-order rounding"
+    }
+
+    fn get_switch(&self) -> Option<&'static Switch> {
+        Some(&ROUNDING)
     }
 
     fn is_applicable(&self, _has_solution: bool) -> bool {

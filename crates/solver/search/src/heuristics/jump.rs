@@ -5,11 +5,14 @@ use std::sync::Arc;
 use rand::Rng;
 use shunter_heuristics::FeasibilityJump;
 use shunter_model::Problem;
+use shunter_settings::{Switch, define_switch};
 
 use crate::{
     pool::{Heuristic, ThreadContext},
     restriction::Restriction,
 };
+
+define_switch!(JUMP, "heuristic.feasibility_jump", true, "Local search for a first solution");
 
 /// The estimated microseconds of one visit of a matrix entry.
 const VISIT_WORK: f64 = 0.005;
@@ -22,6 +25,10 @@ pub(super) struct JumpSearch {
 impl Heuristic for JumpSearch {
     fn get_name(&self) -> &'static str {
         "feasibility jump"
+    }
+
+    fn get_switch(&self) -> Option<&'static Switch> {
+        Some(&JUMP)
     }
 
     fn is_applicable(&self, has_solution: bool) -> bool {

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use rand::{Rng, seq::IndexedRandom};
 use shunter_clock::Instant;
 use shunter_engine::SearchContext;
+use shunter_settings::{Switch, define_switch};
 
 use crate::{
     atomic_float::AtomicFloat,
@@ -20,6 +21,11 @@ use crate::{
     root::RootModel,
     sub_mip::{SubMipEnd, SubMipSearch},
 };
+
+define_switch!(RENS, "heuristic.rens", true, "Sub-MIPs of the fractional columns");
+define_switch!(RINS, "heuristic.rins", true, "Sub-MIPs where LP and incumbent differ");
+define_switch!(CONNECTED, "heuristic.connected", true, "Sub-MIPs of connected columns");
+define_switch!(MUTATION, "heuristic.mutation", true, "Sub-MIPs of random columns");
 
 /// The work limit of a sub-MIP, in simplex iterations on the full problem.
 const ITERATION_BUDGET: f64 = 2000.0;
@@ -90,6 +96,15 @@ impl Heuristic for NeighbourhoodSearch {
             Neighbourhood::Connected => "connected neighbourhood",
             Neighbourhood::Mutation => "mutation",
         }
+    }
+
+    fn get_switch(&self) -> Option<&'static Switch> {
+        Some(match self.kind {
+            Neighbourhood::Rens => &RENS,
+            Neighbourhood::Rins => &RINS,
+            Neighbourhood::Connected => &CONNECTED,
+            Neighbourhood::Mutation => &MUTATION,
+        })
     }
 
     fn is_applicable(&self, has_solution: bool) -> bool {

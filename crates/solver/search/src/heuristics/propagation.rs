@@ -9,6 +9,7 @@ use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_construct::{FirstConflict, FixingRule, fix_integer_columns};
 use shunter_model::Problem;
+use shunter_settings::{Switch, define_switch};
 
 use crate::{
     domain::Domain,
@@ -16,6 +17,8 @@ use crate::{
     restriction::Restriction,
     sub_mip::SubMipSearch,
 };
+
+define_switch!(PROPAGATION, "heuristic.fix_and_propagate", true, "Fixing without an LP");
 
 /// After a conflict, this many of the latest fixings are left to the sub-MIP too.
 const RELEASED_FIXING_COUNT: usize = 20;
@@ -30,6 +33,10 @@ pub(super) struct FixAndPropagate {
 impl Heuristic for FixAndPropagate {
     fn get_name(&self) -> &'static str {
         "fix and propagate"
+    }
+
+    fn get_switch(&self) -> Option<&'static Switch> {
+        Some(&PROPAGATION)
     }
 
     fn is_applicable(&self, has_solution: bool) -> bool {

@@ -10,11 +10,14 @@ use rand::Rng;
 use shunter_engine::SearchContext;
 use shunter_heuristics::TabuSearch;
 use shunter_model::Problem;
+use shunter_settings::{Switch, define_switch};
 
 use crate::{
     pool::{Heuristic, ThreadContext},
     restriction::Restriction,
 };
+
+define_switch!(TABU, "heuristic.tabu", true, "Tabu search on the whole problem");
 
 /// The estimated microseconds of one visit of a matrix entry, which usually misses the cache.
 const VISIT_WORK: f64 = 0.02;
@@ -58,6 +61,10 @@ impl TabuHeuristic {
 impl Heuristic for TabuHeuristic {
     fn get_name(&self) -> &'static str {
         "tabu search"
+    }
+
+    fn get_switch(&self) -> Option<&'static Switch> {
+        Some(&TABU)
     }
 
     fn is_applicable(&self, has_solution: bool) -> bool {

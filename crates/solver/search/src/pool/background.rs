@@ -49,7 +49,8 @@ impl Shared {
         let shared = self.clone();
         let run = move || {
             stop_factorizations_with_pool(&shared);
-            if let Err(payload) = catch_unwind(AssertUnwindSafe(|| work(&shared))) {
+            let run = || shared.scope.run_inside(|| work(&shared));
+            if let Err(payload) = catch_unwind(AssertUnwindSafe(run)) {
                 report_panic(&shared, &*payload);
             }
         };

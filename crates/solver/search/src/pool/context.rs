@@ -250,9 +250,9 @@ impl<'a> ThreadContext<'a> {
         self.is_preemptible = attempt.funding == Funding::IdleThread;
         let was_in_heuristic = std::mem::replace(&mut self.is_in_heuristic, true);
         let (shared, name) = (self.shared, attempt.heuristic.get_name());
-        if !shared
-            .run_optional_method(name, || attempt.heuristic.run_attempt(self, attempt.call_index))
-        {
+        let method_name = attempt.heuristic.get_switch().map_or(name, |switch| switch.get_name());
+        let run = || attempt.heuristic.run_attempt(self, attempt.call_index);
+        if !shunter_settings::run_timed(method_name, || shared.run_optional_method(name, run)) {
             shared.lock_state().heuristics.disable_heuristic(name);
         }
         self.is_in_heuristic = was_in_heuristic;

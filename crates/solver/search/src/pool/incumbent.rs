@@ -124,7 +124,12 @@ impl Shared {
             if is_accepted {
                 self.job.iter().for_each(|job| job.log.record_solution(objective));
                 self.emit_event(SearchEvent::Solution { objective, values: values.clone() });
-                state.incumbent_objective = Some(objective);
+                let previous = state.incumbent_objective.replace(objective);
+                if !self.settings.has_parent {
+                    shunter_settings::record_solution(
+                        previous.map_or(0.0, |best| best - objective),
+                    );
+                }
                 state.best_solution = Some(Solution { objective, values: values.clone() });
                 if is_start {
                     register_incumbent_completion(self, state);

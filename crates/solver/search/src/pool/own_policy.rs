@@ -6,7 +6,8 @@
 use std::{collections::VecDeque, time::Duration};
 
 use parking_lot::MutexGuard;
-use shunter_policy::{Policy, Report, get_report_interval};
+use shunter_assignment::{Report, get_report_interval};
+use shunter_policy::Policy;
 use shunter_task::{Assignment, ByKind};
 
 use super::{Shared, State};

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use shunter_settings::Switch;
 use shunter_tree::Frontier;
 
 use super::{ThreadContext, shared::Job};
@@ -15,6 +16,11 @@ const MIN_DEDICATING_THREAD_COUNT: usize = 4;
 /// A repeatable attempt to improve the incumbent. This is the plug-in point for background work.
 pub(crate) trait Heuristic: Send + Sync {
     fn get_name(&self) -> &'static str;
+
+    /// Returns `None` if some jobs cannot end without this method.
+    fn get_switch(&self) -> Option<&'static Switch> {
+        None
+    }
 
     fn is_applicable(&self, has_solution: bool) -> bool;
 
@@ -138,8 +144,11 @@ impl HeuristicSchedule {
         Self { base_share, ..Self::default() }
     }
 
-    /// Adds `heuristic`, or replaces the one of the same name.
+    /// Adds `heuristic`, or replaces the one of the same name, unless its switch is off.
     pub fn register_heuristic(&mut self, heuristic: Arc<dyn Heuristic>) {
+        if heuristic.get_switch().is_some_and(|switch| !switch.is_on()) {
+            return;
+        }
         let name = heuristic.get_name();
         match self.entries.iter_mut().find(|(_, record)| record.name == name) {
             Some(entry) => entry.0 = heuristic,

@@ -15,6 +15,7 @@ use shunter_model::Problem;
 use shunter_policy::MemoryController;
 use shunter_presolve::ObjectiveIntervals;
 use shunter_relax::CertifiedBound;
+use shunter_settings::Scope;
 use shunter_task::{Solution, TaskKind};
 use shunter_tree::{Cutoff, CutoffRule, Frontier, GuardedBound, Statistics, TaskId};
 
@@ -74,7 +75,7 @@ pub(crate) struct State {
     /// The jobs whose threads serve a source for the moment.
     pub interrupted_job_count: usize,
     /// Those of them that have lent their core, by the kind that has it.
-    pub(super) lending_job_counts: shunter_policy::ByKind<usize>,
+    pub(super) lending_job_counts: shunter_assignment::ByKind<usize>,
     pub threads: Vec<ThreadState>,
     pub cutoff_rule: CutoffRule,
     /// Of the original problem, if `cutoff_rule` has no lattice.
@@ -259,6 +260,8 @@ pub(crate) struct Shared {
     pub original: Problem,
     pub prepared: Arc<Prepared>,
     pub settings: Settings,
+    /// That of the thread that created the pool.
+    pub scope: Scope,
     pub seed: u64,
     pub thread_count: usize,
     pub pseudocosts: Arc<Pseudocosts>,
@@ -355,6 +358,7 @@ impl Shared {
             conflicts: ConflictLog::default(),
             prepared: config.prepared,
             settings: config.settings,
+            scope: Scope::get_current(),
             seed: config.seed,
             thread_count: config.thread_count,
             neighbourhood_sizes: NeighbourhoodSizes::default(),

@@ -7,10 +7,13 @@ use std::{
 };
 
 use rand::SeedableRng;
+use shunter_assignment::TaskKind;
 use shunter_clock::Instant;
-use shunter_policy::{Slot, TaskKind};
+use shunter_policy::Slot;
+use shunter_settings::run_timed;
 
 use super::{Activity, State, ThreadContext, thread::report_panic};
+use crate::sources::get_method_name;
 
 /// A running task checks this often whether it is preempted, and a reserved or parked thread whether
 /// it is free.
@@ -83,7 +86,11 @@ impl ThreadContext<'_> {
             state.sources.as_ref().expect("the thread has a slot").get_source(kind)
         };
         self.kind = kind;
-        shunter_task::run_as_method(shunter_task::describe_method(kind), || source.run_task(self));
+        run_timed(get_method_name(kind), || {
+            shunter_task::run_as_method(shunter_task::describe_method(kind), || {
+                source.run_task(self)
+            })
+        });
         (self.kind, self.is_preempted) = (TaskKind::Tree, false.into());
         let mut state = self.shared.lock_state();
         state.sources.as_mut().expect("the thread has a slot").finish_task(self.thread_index, kind);
@@ -91,6 +98,10 @@ impl ThreadContext<'_> {
 
     /// A thread that `is_inside_job` is released before the others.
     fn wait_while_reserved(&self, kind: TaskKind, is_inside_job: bool) {
+        run_timed(get_method_name(kind), || self.wait_for_release(kind, is_inside_job));
+    }
+
+    fn wait_for_release(&self, kind: TaskKind, is_inside_job: bool) {
         let mut state = self.shared.lock_state();
         state.set_activity(self.thread_index, get_activity(kind));
         self.shared.reservation_changed.notify_all();

@@ -2,9 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use shunter_assignment::{ByKind, Share, TaskKind, Usage};
 use shunter_clock::Instant;
 use shunter_model::Problem;
-use shunter_policy::{ByKind, Share, Slot, TaskKind, ThreadAllocator, Usage};
+use shunter_policy::{Slot, ThreadAllocator};
 use shunter_task::Job;
 
 use super::{Activity, State, ThreadContext};
@@ -24,7 +25,7 @@ pub(crate) trait PoolSource: Send + Sync {
 
 pub(crate) struct SourceTable {
     pub allocator: ThreadAllocator,
-    /// See [`shunter_policy::Report::reserved_seconds`].
+    /// See [`shunter_assignment::Report::reserved_seconds`].
     pub reserved_duration: Duration,
     /// See [`crate::sources::is_unraced`].
     pub is_unraced: bool,

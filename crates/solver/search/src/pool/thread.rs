@@ -9,8 +9,10 @@ use std::{
 
 use parking_lot::MutexGuard;
 use rand::seq::IndexedRandom;
+use shunter_assignment::TaskKind;
 use shunter_clock::Instant;
-use shunter_policy::{Slot, TaskKind};
+use shunter_policy::Slot;
+use shunter_settings::run_timed;
 use shunter_tree::{Cutoff, Exploration, Selection, Subtree, Task, TaskId};
 
 use super::{
@@ -58,7 +60,7 @@ pub(crate) fn run_thread_reporting_panic(shared: &Arc<Shared>, index: usize) {
     stop_factorizations_with_pool(shared);
     shared.wait_for_inputs();
     let run = || PoolThread::new(ThreadContext::new(shared, index, None), None).run_loop();
-    if let Err(payload) = catch_unwind(AssertUnwindSafe(run)) {
+    if let Err(payload) = shared.scope.run_inside(|| catch_unwind(AssertUnwindSafe(run))) {
         report_panic(shared, &*payload);
     }
 }
@@ -121,11 +123,17 @@ impl<'a> PoolThread<'a> {
                 Work::Source(slot) => self.run_job(|context| context.serve_slot(slot)),
                 Work::Job(job) => {
                     self.context.long_work = Some(LongWork::Job { started_at: Instant::now() });
-                    self.run_job(job)
+                    run_timed("tree.root", || self.run_job(job))
                 }
-                Work::SharedStep(step) => self.run_job(move |context| step.run_part(context)),
-                Work::Task(task, formulation) => self.run_task(task, formulation),
-                Work::Pass(task, formulation, cutoff) => self.run_pass(task, formulation, cutoff),
+                Work::SharedStep(step) => run_timed("tree.shared_steps", || {
+                    self.run_job(move |context| step.run_part(context))
+                }),
+                Work::Task(task, formulation) => {
+                    run_timed("tree.nodes", || self.run_task(task, formulation))
+                }
+                Work::Pass(task, formulation, cutoff) => {
+                    run_timed("tree.passes", || self.run_pass(task, formulation, cutoff))
+                }
                 Work::Heuristic(attempt) => self.run_heuristic(attempt),
             };
             self.context.long_work = None;

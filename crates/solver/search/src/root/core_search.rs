@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use shunter_dense::{CoreSearch, CoreStep, estimate_node_microseconds};
 use shunter_engine::SearchContext;
 use shunter_model::Problem;
+use shunter_settings::{Switch, define_switch};
 use shunter_tree::Frontier;
 
 use super::{RootInput, dense::get_engine_memory_bytes};
@@ -20,6 +21,8 @@ use crate::{
     pool::{Heuristic, Shared, ThreadContext},
     restriction::Restriction,
 };
+
+define_switch!(CORE_SEARCH, "heuristic.core_search", true, "Sub-MIPs of the cheapest columns");
 
 /// Before the tree search, all threads run the core search until it has spent this much work, and
 /// [`CORE_STALL_FACTOR`] times the work up to its last improvement, or [`CORE_WORK_LIMIT`].
@@ -131,6 +134,10 @@ impl CoreHeuristic {
 impl Heuristic for CoreHeuristic {
     fn get_name(&self) -> &'static str {
         "core search"
+    }
+
+    fn get_switch(&self) -> Option<&'static Switch> {
+        Some(&CORE_SEARCH)
     }
 
     fn is_applicable(&self, has_solution: bool) -> bool {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rand::Rng;
 use shunter_cover::{CoverEngine, CoverHeuristic, CoverProblem, compute_bounds};
+use shunter_settings::{Switch, define_switch};
 
 use super::{
     model::RootInput,
@@ -15,6 +16,8 @@ use crate::{
     pool::{Heuristic, ThreadContext},
     restriction::Restriction,
 };
+
+define_switch!(COVER_SEARCH, "heuristic.cover_search", true, "Local search for set covering");
 
 /// The estimated microseconds of one node of [`CoverEngine`].
 const NODE_WORK: f64 = 20.0;
@@ -71,6 +74,10 @@ struct CoverSearch {
 impl Heuristic for CoverSearch {
     fn get_name(&self) -> &'static str {
         "covering search"
+    }
+
+    fn get_switch(&self) -> Option<&'static Switch> {
+        Some(&COVER_SEARCH)
     }
 
     fn is_applicable(&self, _has_solution: bool) -> bool {

@@ -174,7 +174,7 @@ fn replace_window_root(
 
 #[cfg(test)]
 mod tests {
-    use shunter_policy::Assignment;
+    use shunter_assignment::Assignment;
     use shunter_task::Solution;
 
     use super::*;

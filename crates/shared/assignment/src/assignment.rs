@@ -3,7 +3,10 @@
 use enum_map::{Enum, EnumMap};
 use serde::{Deserialize, Serialize};
 
-use crate::{Diver, Share, divers::MIN_PROCESS_COUNT, placement::ClusterShares};
+use crate::Share;
+
+/// In a smaller cluster, each process divides its threads between the dives and the other kinds.
+pub const MIN_DEDICATING_PROCESS_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Enum, Serialize, Deserialize)]
 pub enum TaskKind {
@@ -27,6 +30,14 @@ pub enum TaskKind {
 
 /// One value for each [`TaskKind`]. [`crate::by_kind`] encodes it.
 pub type ByKind<T> = EnumMap<TaskKind, T>;
+
+/// The role of a process that gives all its threads to the dives of one kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Diver {
+    pub kind: TaskKind,
+    /// Among the divers of `kind`. It selects the variant of the dives.
+    pub index: usize,
+}
 
 /// The position and the roles of one process. They change as processes come and go.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,7 +90,7 @@ impl Assignment {
 
     /// Returns whether only elected processes run whole dives. Each gets all its threads while its source claims any.
     pub fn has_dedicated_divers(&self) -> bool {
-        self.process_count >= MIN_PROCESS_COUNT
+        self.process_count >= MIN_DEDICATING_PROCESS_COUNT
     }
 
     /// Returns the index of this process among those that run whole dives of `kind`, if it is one of them.
@@ -99,7 +110,7 @@ impl Assignment {
             cluster_thread_count: thread_count,
             is_combiner: ByKind::from_fn(|_| is_combiner),
             diver: None,
-            shares: ClusterShares::create_initial().get_shares(),
+            shares: ByKind::from_fn(Share::create_initial),
             has_tree: false,
             job_bound: f64::NEG_INFINITY,
             tree_age_seconds: 0.0,
