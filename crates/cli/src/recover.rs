@@ -4,7 +4,8 @@ use std::{path::Path, sync::Arc};
 
 use serde::Serialize;
 use shunter_api::{
-    derive_stored_lattice, describe_job, format_solution, judge_converted_job, judge_upgraded_job,
+    derive_stored_lattice, describe_job, format_solution, judge_checked_job, judge_converted_job,
+    judge_upgraded_job,
 };
 use shunter_client::{ApiError, ErrorCode, JobStatus, format_objective};
 use shunter_coordinator::LedgerMachine;
@@ -115,7 +116,7 @@ async fn check_earlier_job(offline: &OfflineState<LedgerMachine>, record: &mut J
             verdict.unwrap_or(ConversionVerdict::Retire { is_model_reusable: false }),
         );
     }
-    if record.needs_upgrade(Rules::LATEST) {
+    if record.needs_upgrade(Rules::LATEST) && judge_checked_job(record) != Some(JobUpgrade::Keep) {
         let has_hash =
             offline.state.0.get_job(record.id).is_ok_and(|job| job.submission_hash.is_some());
         let mut derived_lattice = None;

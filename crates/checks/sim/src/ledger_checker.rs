@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shunter_ledger::{
     Action, Command, Job, JobId, JobOptions, JobRecord, JobStatus, Ledger, RefinementBatch,
-    RefinementOutcome, Reply, RootState, WorkerId,
+    RefinementOutcome, Reply, RootState, Search, WorkerId,
 };
 use shunter_tree::{Decision, LeafId, Refinement, SubtreeNode};
 
@@ -217,7 +217,7 @@ impl JobChecker {
         Ok(())
     }
 
-    fn check_root(&mut self, Job { root, tree, .. }: &Job) -> Verdict {
+    fn check_root(&mut self, Job { search: Search { root, tree, .. }, .. }: &Job) -> Verdict {
         let previous = std::mem::replace(&mut self.root, root.clone());
         for (kind, old) in previous.parts.into_iter().filter(|_| tree.is_some()) {
             let (new, Some(old)) = (root.parts[kind], old) else { continue };
@@ -237,12 +237,12 @@ impl JobChecker {
             return Ok(());
         };
         let leaves = self.open_leaves.get_or_insert_with(|| [(root_id, Vec::new())].into());
-        let is_open = |id: &LeafId| job.tree.as_ref().is_some_and(|tree| tree.is_open(*id));
+        let is_open = |id: &LeafId| job.search.tree.as_ref().is_some_and(|tree| tree.is_open(*id));
         for (_, path) in leaves.extract_if(.., |id, _| !is_open(id)) {
             let best = self.instance.find_best_objective(&path);
             require!(best >= cutoff, "P1: an open leaf that holds objective {best} is lost");
         }
-        let leaf_count = job.tree.as_ref().map_or(0, |tree| tree.leaf_count());
+        let leaf_count = job.search.tree.as_ref().map_or(0, |tree| tree.leaf_count());
         require!(
             leaf_count == leaves.len(),
             "P4: the ledger has {leaf_count} leaves, expected {}",

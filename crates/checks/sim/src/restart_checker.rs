@@ -1,7 +1,7 @@
 //! Checks that each restart of a tree is one that the documents allow. A restart is the only way in
 //! which open leaves may leave the ledger without a proof.
 
-use shunter_ledger::{Action, Job, JobStatus};
+use shunter_ledger::{Action, Job, JobStatus, Search};
 
 /// A tree of this age counts as new.
 const RAMP_UP_SECONDS: f64 = 2.0;
@@ -30,15 +30,15 @@ impl RestartChecker {
 
     /// Returns whether `action`, which led to the state `job`, restarted the tree.
     pub fn check_restart(&mut self, action: &Action, job: &Job) -> Result<bool, String> {
-        let has_restarted = job.root.tree_epoch != self.tree_epoch;
+        let has_restarted = job.search.root.tree_epoch != self.tree_epoch;
         if has_restarted {
             self.check_cause(action, job).map_err(|cause| format!("the tree restarted {cause}"))?;
-            self.tree_epoch = job.root.tree_epoch;
+            self.tree_epoch = job.search.root.tree_epoch;
         }
         if job.record.status != JobStatus::Running {
             self.record_interruption(job);
         }
-        if job.tree.as_ref().is_some_and(|tree| tree.is_open(tree.root_id())) {
+        if job.search.tree.as_ref().is_some_and(|tree| tree.is_open(tree.root_id())) {
             self.tree_start_seconds = job.record.running_seconds;
         }
         Ok(has_restarted)
@@ -47,7 +47,7 @@ impl RestartChecker {
     fn check_cause(
         &mut self,
         action: &Action,
-        Job { record, root, .. }: &Job,
+        Job { record, search: Search { root, .. }, .. }: &Job,
     ) -> Result<(), String> {
         let (seconds, epoch) = (record.running_seconds, self.tree_epoch);
         let is_commanded = matches!(action, Action::RestartTree { job, tree_epoch }

@@ -78,6 +78,7 @@ fn weekly_example_of_6533434_runs() {
     assert_infeasible_week_is_explained(&sandbox);
 }
 
+/// Commit d8c2bbeb has the same commands.
 #[test]
 fn weekly_example_of_a52680ba_runs() {
     let sandbox = run_released_example(include_str!("../data/weekly-examples/a52680ba.sh"));

@@ -131,7 +131,7 @@ fn job_of_format_4_continues_with_its_tree_penalties_root_state_and_decompositio
     assert!(sandbox.build_command("tar").args(["-xf", archive]).status().unwrap().success());
     let read_job = || read_ledger(&sandbox).iter_jobs().next().unwrap().clone();
     let stored = read_job();
-    assert_eq!(stored.tree.as_ref().unwrap().leaf_count(), 43);
+    assert_eq!(stored.search.tree.as_ref().unwrap().leaf_count(), 43);
     let status = &sandbox.run_json("recover --data-dir state")["jobs"][0];
     assert_eq!(
         (&status["objective"], &status["bound"]),
@@ -141,7 +141,8 @@ fn job_of_format_4_continues_with_its_tree_penalties_root_state_and_decompositio
     sandbox.run_json("generate rail --variables 8500 --seed 6 --output rail.mps");
     let command = "solve rail.mps --relax-rows power_*=100000 --audit --data-dir state";
     let list_versions = |job: &Job| {
-        [TaskKind::Relax, TaskKind::Decompose].map(|kind| job.root.parts[kind].unwrap().version)
+        [TaskKind::Relax, TaskKind::Decompose]
+            .map(|kind| job.search.root.parts[kind].unwrap().version)
     };
     // The ledger takes a successor of a root state only if that has reached the stored bound.
     let mut limit_seconds = 6;

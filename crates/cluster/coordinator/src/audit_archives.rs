@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shunter_ledger::{Action, Job, JobStatus, RunId};
+use shunter_ledger::{Action, Job, JobStatus, RunId, Search};
 use shunter_transport::run_blocking;
 use tokio::time::sleep;
 
@@ -24,11 +24,14 @@ async fn archive_due_refinements(coordinator: &Coordinator) -> Result<(), Coordi
         return Ok(());
     }
     let due_logs = coordinator.read_local(|ledger| {
-        Vec::from_iter(ledger.iter_jobs().filter_map(|Job { record, root, audit_log, .. }| {
-            let is_growing = record.status == JobStatus::Running;
-            let is_due = audit_log.is_archive_due(is_growing);
-            is_due.then(|| (record.get_run_id(), root.tree_epoch, is_growing, audit_log.clone()))
-        }))
+        Vec::from_iter(ledger.iter_jobs().filter_map(
+            |Job { record, search: Search { root, audit_log, .. }, .. }| {
+                let is_growing = record.status == JobStatus::Running;
+                let is_due = audit_log.is_archive_due(is_growing);
+                is_due
+                    .then(|| (record.get_run_id(), root.tree_epoch, is_growing, audit_log.clone()))
+            },
+        ))
     });
     for (run_id @ RunId { job_id: job, .. }, tree_epoch, is_growing, mut log) in due_logs {
         // The clone does not grow, so the loop ends while the job goes on.

@@ -1,4 +1,4 @@
-//! Raises the cluster version once every replica and connected worker supports the next one, and refuses earlier nodes from then on.
+//! Raises the cluster version once every replica and connected worker supports a later one, and refuses earlier nodes from then on.
 
 use std::{sync::Arc, time::Duration};
 
@@ -17,11 +17,13 @@ const READ_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns once the cluster has the highest version of this coordinator.
 pub(crate) async fn raise_cluster_version(coordinator: Coordinator) {
-    let mut passed_count = 0;
-    while let Some(version) = coordinator.find_next_version() {
-        let is_supported = coordinator.is_version_supported(version).await;
-        passed_count = if is_supported { passed_count + 1 } else { 0 };
-        if passed_count >= MIN_CHECK_COUNT
+    let (mut passed_version, mut passed_count) = (None, 0);
+    while coordinator.can_raise_version() {
+        let version = coordinator.find_supported_version().await;
+        let is_unchanged = std::mem::replace(&mut passed_version, version) == version;
+        passed_count = if is_unchanged { passed_count + 1 } else { 1 };
+        if let Some(version) = version
+            && passed_count >= MIN_CHECK_COUNT
             && Arc::strong_count(&coordinator.shared.version_delays) == 1
         {
             coordinator.propose_version(version).await;
@@ -39,10 +41,13 @@ impl Coordinator {
     /// Raises the version of a cluster without jobs, or of a single replica, so that its first
     /// request already gets the latest rules.
     pub(crate) async fn raise_version_before_read(&self) {
-        let Some(version) = self.find_next_version() else { return };
+        if !self.can_raise_version() {
+            return;
+        }
         let is_empty = self.read_local(|ledger| ledger.iter_jobs().next().is_none());
         if (is_empty || self.list_member_addresses().len() == 1)
-            && timeout(READ_CHECK_TIMEOUT, self.is_version_supported(version)).await == Ok(true)
+            && let Ok(Some(version)) =
+                timeout(READ_CHECK_TIMEOUT, self.find_supported_version()).await
         {
             self.propose_version(version).await;
         }
@@ -62,23 +67,29 @@ impl Coordinator {
     }
 
     /// Also makes the endpoint refuse the nodes that lack the present version.
-    fn find_next_version(&self) -> Option<u32> {
+    fn can_raise_version(&self) -> bool {
         let version = self.read_local(Ledger::get_cluster_version);
         self.shared.endpoint.raise_min_version(version);
-        (version < *self.shared.endpoint.get_protocol_versions().end()).then_some(version + 1)
+        version < *self.shared.endpoint.get_protocol_versions().end()
     }
 
-    /// Returns whether this replica leads, and every other member and connected worker offers `version`.
-    async fn is_version_supported(&self, version: u32) -> bool {
+    /// Returns the highest version that every member and connected worker offers, or `None` if this
+    /// replica does not lead or cannot reach a member.
+    async fn find_supported_version(&self) -> Option<u32> {
         let view = self.get_replica().watch_leadership().borrow().clone();
+        if !view.is_leader {
+            return None;
+        }
         let peers = view.members.iter().filter(|member| member.id != self.get_replica().get_id());
         let checks = peers.map(async |member| {
             let connection = self.shared.endpoint.connect(&member.address, Role::Coordinator).await;
-            connection.is_ok_and(|connection| connection.protocol_version >= version)
+            connection.ok().map(|connection| connection.protocol_version)
         });
-        view.is_leader
-            && Arc::strong_count(&self.shared.earlier_workers) == 1
-            && !join_all(checks).await.contains(&false)
+        let member_versions = join_all(checks).await;
+        let offered = self.shared.endpoint.get_protocol_versions();
+        let has_earlier_worker = Arc::strong_count(&self.shared.earlier_workers) > 1;
+        let own_version = *if has_earlier_worker { offered.start() } else { offered.end() };
+        member_versions.into_iter().try_fold(own_version, |min, version| Some(min.min(version?)))
     }
 
     /// A proposal that fails is repeated by the next check.

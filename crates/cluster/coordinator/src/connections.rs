@@ -93,12 +93,6 @@ async fn serve_connection(coordinator: Coordinator, mut connection: Connection) 
             Err(io::Error::other("another process has admitted the sender of this blob"))
         }
         Request::StoreCertificate { is_durable, .. } => {
-            // A worker of version 4 can submit a certificate before it learns that its job is audited.
-            let has_audited_job = |ledger: &Ledger| {
-                ledger.iter_running_jobs().any(|job| job.record.spec.options.is_audited)
-            };
-            let is_durable = is_durable
-                || (connection.protocol_version < 5 && coordinator.read_local(has_audited_job));
             coordinator.hold_blob(connection, is_durable).await
         }
         Request::FetchBlob(hash) => coordinator.serve_blob(hash, &mut connection.writer).await,
@@ -242,12 +236,7 @@ async fn serve_worker(
     let (sender, mut outgoing) = mpsc::channel(MAX_QUEUED_MESSAGES);
     term.send_event(id, WorkerEvent::Registration(Box::new(registration), sender)).await?;
     let outdated = coordinator.wait_until_outdated(connection.protocol_version);
-    let Connection { reader, writer, protocol_version, .. } = &mut connection;
-    // The worker may send its answer to any later leader.
-    let is_supported = |version| {
-        version <= *protocol_version
-            && version <= coordinator.read_local(Ledger::get_cluster_version)
-    };
+    let Connection { reader, writer, .. } = &mut connection;
     let mut leadership = coordinator.get_replica().watch_leadership();
     // The membership may have changed since the admission.
     leadership.mark_changed();
@@ -266,9 +255,7 @@ async fn serve_worker(
                 message = outgoing.recv(), if flush_deadline.is_none() => {
                     let Some(message) = message else { return Ok(()) };
                     for message in once(message).chain(from_fn(|| outgoing.try_recv().ok())) {
-                        if message.get_min_protocol_version().is_none_or(is_supported) {
-                            writer.enqueue(&message)?;
-                        }
+                        writer.enqueue(&message)?;
                     }
                 }
                 Ok(()) = leadership.changed() => {

@@ -202,16 +202,11 @@ impl Coordinator {
         };
         let unix_ms = (self.shared.wall_clock)();
         let version_check = self.read_local(|ledger| ledger.check_cluster_version(&action));
-        let append = |run_id, term_id, action| {
-            let clocks = clocks.clone();
-            self.replica.propose(Command { unix_ms, clocks, run_id, term_id, action })
-        };
         let commit = self.check_rollback().map(|()| {
-            let mut term_id = self.find_new_term_id();
-            if self.read_local(Ledger::get_rules) < shunter_ledger::Rules::Version5 {
-                drop(term_id.take().map(|id| append(None, None, Action::BeginTerm(id))));
-            }
-            version_check.map(|()| append(run_id, term_id, action))
+            version_check.map(|()| {
+                let term_id = self.find_new_term_id();
+                self.replica.propose(Command { unix_ms, clocks, run_id, term_id, action })
+            })
         });
         async move { Ok(commit??.await??) }
     }

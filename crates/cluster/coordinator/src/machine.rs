@@ -100,10 +100,6 @@ impl StateMachine for LedgerMachine {
         })
     }
 
-    fn excludes_protocol_version_4(&self) -> bool {
-        self.0.get_cluster_version() >= 5
-    }
-
     fn list_blobs(&self) -> Vec<BlobId> {
         self.0.list_blobs().into_iter().map(|hash| hash.0).collect()
     }

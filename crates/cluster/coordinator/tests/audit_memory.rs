@@ -59,7 +59,7 @@ async fn commit_refinements(coordinator: &Coordinator) {
         });
     for sequence in 0..REFINEMENT_COUNT {
         let find_leaf =
-            |ledger: &Ledger| ledger.get_job(JOB).ok()?.tree.as_ref()?.iter_leaves().next();
+            |ledger: &Ledger| ledger.get_job(JOB).ok()?.search.tree.as_ref()?.iter_leaves().next();
         let (leaf_id, _) = coordinator.read(find_leaf).await.unwrap().unwrap();
         let branch = create_branch(CLOSED_DEPTH + sequence as u32);
         let nodes = [&branch[..], &closed, &[SubtreeNode::Open { bound: 0.0 }]].concat();

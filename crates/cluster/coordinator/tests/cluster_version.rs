@@ -23,6 +23,16 @@ async fn commit_action(replicas: &[Coordinator], action: Action) -> Result<Reply
     }
 }
 
+fn get_cluster_version(replica: &Coordinator) -> u32 {
+    replica.get_replica().with_state(|state| state.0.get_cluster_version())
+}
+
+async fn wait_for_version(replicas: &[Coordinator], version: u32) {
+    while replicas.iter().any(|replica| get_cluster_version(replica) < version) {
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
 async fn run_rolling_upgrade() {
     let (directory, network) = (tempfile::tempdir().unwrap(), Arc::new(MemoryNetwork::default()));
     let members = Vec::from_iter((1..=3).map(|id| Member { id, address: format!("replica:{id}") }));
@@ -31,7 +41,7 @@ async fn run_rolling_upgrade() {
     let disks = [1, 2, 3].map(open_disk);
     let create_endpoint = |max_version| {
         Endpoint::new_in_process(network.clone(), ClusterId(1), Role::Coordinator)
-            .with_protocol_versions(4..=max_version)
+            .with_protocol_versions(max_version - 1..=max_version)
     };
     let start_replica = async |index: usize, max_version| {
         let (Member { id, address }, disk) = (&members[index], disks[index].clone());
@@ -40,35 +50,36 @@ async fn run_rolling_upgrade() {
     };
     let mut replicas = Vec::new();
     for index in 0..3 {
-        replicas.push(start_replica(index, 4).await);
+        replicas.push(start_replica(index, 5).await);
     }
     replicas[0].get_replica().bootstrap(members.clone()).await.unwrap();
+    wait_for_version(&replicas, 5).await;
     for index in 0..3 {
         commit_action(&replicas, Action::Tick).await.unwrap();
         // Gives a leader of the later release the time to raise the version too early.
         sleep(Duration::from_millis(1200)).await;
-        assert_eq!(
-            commit_action(&replicas, Action::RaiseClusterVersion(6)).await,
-            Err(LedgerError::ClusterVersionTooLow { required: 5, current: 4 })
-        );
+        // A read raises the version of a cluster without jobs at once, if every member offers it.
+        for replica in &replicas {
+            _ = replica.read(|_| ()).await;
+        }
+        assert!(replicas.iter().all(|replica| get_cluster_version(replica) == 5));
         replicas[index].shutdown().await;
-        replicas[index] = start_replica(index, 5).await;
+        replicas[index] = start_replica(index, 6).await;
     }
     for (member, replica) in members.iter().zip(&replicas) {
         let error = loop {
-            match create_endpoint(4).connect(&member.address, Role::Coordinator).await {
+            match create_endpoint(5).connect(&member.address, Role::Coordinator).await {
                 Ok(_) => sleep(POLL_INTERVAL).await,
                 Err(error) => break error,
             }
         };
         assert!(error.to_string().ends_with("upgrade this node"), "{error}");
-        assert_eq!(replica.get_replica().with_state(|state| state.0.get_cluster_version()), 5);
+        assert_eq!(get_cluster_version(replica), 6);
     }
-    assert_eq!(commit_action(&replicas, Action::RaiseClusterVersion(6)).await, Ok(Reply::Done));
 
     // Each replica has refused an earlier node, so its task that raises the version has returned.
     let worker = Endpoint::new_in_process(network.clone(), ClusterId(1), Role::Worker)
-        .with_protocol_versions(4..=5);
+        .with_protocol_versions(5..=6);
     let mut is_admitted = false;
     for member in members.iter().cycle().take(9) {
         is_admitted = is_admitted || is_worker_admitted(&worker, &member.address).await;

@@ -106,7 +106,7 @@ async fn main() -> anyhow::Result<()> {
 }
 
 fn get_tree(ledger: &Ledger) -> Option<&OpenTree> {
-    ledger.iter_running_jobs().next()?.tree.as_ref()
+    ledger.iter_running_jobs().next()?.search.tree.as_ref()
 }
 
 fn list_batches(command: &Command) -> &[RefinementBatch] {

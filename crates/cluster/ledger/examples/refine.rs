@@ -137,7 +137,7 @@ fn apply_action(ledger: &mut Ledger, action: Action) {
 }
 
 fn get_tree(ledger: &Ledger) -> &OpenTree {
-    ledger.get_job(JOB).ok().and_then(|job| job.tree.as_ref()).expect("the job has a tree")
+    ledger.get_job(JOB).ok().and_then(|job| job.search.tree.as_ref()).expect("the job has a tree")
 }
 
 fn measure_call<T>(call: impl FnOnce() -> T) -> (T, Duration) {

@@ -15,15 +15,17 @@ pub enum Rules {
     #[default]
     Version4,
     Version5,
+    Version6,
 }
 
 impl Rules {
-    pub const LATEST: Self = Self::Version5;
+    pub const LATEST: Self = Self::Version6;
 
     fn select_rules(cluster_version: u32) -> Self {
         match cluster_version {
             ..=4 => Self::Version4,
-            5.. => Self::Version5,
+            5 => Self::Version5,
+            6.. => Self::Version6,
         }
     }
 
@@ -31,6 +33,7 @@ impl Rules {
         match self {
             Self::Version4 => 4,
             Self::Version5 => 5,
+            Self::Version6 => 6,
         }
     }
 
@@ -49,11 +52,9 @@ impl Action {
     }
 
     /// Returns the cluster version that introduced this variant, or the latest of the fields that it sets.
+    /// The leader proposes a raise only once every node has offered its version.
     fn get_min_cluster_version(&self) -> u32 {
         match self {
-            // A release supports the version before its own, so none may be skipped.
-            Self::RaiseClusterVersion(version) => version.saturating_sub(1),
-            Self::AdoptRules(rules) => rules.get_cluster_version() - 1,
             Self::UpgradeJob(..) | Self::RetireJob(_) | Self::RecordReplicaAddition(_) => {
                 Rules::Version5.get_cluster_version()
             }

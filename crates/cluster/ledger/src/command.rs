@@ -21,8 +21,8 @@ pub struct Command {
     /// objective level since.
     #[serde(default)]
     pub run_id: Option<RunId>,
-    /// From cluster version 5 on, this replaces a preceding [`Action::BeginTerm`], which could be lost
-    /// alone. The command would then count as one of an earlier term.
+    /// The random id of the leader's term, until a command with it has applied. A separate entry could be
+    /// lost alone, and the command would then count as one of an earlier term.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub term_id: Option<u64>,
     pub action: Action,
@@ -88,7 +88,7 @@ pub enum Action {
     AdoptRules(crate::Rules),
     /// Changes no job. It copies a blob that an override had found on no replica to all of them.
     ReplicateBlob(BlobHash),
-    /// Precedes the other commands of a leader's term, with the random id of that term.
+    /// Only stored logs have it. [`Command::term_id`] has replaced it.
     BeginTerm(u64),
     /// Changes no job. The coordinators pause while they run in the history of the rollback.
     RecordRollback(Rollback),

@@ -122,7 +122,7 @@ impl Ledger {
                 return Ok(Reply::Refined(self.get_running_job_mut(id)?.apply_batches(batches)));
             }
             Action::CommitRoot(id, kind, part) => {
-                let is_taken = self.get_running_job_mut(id)?.root.commit_part(kind, part);
+                let is_taken = self.get_running_job_mut(id)?.search.root.commit_part(kind, part);
                 return Ok(if is_taken { Reply::Done } else { Reply::Ignored });
             }
             Action::RestartTree { job, tree_epoch } => {
@@ -152,7 +152,9 @@ impl Ledger {
             Action::SwitchLevel(id, switch) => {
                 return Ok(self.get_running_job_mut(id)?.switch_level(switch, unix_ms));
             }
-            Action::RaiseBound(id, bound) => self.get_running_job_mut(id)?.root.commit_bound(bound),
+            Action::RaiseBound(id, bound) => {
+                self.get_running_job_mut(id)?.search.root.commit_bound(bound)
+            }
             Action::Tick => {}
             Action::RefuteLeaf { job, solution, message } => {
                 self.get_running_job_mut(job)?.refute_leaf(solution, message, unix_ms)
@@ -176,12 +178,12 @@ impl Ledger {
             Action::RecordRollback(rollback) => self.commits.rollback = Some(rollback),
             Action::ArchiveAudit { job, tree_epoch, archive } => {
                 let job = self.get_job_mut(job, |_| true)?;
-                let is_taken =
-                    job.root.tree_epoch == tree_epoch && job.audit_log.commit_archive(archive);
+                let is_taken = job.search.root.tree_epoch == tree_epoch
+                    && job.search.audit_log.commit_archive(archive);
                 return Ok(if is_taken { Reply::Done } else { Reply::Ignored });
             }
             Action::Quarantine(id, leaves) => {
-                self.get_running_job_mut(id)?.quarantine_leaves(leaves)
+                self.get_running_job_mut(id)?.search.quarantine_leaves(leaves)
             }
             Action::ReportUnboundedRay(id) => {
                 self.get_running_job_mut(id)?.record.has_unbounded_ray = true;

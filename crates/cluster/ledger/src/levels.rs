@@ -15,7 +15,7 @@ mod outcomes;
 mod plans;
 mod restoring;
 
-use std::mem::{replace, swap};
+use std::mem::swap;
 
 use serde::{Deserialize, Serialize};
 use shunter_defects::{Defect, is_enabled};
@@ -25,7 +25,7 @@ pub use self::plans::compare_level_values;
 pub(crate) use self::plans::{LevelCompletion, PlanOutcome, PlanSource};
 use crate::{
     BlobHash, CheckedStart, Incumbent, Job, JobOptions, JobRecord, JobStatus, Reply, Rules,
-    StartOutcome,
+    StartOutcome, search::SearchCause,
 };
 
 /// A level has made progress when the distance between its objective and its bound falls to this fraction.
@@ -332,7 +332,7 @@ impl Job {
         {
             return Reply::Ignored;
         }
-        self.begin_search(index, setup.unrepaired_starts);
+        self.begin_level(index, setup.unrepaired_starts);
         self.record.levels.states[index].model = Some(setup.model);
         self.record.levels.states[index - 1].limit = setup.previous_limit;
         if let Some(solution) = setup.solution {
@@ -341,18 +341,21 @@ impl Job {
         Reply::Done
     }
 
-    fn begin_search(&mut self, index: usize, unrepaired_starts: Vec<BlobHash>) {
-        let record = &self.record;
-        let (spec, submitted_unix_ms) = (record.spec.clone(), record.submitted_unix_ms);
-        let record = JobRecord::new(record.id, spec, record.tolerances, submitted_unix_ms);
-        self.replace_search(index, Job::new(record));
+    /// Suspends the current level, and begins the level with `index` or its guide.
+    fn begin_level(&mut self, index: usize, unrepaired_starts: Vec<BlobHash>) {
+        self.activate_level(index, self.create_empty_level());
         self.record.levels.unrepaired_starts = unrepaired_starts;
-        self.level_epoch = self.record.epoch;
+        self.replace_search(SearchCause::Level);
+    }
+
+    pub(crate) fn create_empty_level(&self) -> Job {
+        let JobRecord { id, ref spec, tolerances, submitted_unix_ms, .. } = self.record;
+        Job::new(JobRecord::new(id, spec.clone(), tolerances, submitted_unix_ms))
     }
 
     fn resume_level(&mut self, index: usize) -> Reply {
-        let Some(search) = self.suspended_levels.remove(&index) else { return Reply::Ignored };
-        self.replace_search(index, search);
+        let Some(level) = self.suspended_levels.remove(&index) else { return Reply::Ignored };
+        self.activate_level(index, level);
         Reply::Done
     }
 
@@ -369,16 +372,15 @@ impl Job {
         }
     }
 
-    /// Suspends the current search, and makes `search` that of the level with `index`.
-    fn replace_search(&mut self, index: usize, search: Job) {
+    /// Suspends the current search, and continues that of `level`, which has `index`.
+    fn activate_level(&mut self, index: usize, level: Job) {
         let (mut states, old_index) = (self.record.list_levels(), self.record.levels.current_index);
         let is_guide = self.record.levels.guide.is_some();
         let has_plan_order = self.record.has_plan_order();
-        let mut suspended = replace(self, search);
-        self.take_shared_state(&mut suspended);
+        let mut suspended = self.exchange_level(level);
         if states[old_index].is_proven() && !is_guide {
             suspended.close_optimal_search();
-            suspended.release_finished_search();
+            suspended.search.release_if_finished(self.record.spec.options.is_audited);
             if has_plan_order {
                 states[old_index].bound = suspended.record.bound;
             }
@@ -405,14 +407,16 @@ impl Job {
         };
     }
 
-    /// Takes the fields that belong to the whole job. Every other field belongs to one level.
-    pub(crate) fn take_shared_state(&mut self, source: &mut Job) {
-        swap(&mut self.history, &mut source.history);
-        swap(&mut self.log, &mut source.log);
-        swap(&mut self.suspended_levels, &mut source.suspended_levels);
-        self.connected_thread_seconds = source.connected_thread_seconds;
-        self.submission_hash = source.submission_hash;
-        let (record, source) = (&mut self.record, &mut source.record);
+    /// Takes the search, the pool and the results of `level`, and returns a level with the previous ones.
+    pub(crate) fn exchange_level(&mut self, mut level: Job) -> Job {
+        swap(&mut self.search, &mut level.search);
+        swap(&mut self.pool, &mut level.pool);
+        swap(&mut self.record, &mut level.record);
+        // Snapshots have these copies, and must be equal on replicas of different releases.
+        level.connected_thread_seconds = self.connected_thread_seconds;
+        level.submission_hash = self.submission_hash;
+        // These fields of the record belong to the whole job.
+        let (record, source) = (&mut self.record, &mut level.record);
         swap(&mut record.starts, &mut source.starts);
         record.spec.clone_from(&source.spec);
         record.rules = source.rules;
@@ -421,6 +425,7 @@ impl Job {
         (record.statistics, record.running_seconds) = (source.statistics, source.running_seconds);
         record.last_improvement_unix_ms = source.last_improvement_unix_ms;
         record.finished_unix_ms = source.finished_unix_ms;
+        level
     }
 
     /// Call this when the current level has a better incumbent.

@@ -1,14 +1,12 @@
 //! Takes a job from earlier [`Rules`] to those of the ledger. The leader decides whether a wrong answer
 //! of the earlier version can have touched it.
 
-use std::mem::replace;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     BlobHash, CheckedStart, Conversion, Incumbent, Job, JobId, JobRecord, Ledger, LedgerError,
-    LevelSwitch, Levels, Reply, Retirement, Rules,
+    LevelSwitch, Levels, Reply, Retirement, Rules, search::SearchCause,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +61,11 @@ impl JobRecord {
         let mut job = Job::new(self.clone());
         job.restart_search(restart, Rules::LATEST, 0);
         job.record
+    }
+
+    /// Returns the latest rules under which the job was submitted or checked.
+    pub fn get_checked_rules(&self) -> Rules {
+        self.get_retirement().map_or(self.rules, |retirement| retirement.rules.max(self.rules))
     }
 
     /// Returns whether the job waits for a [`JobUpgrade`] to `rules`. That of a retired job concerns only its model.
@@ -120,11 +123,8 @@ impl Job {
 
     /// Discards the presolve results, trees, bounds and counts of all levels. No command of an earlier run applies.
     fn restart_search(&mut self, restart: SearchRestart, rules: Rules, unix_ms: u64) {
-        let JobRecord { id, ref spec, tolerances, submitted_unix_ms, .. } = self.record;
-        let search = Job::new(JobRecord::new(id, spec.clone(), tolerances, submitted_unix_ms));
-        let mut discarded = replace(self, search);
-        let levels = discarded.record.list_levels();
-        self.take_shared_state(&mut discarded);
+        let levels = self.record.list_levels();
+        self.exchange_level(self.create_empty_level());
         self.suspended_levels.clear();
         restart.pool.into_iter().for_each(|solution| self.add_pooled_solution(solution));
         let record = &mut self.record;
@@ -133,7 +133,7 @@ impl Job {
         let trivial_bounds = levels.iter().map(|level| level.trivial_bound).collect();
         record.levels = Levels::new(record.spec.model, trivial_bounds);
         record.levels.begin_at(record.epoch, record.running_seconds);
-        self.level_epoch = record.epoch;
+        self.replace_search(SearchCause::Level);
         self.restore_plans(restart.starts, restart.switches, unix_ms);
     }
 }

@@ -23,7 +23,7 @@ pub enum ToCoordinator {
         /// What found it, for the log.
         #[serde(default)]
         method: String,
-        /// The start whose repair found it. A worker of protocol version 4 omits it.
+        /// The start whose repair found it.
         #[serde(default)]
         start: Option<BlobHash>,
     },

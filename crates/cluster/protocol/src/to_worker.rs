@@ -111,22 +111,10 @@ pub struct JobDescription {
     /// The threads of this worker that the job may use, if not all.
     #[serde(default)]
     pub thread_limit: Option<u32>,
-    /// A leader of protocol version 4 omits it, and sets only [`crate::Team::is_audited`].
-    #[serde(default)]
     pub is_audited: bool,
     /// See [`shunter_ledger::JobRecord::has_plan_order`].
     #[serde(default)]
     pub has_plan_order: bool,
-}
-
-impl ToWorker {
-    /// Returns the protocol version that this message needs, unless every peer has it.
-    pub fn get_min_protocol_version(&self) -> Option<u32> {
-        match self {
-            Self::Sharing(SharingUpdate::RetainRefutation(_)) | Self::ReleaseGuest(..) => Some(5),
-            _ => None,
-        }
-    }
 }
 
 impl JobDescription {

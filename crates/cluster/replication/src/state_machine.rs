@@ -57,11 +57,6 @@ pub trait StateMachine: Clone + Send + Sync + Serialize + DeserializeOwned + 'st
         true
     }
 
-    /// Returns whether no replica of protocol version 4 can get a snapshot of this state.
-    fn excludes_protocol_version_4(&self) -> bool {
-        true
-    }
-
     /// Returns the blobs that the state refers to. Each was listed by an applied command.
     fn list_blobs(&self) -> Vec<BlobId>;
 
@@ -91,7 +86,6 @@ pub(crate) trait ErasedState: Send + Sync {
     /// Returns the reply, and [`StateMachine::releases_blobs`] unless the command was refused.
     fn apply_command(&self, command: &[u8]) -> io::Result<(Box<dyn Any + Send + Sync>, bool)>;
     fn permits_promotion(&self, learner: &Member, id: HistoryId, hashes: &[TokenHash]) -> bool;
-    fn excludes_protocol_version_4(&self) -> bool;
     fn capture_state(&self) -> SerializeState;
     fn restore_state(&self, data: &[u8]) -> io::Result<()>;
     /// [`StateMachine::list_undeleted_blobs`] at the end of `log`. `self` is the initial state.
@@ -128,10 +122,6 @@ impl<M: StateMachine> ErasedState for RwLock<M> {
 
     fn permits_promotion(&self, learner: &Member, id: HistoryId, hashes: &[TokenHash]) -> bool {
         self.read().permits_promotion(learner, id, hashes)
-    }
-
-    fn excludes_protocol_version_4(&self) -> bool {
-        self.read().excludes_protocol_version_4()
     }
 
     fn capture_state(&self) -> SerializeState {
@@ -271,14 +261,10 @@ impl RaftStateMachine<Types> for Applier {
         let state = self.storage.state.clone();
         let serialize_state = Some(run_blocking(move || state.capture_state()).await);
         let serialize_state = parking_lot::Mutex::new(serialize_state);
-        let term_starts = match self.storage.state.excludes_protocol_version_4() {
-            true => self.term_starts.clone(),
-            false => TermStarts::default(),
-        };
         SnapshotBuilder {
             storage: self.storage.clone(),
             meta: self.meta.clone(),
-            term_starts,
+            term_starts: self.term_starts.clone(),
             serialize_state,
         }
     }

@@ -46,11 +46,11 @@ pub fn find_state_mismatch(
         return Some(format!("the ledger lacks the solution with objective {objective}"));
     }
     if let Some((worker_id, sequence)) = assumed.last_checkpoint
-        && job.get_next_sequence(worker_id) <= sequence
+        && job.search.get_next_sequence(worker_id) <= sequence
     {
         return Some(format!("the ledger lacks the acknowledged checkpoint {sequence}"));
     }
-    let get_version = |kind| job.root.parts[kind].map_or(0, |part| part.version);
+    let get_version = |kind| job.search.root.parts[kind].map_or(0, |part| part.version);
     let (kind, version) =
         assumed.root_versions.iter().find(|&(kind, &version)| get_version(kind) < version)?;
     Some(format!("the ledger lacks version {version} of the root state {kind:?}"))

@@ -12,7 +12,7 @@ use crate::{BoxStream, ClusterId};
 
 /// The versions of messages and commands that this build supports. A release that adds a version keeps
 /// the previous one, so that the nodes of a cluster can be replaced one at a time.
-pub const PROTOCOL_VERSIONS: RangeInclusive<u32> = 4..=5;
+pub const PROTOCOL_VERSIONS: RangeInclusive<u32> = 5..=6;
 const MAGIC: [u8; 4] = *b"SHNT";
 
 /// With `SHUNTER_TEST_NEXT_PROTOCOL` set, a debug build also offers the next version, so that one binary

@@ -15,7 +15,7 @@ mod sized_buffer;
 pub use http::{ApiServer, FREE_MEMORY_HOOK, find_memory_limit, get_process_limit_bytes};
 pub use pages::render_report;
 pub use service::{
-    Service, Submission, compute_gap, describe_job, format_solution, judge_converted_job,
-    judge_upgraded_job,
+    Service, Submission, compute_gap, describe_job, format_solution, judge_checked_job,
+    judge_converted_job, judge_upgraded_job,
 };
 pub use shunter_search::derive_stored_lattice;

@@ -142,9 +142,7 @@ async fn first_command_of_a_leader_carries_its_term_id() {
         maintain_disks(&mut cluster, Maintenance::Restart).await;
     }
     assert_ne!(term_ids[0], term_ids[1]);
-    // Only the first term begins under the rules of cluster version 4.
-    assert!(entry_counts[0] > 0);
-    assert_eq!(entry_counts[1], entry_counts[0]);
+    assert_eq!(entry_counts, [0, 0]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -40,7 +40,7 @@ impl Job {
         {
             return Reply::Ignored;
         }
-        self.begin_search(index, setup.unrepaired_starts);
+        self.begin_level(index, setup.unrepaired_starts);
         let level = &mut self.record.levels.states[index];
         level.has_had_guide = true;
         level.has_had_feasibility_guide |= is_feasibility_guide;

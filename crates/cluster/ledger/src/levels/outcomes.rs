@@ -3,7 +3,7 @@
 //! `Optimal` and `Cutoff` need a proof of every earlier level. Without one, the job goes on or stays resumable.
 
 use super::Level;
-use crate::{Job, JobRecord, JobStatus};
+use crate::{Job, JobRecord, JobStatus, search::SearchCause};
 
 const DISCARDED_LEVELS_MESSAGE: &str = "a start has improved an earlier level, which discards the \
     results of the later ones; `shunter resume` searches them again";
@@ -74,7 +74,9 @@ impl Job {
         if !self.record.has_plan_order() {
             return;
         }
-        self.suspended_levels.values_mut().for_each(|search| search.quarantined_leaves.clear());
+        self.suspended_levels
+            .values_mut()
+            .for_each(|level| level.search.quarantined_leaves.clear());
         let (search_status, levels) = (self.find_final_status(unix_ms), self.record.list_levels());
         let (is_at_last_level, states) =
             (self.record.levels.is_at_last_level(), &mut self.record.levels.states);
@@ -103,7 +105,7 @@ impl Job {
         levels.states[index].outcome.take_if(|outcome| *outcome == JobStatus::GapLimit);
         if has_pruned && levels.states[index].model.is_some() {
             (levels.states[index].outcome, levels.first_epoch) = (None, epoch);
-            self.update_level_search(index, Job::discard_search);
+            self.update_level_search(index, |level| level.replace_search(SearchCause::SmallerGap));
         }
     }
 

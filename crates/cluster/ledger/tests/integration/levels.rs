@@ -71,7 +71,7 @@ impl Fixture {
     pub fn refine_leaf(&mut self, leaf_id: LeafId, subtree: Subtree, cutoff: f64) {
         let (worker, statistics) = (WorkerId(0), Default::default());
         let refinements = vec![Refinement { leaf_id, subtree, cutoff }];
-        let sequence = self.get_job().get_next_sequence(worker);
+        let sequence = self.get_job().search.get_next_sequence(worker);
         let batch = RefinementBatch { worker, sequence, refinements, statistics };
         self.apply_action(Action::Refine(JOB, vec![batch]));
     }
@@ -276,7 +276,7 @@ fn guide_gives_its_level_solutions_but_no_bound() {
 fn audit_archive_of_an_earlier_level_stays_referenced() {
     let mut fixture = Fixture::start_job(JobOptions { is_audited: true, ..JobOptions::default() });
     fixture.raise_bound(4.0);
-    let (archive, _) = fixture.get_job().audit_log.encode_archive();
+    let (archive, _) = fixture.get_job().search.audit_log.encode_archive();
     let action = Action::ArchiveAudit { job: JOB, tree_epoch: 0, archive };
     assert_eq!(fixture.apply_action(action), Reply::Done);
     fixture.raise_bound(5.0);

@@ -43,7 +43,7 @@ fn refine_leaves(ledger: &mut Ledger, sequence: u64, subtrees: Vec<(LeafId, Subt
 }
 
 fn get_tree(ledger: &Ledger) -> Option<&OpenTree> {
-    ledger.get_job(JOB).unwrap().tree.as_ref()
+    ledger.get_job(JOB).unwrap().search.tree.as_ref()
 }
 
 fn list_leaves(ledger: &Ledger) -> BTreeMap<LeafId, Leaf> {

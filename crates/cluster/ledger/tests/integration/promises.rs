@@ -49,7 +49,7 @@ impl Fixture {
     }
 
     fn get_best_leaf(&self) -> LeafId {
-        let leaves = self.0.get_job(JOB).unwrap().tree.as_ref().unwrap().iter_leaves();
+        let leaves = self.0.get_job(JOB).unwrap().search.tree.as_ref().unwrap().iter_leaves();
         leaves.min_by(|left, right| left.1.total_cmp(&right.1)).unwrap().0
     }
 
@@ -73,7 +73,7 @@ impl Fixture {
     }
 
     fn refine_best_leaf(&mut self, nodes: &[SubtreeNode], cutoff: f64) -> RefinementOutcome {
-        let sequence = self.0.get_job(JOB).unwrap().get_next_sequence(WorkerId(0));
+        let sequence = self.0.get_job(JOB).unwrap().search.get_next_sequence(WorkerId(0));
         self.send_batch((0, sequence), self.get_best_leaf(), nodes, cutoff)
     }
 
@@ -220,7 +220,7 @@ fn a_root_state_is_replaced_only_by_its_successor_and_outlives_a_cancel() {
         .apply(Operation::create_change(JOB, ChangeKind::Resume, JobChange::default()).into())
         .unwrap();
     let (current, blobs) = (create_part((2, 12.0)), fixture.0.list_blobs());
-    assert_eq!(fixture.0.get_job(JOB).unwrap().root.parts[TaskKind::Relax], Some(current));
+    assert_eq!(fixture.0.get_job(JOB).unwrap().search.root.parts[TaskKind::Relax], Some(current));
     assert!(blobs.contains(&current.blob) && !blobs.contains(&create_part((1, 10.0)).blob));
     assert_eq!(fixture.get_record().bound, f64::NEG_INFINITY);
 }
@@ -239,7 +239,7 @@ fn a_confirmed_bound_keeps_its_certificate_and_is_not_copied_into_leaves() {
         certificates.map(|blob| fixture.0.list_blobs().contains(&blob)),
         [false, true, false]
     );
-    let tree = fixture.0.get_job(JOB).unwrap().tree.as_ref().unwrap();
+    let tree = fixture.0.get_job(JOB).unwrap().search.tree.as_ref().unwrap();
     assert_eq!((fixture.get_record().bound, tree.get_lowest_bound()), (7.0, 3.0));
     fixture.apply(Action::RaiseBound(JOB, f64::INFINITY.into())).unwrap();
     assert_eq!(fixture.get_record().status, JobStatus::Infeasible);
@@ -269,7 +269,7 @@ fn a_restart_keeps_the_bound_and_refuses_the_leaves_of_the_old_tree() {
         fixture.send_batch((1, 0), old_root, &[CLOSED], NO_CUTOFF),
         RefinementOutcome::Applied { superseded: vec![old_root], rejected: vec![] }
     );
-    let tree = fixture.0.get_job(JOB).unwrap().tree.as_ref().unwrap();
+    let tree = fixture.0.get_job(JOB).unwrap().search.tree.as_ref().unwrap();
     assert_eq!(Vec::from_iter(tree.iter_leaves()), [(tree.root_id(), 3.0)]);
 
     let mut fixture = Fixture::start_job(JobOptions { is_counting: true, ..Default::default() });
@@ -338,7 +338,7 @@ fn an_unsolvable_root_with_a_ray_is_infeasible_or_unbounded() {
 #[test]
 fn audit_archive_is_kept_with_its_tree_and_applies_to_no_other() {
     let mut fixture = Fixture::start_job(JobOptions { is_audited: true, ..JobOptions::default() });
-    let get_log = |fixture: &Fixture| fixture.0.get_job(JOB).unwrap().audit_log.clone();
+    let get_log = |fixture: &Fixture| fixture.0.get_job(JOB).unwrap().search.audit_log.clone();
     fixture.refine_best_leaf(&[Open { bound: 1.0 }], NO_CUTOFF);
     let (archive, _) = get_log(&fixture).encode_archive();
     fixture.refine_best_leaf(&[Open { bound: 2.0 }], NO_CUTOFF);
@@ -381,7 +381,7 @@ fn unreduced_proof_marks_only_a_job_of_the_latest_rules() {
         fixture.apply(Action::Refine(JOB, vec![batch])).unwrap();
         fixture.apply(Action::RestartTree { job: JOB, tree_epoch: 0 }).unwrap();
         let job = fixture.0.get_job(JOB).unwrap();
-        assert_eq!(job.has_unreduced_proof, rules == Rules::LATEST);
+        assert_eq!(job.search.has_unreduced_proof, rules == Rules::LATEST);
         assert!(!job.record.statistics.has_unreduced_proof);
     }
 }

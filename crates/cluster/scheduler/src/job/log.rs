@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use shunter_ledger::{Action, GUIDE_LINE_PREFIX, Job, JobId, LogLine};
+use shunter_ledger::{Action, GUIDE_LINE_PREFIX, Job, JobId, LogLine, Search};
 
 use crate::ConnectionId;
 
@@ -97,7 +97,7 @@ impl JobLog {
 
     pub fn record_progress(
         &mut self,
-        Job { record, root, .. }: &Job,
+        Job { record, search: Search { root, .. }, .. }: &Job,
         worker_count: usize,
         thread_count: u64,
     ) {

@@ -97,7 +97,7 @@ impl JobScheduler {
         LiveJob {
             job_id: job.record.id,
             phase: run
-                .zip(job.tree.as_ref())
+                .zip(job.search.tree.as_ref())
                 .map_or(Phase::Presolve, |(run, tree)| run.get_phase(tree)),
             worker_count: self.members.worker_count(),
             thread_count: self.members.thread_count(),

@@ -10,7 +10,7 @@ mod worker_events;
 use std::time::Duration;
 
 use shunter_assignment::TaskKind;
-use shunter_ledger::{Action, BlobHash, Job, JobClock};
+use shunter_ledger::{Action, BlobHash, Job, JobClock, Search};
 use shunter_protocol::{JobDescription, RunId, SingleThreadRun, ToWorker};
 
 use crate::{
@@ -181,7 +181,7 @@ impl JobScheduler {
         context: &mut JobContext,
         update: impl FnOnce(&mut Run, &mut Context),
     ) {
-        if let Some((run, tree)) = self.run.as_mut().zip(context.job.tree.as_ref()) {
+        if let Some((run, tree)) = self.run.as_mut().zip(context.job.search.tree.as_ref()) {
             let mut context = Context {
                 config: context.config,
                 workers: JobWorkers { all: context.workers, members: &self.members },
@@ -244,7 +244,9 @@ impl JobScheduler {
 }
 
 /// Does not check the thread count.
-fn describe_single_thread_run(Job { record, tree, .. }: &Job) -> Option<SingleThreadRun> {
+fn describe_single_thread_run(
+    Job { record, search: Search { tree, .. }, .. }: &Job,
+) -> Option<SingleThreadRun> {
     let has_pending_start = record.iter_pending_starts().next().is_some();
     let is_at_root = tree.as_ref().is_some_and(|tree| tree.is_open(tree.root_id()));
     is_at_root.then_some(SingleThreadRun { has_pending_start })

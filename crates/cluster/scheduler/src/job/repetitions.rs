@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use shunter_ledger::{Action, Incumbent, Job, JobId, OpenTree, RefinementBatch, RunId};
+use shunter_ledger::{Action, Incumbent, Job, JobId, OpenTree, RefinementBatch, RunId, Search};
 use shunter_protocol::{Refutation, Repetition, RepetitionResult, SharingUpdate, ToWorker};
 use shunter_tree::{Decision, Refinement, SubtreeNode};
 
@@ -73,7 +73,9 @@ impl Repetitions {
                 check: None,
             }
         });
-        let Job { record, tree: Some(tree), .. } = context.job else { return };
+        let Job { record, search: Search { tree: Some(tree), .. }, .. } = context.job else {
+            return;
+        };
         let nodes = batch.refinements.iter().flat_map(|refinement| refinement.subtree.nodes());
         let closed_count = nodes.filter(|node| matches!(node, SubtreeNode::Closed { .. })).count();
         let rule = record.get_cutoff_rule();

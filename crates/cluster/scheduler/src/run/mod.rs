@@ -271,7 +271,7 @@ impl Run {
     fn is_available(&self, id: LeafId, job: &Job) -> bool {
         !self.holdings.is_claimed(id)
             && !self.quarantined_leaves.contains(&id)
-            && !job.quarantined_leaves.contains(&id)
+            && !job.search.quarantined_leaves.contains(&id)
     }
 
     /// Pools those of `ids` that are open and unclaimed, as one bundle.

@@ -68,7 +68,7 @@ impl Run {
         }
         let (entry_delay, min_duration) = match context.config.ramp_up {
             RampUp::Doubling => return false,
-            RampUp::Automatic if context.job.root.tree_epoch > 0 => {
+            RampUp::Automatic if context.job.search.root.tree_epoch > 0 => {
                 let seconds = RESTART_RACE_FRACTION * context.job.record.running_seconds;
                 (Duration::ZERO, Duration::from_secs_f64(seconds).min(MAX_RESTART_RACE_DURATION))
             }

@@ -3,7 +3,7 @@
 //! A combiner judges the tree by the progress that it has seen. After a `resume`, a restart of its process
 //! or a change of the role, that is a small part of the tree's history.
 
-use shunter_ledger::Job;
+use shunter_ledger::{Job, Search};
 
 use crate::ConnectionId;
 
@@ -22,7 +22,7 @@ const RAMP_UP_SECONDS: f64 = 2.0;
 impl RestartGuard {
     pub fn follow_job(&mut self, job: &Job, combiner: Option<ConnectionId>) {
         let seconds = job.record.running_seconds;
-        if job.tree.as_ref().is_some_and(|tree| tree.is_open(tree.root_id())) {
+        if job.search.tree.as_ref().is_some_and(|tree| tree.is_open(tree.root_id())) {
             self.tree_start_seconds = seconds;
         }
         if combiner != self.combiner.map(|(connection, _)| connection) {
@@ -34,7 +34,7 @@ impl RestartGuard {
         job.record.running_seconds - self.tree_start_seconds
     }
 
-    pub fn allows_restart(&self, Job { record, root, .. }: &Job) -> bool {
+    pub fn allows_restart(&self, Job { record, search: Search { root, .. }, .. }: &Job) -> bool {
         let seconds = record.running_seconds;
         let has_observed_tree = self.combiner.is_some_and(|(_, elected_seconds)| {
             let unobserved_seconds = elected_seconds - self.tree_start_seconds;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use shunter_assignment::{ByKind, TaskKind};
 use shunter_defects::{Defect, is_enabled};
-use shunter_ledger::{Action, ConfirmedBound, Job, RootPart};
+use shunter_ledger::{Action, ConfirmedBound, Job, RootPart, Search};
 use shunter_policy::Policy;
 use shunter_protocol::{
     CertificateBound, MemberStatus, SharingUpdate, Team, ToWorker, TreeShortage,
@@ -41,7 +41,7 @@ impl TeamState {
             policy.record_later_level();
         }
         // Only a process with a simplex root publishes this state.
-        if job.root.parts[TaskKind::Tree].is_some() {
+        if job.search.root.parts[TaskKind::Tree].is_some() {
             policy.record_tree();
         }
         Self {
@@ -92,7 +92,7 @@ impl TeamState {
 
     pub fn advance(
         &mut self,
-        job @ Job { record, root, .. }: &Job,
+        job @ Job { record, search: Search { root, .. }, .. }: &Job,
         blobs: &BlobTracker,
         now: Duration,
         outbox: &mut Outbox,

@@ -121,7 +121,7 @@ fn tree_that_exceeds_the_pool_is_assigned_once_in_order_of_bound() {
             fixture.advance_time(1, &Vec::from_iter(1..=connection));
             assigned.extend(fixture.list_assigned_leaves(connection));
         }
-        let tree = fixture.ledger.iter_running_jobs().next().unwrap().tree.as_ref().unwrap();
+        let tree = fixture.ledger.iter_running_jobs().next().unwrap().search.tree.as_ref().unwrap();
         let is_low = |&id: &LeafId| tree.get_leaf_bound(id).unwrap() < 1009.0 / 7.0;
         assert!(assigned[..1 << (DEPTH - 3)].iter().all(is_low));
         assert_eq!(

@@ -23,7 +23,7 @@ fn add_member(fixture: &mut Fixture, connection: u32) {
 /// Returns whether the leader grants the request.
 fn request_restart(fixture: &mut Fixture, connection: u32) -> bool {
     fixture.send_message(connection, ToCoordinator::Sharing(RUN, SharingReport::RestartTree));
-    fixture.ledger.iter_running_jobs().next().unwrap().root.tree_epoch > 0
+    fixture.ledger.iter_running_jobs().next().unwrap().search.root.tree_epoch > 0
 }
 
 fn create_searched_tree() -> Fixture {

@@ -86,7 +86,7 @@ async fn earlier_protocol_version_is_refused_by_name() {
         stream
     };
     let (result, _stream) = tokio::join!(fetch_role(&client, "server:1"), serve);
-    assert!(result.unwrap_err().to_string().contains("protocol version 3, expected at least 4"));
+    assert!(result.unwrap_err().to_string().contains("protocol version 3, expected at least 5"));
 }
 
 #[tokio::test]

@@ -262,15 +262,15 @@ fn take_snapshots(job: &Job) -> Vec<AuditSnapshot> {
 }
 
 fn take_snapshot(job: &Job) -> AuditSnapshot {
-    let tree = job.tree.as_ref().filter(|_| job.record.spec.options.is_audited);
+    let tree = job.search.tree.as_ref().filter(|_| job.record.spec.options.is_audited);
     AuditSnapshot {
         record: job.record.clone(),
         root_id: job.get_root_id(),
-        refinements: job.audit_log.clone(),
+        refinements: job.search.audit_log.clone(),
         added_refinements: Vec::new(),
         open_leaves: tree.iter().flat_map(|tree| tree.iter_leaves()).collect(),
-        certificate_blob: job.root.get_certificate(),
-        has_unreduced_proof: job.has_unreduced_proof,
+        certificate_blob: job.search.root.get_certificate(),
+        has_unreduced_proof: job.search.has_unreduced_proof,
         max_cutoff: f64::INFINITY,
     }
 }

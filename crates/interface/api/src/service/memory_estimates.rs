@@ -147,7 +147,7 @@ impl Service {
                     .filter(|search| !std::ptr::eq(*search, job));
                 for search in levels.chain([job]) {
                     size.tree_bytes +=
-                        search.tree.as_ref().map_or(0, |tree| tree.estimate_memory_bytes());
+                        search.search.tree.as_ref().map_or(0, |tree| tree.estimate_memory_bytes());
                     size.record_bytes += RECORD_COPY_COUNT * estimate_record_bytes(search);
                 }
             }

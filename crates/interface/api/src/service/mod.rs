@@ -66,7 +66,7 @@ use shunter_transport::Member;
 pub use solution::{PlanChanges, format_solution};
 pub use status::{compute_gap, describe_job};
 pub use submission::Submission;
-pub use upgraded_jobs::judge_upgraded_job;
+pub use upgraded_jobs::{judge_checked_job, judge_upgraded_job};
 pub use verdict::compare_results;
 
 use self::error::convert_error;

@@ -7,7 +7,7 @@ use shunter_coordinator::LedgerMachine;
 use shunter_ledger::{BlobHash, JobId, JobRecord, JobUpgrade, Rules};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Service, postponed_restarts::withdraw_claims};
+use super::{Service, postponed_restarts::withdraw_claims, upgraded_jobs::judge_checked_job};
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// How long one request waits for restarts, before it shows their jobs without a bound.
@@ -46,7 +46,7 @@ impl Service {
     pub(super) fn find_verdict(&self, record: &JobRecord) -> Option<JobUpgrade> {
         let (key, verdicts) = (compute_verdict_key(record), self.upgrade_verdicts.lock());
         let verdict = verdicts.get(&record.id).filter(|verdict| verdict.key == key);
-        verdict.map(|verdict| verdict.upgrade.clone())
+        judge_checked_job(record).or_else(|| Some(verdict?.upgrade.clone()))
     }
 
     fn store_verdict(&self, record: &JobRecord, upgrade: JobUpgrade) {
@@ -61,6 +61,7 @@ impl Service {
             let verdicts = self.upgrade_verdicts.lock();
             let is_unjudged = |record: &&JobRecord| {
                 record.needs_upgrade(Rules::LATEST)
+                    && judge_checked_job(record).is_none()
                     && verdicts.get(&record.id).is_none_or(|verdict| verdict.may_be_stale(record))
             };
             let records = ledger.iter_jobs().map(|job| &job.record);
@@ -239,7 +240,8 @@ mod tests {
 
     #[tokio::test]
     async fn periodic_rise_waits_for_the_verdicts() {
-        let (coordinator, members, _directory) = start_coordinator(4..=5).await;
+        let (coordinator, members, _directory) =
+            start_coordinator(shunter_transport::PROTOCOL_VERSIONS).await;
         let delay = coordinator.delay_version_raise();
         let model = coordinator.put_blob("content".into()).await.unwrap();
         let (request_id, name, options, metadata) = Default::default();

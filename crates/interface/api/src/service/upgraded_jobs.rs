@@ -1,10 +1,11 @@
-//! Decides whether a job of version 0.3.0 keeps its result under the present rules (`journal/decisions/upgraded-jobs.md`).
+//! Decides whether a job of an earlier version keeps its result under the present rules (`journal/decisions/upgraded-jobs.md`).
 
 use std::time::Duration;
 
 use shunter_client::{ApiError, RESTART_WARNING};
 use shunter_ledger::{
-    Action, CheckedStart, JobId, JobRecord, JobSpec, JobUpgrade, SearchRestart, Start, StartOutcome,
+    Action, CheckedStart, JobId, JobRecord, JobSpec, JobUpgrade, Rules, SearchRestart, Start,
+    StartOutcome,
 };
 use shunter_model::{Array, Problem, decode_solution};
 use shunter_reformulate::JobModel;
@@ -134,7 +135,13 @@ pub(super) fn may_have_wrong_result(
             && values.is_some_and(gains_from_rounding)
 }
 
-/// Returns [`JobUpgrade::Keep`] or [`JobUpgrade::Retire`]. `values` is the solution of `record`, if it has one.
+/// Returns the verdict on a job that 0.4.0 has submitted or checked. It needs no model.
+pub fn judge_checked_job(record: &JobRecord) -> Option<JobUpgrade> {
+    (record.get_checked_rules() >= Rules::Version5).then_some(JobUpgrade::Keep)
+}
+
+/// Returns [`JobUpgrade::Keep`] or [`JobUpgrade::Retire`], for a job without a verdict from [`judge_checked_job`].
+/// `values` is the solution of `record`, if it has one.
 /// Of the jobs of 0.3.0, only a successor from `resume` lacks [`shunter_ledger::Job::submission_hash`].
 /// `derived_lattice` is the result of [`derive_stored_lattice`] for its presolved model.
 pub fn judge_upgraded_job(
@@ -279,6 +286,9 @@ impl Service {
     }
 
     pub(super) async fn judge_upgrade(&self, record: &JobRecord) -> Result<JobUpgrade, ApiError> {
+        if let Some(upgrade) = judge_checked_job(record) {
+            return Ok(upgrade);
+        }
         // The presolved model is dropped before the original one is loaded.
         let presolved_hash = record.lattice.and(record.presolved_blob);
         let mut derived_lattice = None;
@@ -368,7 +378,6 @@ mod tests {
         tests::{start_coordinator, start_service},
     };
     use shunter_client::{JobOptions, JobUpdate};
-    use shunter_ledger::Rules;
     use shunter_model::ProblemBuilder;
 
     use super::*;
