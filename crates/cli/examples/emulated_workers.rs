@@ -46,9 +46,10 @@ impl SearchBackend for FixedTreeBackend {
         &self,
         _: Bytes,
         is_counting: bool,
+        is_audited: bool,
         stop: Arc<AtomicBool>,
     ) -> Result<PreparedJob, String> {
-        self.backend.prepare_job(self.model.clone(), is_counting, stop).await
+        self.backend.prepare_job(self.model.clone(), is_counting, is_audited, stop).await
     }
 
     async fn start_search(&self, setup: SearchSetup) -> Result<EmulatedSearch, String> {

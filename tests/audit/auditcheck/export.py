@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 JsonObject = dict[str, Any]
-FORMAT_VERSIONS = (1, 2, 3)
+FORMAT_VERSIONS = (1, 2, 3, 4)
 MAX_EXACT_INTEGER = 2**53
 #: A job fails when its count reaches this value.
 SATURATED_COUNT = 2**128 - 1
@@ -90,6 +90,7 @@ class Export:
     open_leaves: list[JsonObject]
     decompositions: list[JsonObject] = field(default_factory=list)
     dual_certificates: list[JsonObject] = field(default_factory=list)
+    reformulations: list[JsonObject] = field(default_factory=list)
 
     @property
     def job(self) -> JsonObject:
@@ -166,7 +167,7 @@ def parse_section(records: list[JsonObject]) -> Export:
     require(version in FORMAT_VERSIONS, f"format_version is {version}, not in {FORMAT_VERSIONS}")
     require(end["type"] == "end", "the export is truncated: the last line is not of type end")
     lists = []
-    for name in "refinement", "open_leaf", "decomposition", "dual_certificate":
+    for name in "refinement", "open_leaf", "decomposition", "dual_certificate", "reformulation":
         lists.append([record for record in records if record["type"] == name])
         expected, actual = end.get(f"{name}_count", 0), len(lists[-1])
         require(expected == actual, f"{name}_count is {expected}, but {actual} are listed")

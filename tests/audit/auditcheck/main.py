@@ -29,6 +29,7 @@ from .export import (
 )
 from .levels import has_trivial_bound, list_level_exports
 from .model import Model, read_model, read_presolved_model
+from .reformulation import replay_steps
 from .replay import Claim, replay_refinements
 
 #: These statuses claim no bound, and the ledger discards their trees.
@@ -67,8 +68,17 @@ def check_export(export: Export, options: Options) -> Counter[str]:
         export = remove_lattice(export)
         if options.is_original_skipped and status in (*UNBOUNDED_STATUSES, *EMPTY_STATUSES):
             counts["original models undecided"] += 1
+    reformulated, checks = replay_steps(export, original)
+    step_counts, outcomes = run_sample(checks, options)
+    is_equivalent = is_each_premise_confirmed(outcomes)
+    counts += step_counts
+    counts[f"reformulations {'confirmed' if is_equivalent else 'undecided'}"] += len(export.reformulations)
+    if not is_equivalent:
+        del counts[SUPPORT_KEY]
     if not options.is_original_skipped:
         is_decided = check_original(export, original, options.time_limit_seconds)
+        if not is_decided and export.reformulations and is_equivalent:
+            is_decided = check_original(export, reformulated, options.time_limit_seconds)
         counts["original models confirmed" if is_decided else "original models undecided"] += 1
         counts[SUPPORT_KEY] += is_decided
     return +counts

@@ -27,6 +27,7 @@ pub enum Defect {
     CommitClaimedBound,
     CloseOpenLeaves,
     IgnoreLaterLevels,
+    RaiseHullSide,
 }
 
 /// Returns whether this process runs with `defect`.

@@ -90,6 +90,7 @@ impl SearchBackend for EmulatedBackend {
         &self,
         model: Bytes,
         _: bool,
+        _: bool,
         stop: Arc<AtomicBool>,
     ) -> Result<PreparedJob, String> {
         let parameters = &self.load_tree(model)?.parameters;

@@ -78,6 +78,7 @@ pub trait SearchBackend: Clone + Send + Sync + 'static {
         &self,
         model: Bytes,
         is_counting: bool,
+        is_audited: bool,
         stop: Arc<AtomicBool>,
     ) -> impl Future<Output = Result<PreparedJob, String>> + Send;
 

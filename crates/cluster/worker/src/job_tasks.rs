@@ -60,7 +60,9 @@ pub(crate) async fn presolve_job(
     let prepare_job = async {
         let model = blobs.get_expanded_blob(job.model_blob).await?;
         tracing::debug!("starting the presolve");
-        backend.prepare_job(model, job.cutoff_rule.is_counting, stop.0.clone()).await
+        backend
+            .prepare_job(model, job.cutoff_rule.is_counting, job.is_audited, stop.0.clone())
+            .await
     };
     match prepare_job.await {
         Err(message) => Some(ToCoordinator::PresolveFailed { run_id, message }),

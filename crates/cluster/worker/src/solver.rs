@@ -20,7 +20,7 @@ use shunter_protocol::{
 };
 use shunter_search::{
     PoolConfig, PrepareOptions, Prepared, RegionResult, SearchPool, Settings, explain_conflict,
-    prepare_with_blocks,
+    prepare_reformulated, prepare_with_blocks,
 };
 use shunter_task::Job;
 use shunter_transport::run_blocking;
@@ -61,15 +61,31 @@ impl SearchBackend for SolverBackend {
         &self,
         model: Bytes,
         is_counting: bool,
+        is_audited: bool,
         stop: Arc<AtomicBool>,
     ) -> Result<PreparedJob, String> {
         run_catching_panic(move || {
             let model = Array::from_owner(model);
             let original = Problem::decode_blob(model.clone())?;
             let row_blocks = shunter_model::decode_row_blocks(model.clone())?;
+            let options =
+                shunter_structure::Options { is_counting, is_audited, disabled_steps: Vec::new() };
             let prepared = ThreadPool::for_nonzero_count(original.nonzero_count()).run_work(|| {
-                prepare_with_blocks(&original, &row_blocks, &PrepareOptions { is_counting }, &stop)
+                // The modeller's decomposition refers to the original rows.
+                let reformulate = || prepare_reformulated(&original, &options, &stop);
+                row_blocks.is_empty().then(reformulate).flatten().unwrap_or_else(|| {
+                    prepare_with_blocks(
+                        &original,
+                        &row_blocks,
+                        &PrepareOptions { is_counting },
+                        &stop,
+                    )
+                })
             });
+            prepared
+                .list_step_reports()
+                .iter()
+                .for_each(|report| tracing::info!("structure: {report}"));
             Ok(match prepared.find_conflicting_rows(&stop) {
                 Some(rows) => {
                     let (message, rows) = explain_conflict("presolve", model, &rows);

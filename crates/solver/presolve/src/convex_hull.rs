@@ -3,29 +3,31 @@
 
 use num_integer::gcd;
 
-/// The most coordinates of a point. The last entry of a [`Vector`] is the homogenizing one.
-pub const DIMENSION_LIMIT: usize = 6;
 const POINT_LIMIT: usize = u128::BITS as usize;
 const RAY_LIMIT: usize = 200;
 
-/// A point `(x, 1)`, or the inequality `vector * (x, 1) >= 0`. Unused coordinates are 0.
-pub type Vector = [i64; DIMENSION_LIMIT + 1];
+/// A point `(x, 1)`, a direction `(x, 0)`, or the inequality `vector * (x, 1) >= 0`. Unused coordinates are 0.
+type Vector<const N: usize> = [i64; N];
 
 /// An extreme ray of the cone of valid inequalities, with the points at which it is tight.
 #[derive(Clone, Copy)]
-struct Ray {
-    vector: Vector,
+struct Ray<const N: usize> {
+    vector: Vector<N>,
     tight_points: u128,
 }
 
-fn compute_dot_product(first: &Vector, second: &Vector) -> i64 {
+fn compute_dot_product<const N: usize>(first: &Vector<N>, second: &Vector<N>) -> i64 {
     first.iter().zip(second).map(|(first, second)| first * second).sum()
 }
 
 /// Returns the primitive combination of `vector` and `positive` that is tight at `point`.
-fn cancel_vector(vector: &Vector, positive: &Vector, point: &Vector) -> Vector {
+fn cancel_vector<const N: usize>(
+    vector: &Vector<N>,
+    positive: &Vector<N>,
+    point: &Vector<N>,
+) -> Vector<N> {
     let factors = [positive, vector].map(|vector| compute_dot_product(vector, point));
-    let sum: Vector =
+    let sum: Vector<N> =
         std::array::from_fn(|index| factors[0] * vector[index] - factors[1] * positive[index]);
     let divisor = sum.iter().fold(0, |divisor, value| gcd(value.unsigned_abs(), divisor));
     sum.map(|value| value / divisor as i64)
@@ -33,10 +35,13 @@ fn cancel_vector(vector: &Vector, positive: &Vector, point: &Vector) -> Vector {
 
 /// Returns `None` if the hull is not full-dimensional or too complex. The product of the coordinate
 /// ranges must be small enough for the squared minors to fit an `i64`.
-pub fn compute_facets(points: &[Vector], dimension: usize) -> Option<Vec<Vector>> {
+pub fn compute_facets<const N: usize>(
+    points: &[Vector<N>],
+    dimension: usize,
+) -> Option<Vec<Vector<N>>> {
     let create_unit = |axis: usize| std::array::from_fn(|index| i64::from(index == axis));
-    let mut lines: Vec<Vector> = (0..dimension).chain([DIMENSION_LIMIT]).map(create_unit).collect();
-    let mut rays: Vec<Ray> = Vec::new();
+    let mut lines: Vec<Vector<N>> = (0..dimension).chain([N - 1]).map(create_unit).collect();
+    let mut rays: Vec<Ray<N>> = Vec::new();
     for (index, point) in points.iter().enumerate() {
         if index >= POINT_LIMIT || rays.len() > RAY_LIMIT {
             return None;
@@ -59,9 +64,9 @@ pub fn compute_facets(points: &[Vector], dimension: usize) -> Option<Vec<Vector>
 }
 
 /// Returns the extreme rays of the part of the cone that is valid for `point`.
-fn intersect_cone(rays: &[Ray], point: &Vector) -> Vec<Ray> {
-    let evaluate = |ray: &Ray| compute_dot_product(&ray.vector, point);
-    let mut result: Vec<Ray> = rays.iter().copied().filter(|ray| evaluate(ray) >= 0).collect();
+fn intersect_cone<const N: usize>(rays: &[Ray<N>], point: &Vector<N>) -> Vec<Ray<N>> {
+    let evaluate = |ray: &Ray<N>| compute_dot_product(&ray.vector, point);
+    let mut result: Vec<Ray<N>> = rays.iter().copied().filter(|ray| evaluate(ray) >= 0).collect();
     for negative in rays.iter().filter(|ray| evaluate(ray) < 0) {
         for positive in rays.iter().filter(|ray| evaluate(ray) > 0) {
             let tight_points = negative.tight_points & positive.tight_points;

@@ -63,6 +63,7 @@ use std::sync::atomic::AtomicBool;
 pub use activity::is_integer;
 pub use blob::PresolveOutcome;
 pub use cliques::{CliqueSearch, CliqueTable, Literal, convert_clique_to_row};
+pub use convex_hull::compute_facets;
 pub use cost_totals::CostRelaxation;
 pub use lattice::{ObjectiveIntervals, confirm_lattice, split_costs};
 pub use postsolve::Postsolve;
@@ -140,6 +141,26 @@ pub fn presolve(
     presolve_with_blocks(problem, &[], options, stop)
 }
 
+/// What is known about a problem beyond its numbers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Annotations<'a> {
+    /// Empty, or the modeller's block for each row. A reduced row gets that of the row that it stems from.
+    pub row_blocks: &'a [Option<u32>],
+    /// Presolve may fix these columns, but neither substitutes nor merges them.
+    pub kept_columns: &'a [u32],
+}
+
+/// As [`presolve`], with `annotations`.
+pub fn presolve_annotated(
+    problem: &Problem,
+    annotations: Annotations,
+    options: &Options,
+    stop: &AtomicBool,
+) -> Result<Presolved, Infeasible> {
+    let bounds = (&*problem.column_lower, &*problem.column_upper);
+    reduce_problem(problem, bounds, annotations, options, stop)
+}
+
 /// As [`presolve`]. Each reduced row gets the entry in `row_blocks` of the row that it stems from.
 pub fn presolve_with_blocks(
     problem: &Problem,
@@ -147,13 +168,7 @@ pub fn presolve_with_blocks(
     options: &Options,
     stop: &AtomicBool,
 ) -> Result<Presolved, Infeasible> {
-    reduce_problem(
-        problem,
-        (&problem.column_lower, &problem.column_upper),
-        row_blocks,
-        options,
-        stop,
-    )
+    presolve_annotated(problem, Annotations { row_blocks, kept_columns: &[] }, options, stop)
 }
 
 /// Reduces `problem` with its column bounds replaced by `lower` and `upper`. [`Mode::Fast`] never
@@ -165,7 +180,7 @@ pub fn presolve_with_bounds(
     options: &Options,
     stop: &AtomicBool,
 ) -> Result<Presolved, Infeasible> {
-    reduce_problem(problem, (lower, upper), &[], options, stop)
+    reduce_problem(problem, (lower, upper), Annotations::default(), options, stop)
 }
 
 /// As [`presolve_with_bounds`], without any reduction. The result has exactly the points of `problem`.
@@ -176,12 +191,13 @@ pub fn skip_presolve(problem: &Problem, lower: &[f64], upper: &[f64]) -> Presolv
 fn reduce_problem(
     problem: &Problem,
     (lower, upper): (&[f64], &[f64]),
-    row_blocks: &[Option<u32>],
+    Annotations { row_blocks, kept_columns }: Annotations,
     options: &Options,
     stop: &AtomicBool,
 ) -> Result<Presolved, Infeasible> {
     let mut working = WorkingProblem::new(problem, lower, upper, options, stop)
         .map_err(|conflict| Infeasible { rows: conflict.0.into_iter().collect() })?;
+    working.keep_columns(kept_columns);
     let implications = working.run_reductions().map_err(|conflict| {
         let mut explainer = Explainer { problem, lower, upper, stop, work: 0 };
         Infeasible {

@@ -97,9 +97,10 @@ impl WorkingProblem<'_> {
     /// columns stay, because cliques and the special engines need them.
     pub fn merge_parallel_columns(&mut self) {
         let hashes = map_indices(self.columns.len(), |column| {
-            (self.is_column_active[column] && !self.columns[column].is_binary()).then(|| {
+            let state = &self.columns[column];
+            (self.is_column_active[column] && !state.is_binary() && !state.is_kept).then(|| {
                 let hash = hash_direction(self.iterate_costed_column(column));
-                (hash ^ u64::from(self.columns[column].kind == Kind::Integer), column)
+                (hash ^ u64::from(state.kind == Kind::Integer), column)
             })
         });
         for group in group_by_hash(hashes.into_iter().flatten()) {

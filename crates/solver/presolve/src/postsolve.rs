@@ -120,6 +120,11 @@ impl Postsolve {
         reduced_values
     }
 
+    /// Returns the length of the result of [`Self::reduce_solution`].
+    pub fn get_reduced_column_count(&self) -> usize {
+        self.working_columns.len() + usize::from(self.has_cardinality_column)
+    }
+
     /// Returns the original index of a reduced column, or `None` for the cardinality column.
     /// A column that absorbed parallel columns stands for their weighted sum.
     pub fn get_original_column(&self, reduced_column: usize) -> Option<usize> {

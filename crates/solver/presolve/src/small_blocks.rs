@@ -5,16 +5,17 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::{
-    activity::is_integer,
-    convex_hull::{DIMENSION_LIMIT, Vector, compute_facets},
-    working::WorkingProblem,
-};
+use crate::{activity::is_integer, convex_hull::compute_facets, working::WorkingProblem};
 
+/// The most columns of one block.
+const DIMENSION_LIMIT: usize = 6;
 /// The most points in the box of one block.
 const VOLUME_LIMIT: f64 = 2048.0;
 /// The most rows by which one block may grow.
 const GROWTH_LIMIT: usize = 3;
+
+/// The last entry is the homogenizing one.
+type Vector = [i64; DIMENSION_LIMIT + 1];
 
 /// A set of integer points in a box with a corner at the origin. Many blocks share one.
 #[derive(Clone, PartialEq, Eq, Hash)]

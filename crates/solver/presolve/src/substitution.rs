@@ -134,6 +134,7 @@ impl WorkingProblem<'_> {
         // `has_small_rounding_error` accounts for the fraction of a total's constant.
         let is_usable = |term: f64| is_accurate(term) || is_total && term.abs() <= TERM_LIMIT;
         self.allows_substitution()
+            && !state.is_kept
             && (is_integral || !state.is_integral())
             && (is_total || largest_ratio * PIVOT_THRESHOLD <= 1.0)
             && is_usable(state.cost * constant)
@@ -490,6 +491,7 @@ impl WorkingProblem<'_> {
         let (minimum, maximum) = state.get_term_range(pivot);
         if state.length != 1
             || !self.allows_substitution()
+            || state.is_kept
             || state.cost != 0.0
             || !(self.allows_dual_reductions() || self.rows[row].is_equality())
             || ![minimum, maximum].into_iter().all(|term| term.is_infinite() || is_accurate(term))

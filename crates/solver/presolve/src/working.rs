@@ -37,6 +37,8 @@ pub struct Column {
     pub lower: f64,
     pub upper: f64,
     pub kind: Kind,
+    /// See `Annotations::kept_columns`.
+    pub is_kept: bool,
     /// The number of entries in active rows.
     pub length: u32,
     /// Ascending. Entries of removed rows remain until `compact_entries`.
@@ -60,7 +62,7 @@ impl Column {
             return Err(Conflict(None));
         }
         let cost = problem.objective[column];
-        Ok(Self { cost, lower, upper, kind, length: entries.len() as u32, entries })
+        Ok(Self { cost, lower, upper, kind, is_kept: false, length: entries.len() as u32, entries })
     }
 
     pub fn is_integral(&self) -> bool {
@@ -156,6 +158,15 @@ impl WorkingProblem<'_> {
 
     pub fn allows_substitution(&self) -> bool {
         self.mode != Mode::ColumnPreserving
+    }
+
+    pub fn keep_columns(&mut self, original_columns: &[u32]) {
+        if !original_columns.is_empty() {
+            let kept = rustc_hash::FxHashSet::from_iter(original_columns);
+            for (column, original) in self.columns.iter_mut().zip(&self.original_columns) {
+                column.is_kept = kept.contains(original);
+            }
+        }
     }
 
     pub fn iterate_row(&self, row: usize) -> impl Iterator<Item = (usize, f64)> + Clone {

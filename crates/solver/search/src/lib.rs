@@ -47,7 +47,7 @@ pub use completion::{
 pub use conflict_message::explain_conflict;
 pub use duals::{DualSolution, compute_duals};
 pub use pool::{PoolConfig, SearchEvent, StartOutcome};
-pub use prepare::{PrepareOptions, Prepared, prepare, prepare_with_blocks};
+pub use prepare::{PrepareOptions, Prepared, prepare, prepare_reformulated, prepare_with_blocks};
 pub use repetition::RegionResult;
 pub use search_pool::SearchPool;
 pub use settings::{NodeCuts, Settings};

@@ -1,16 +1,23 @@
-//! The job's single presolve, and its encoding as a blob.
+//! The job's reformulation and presolve, and their encoding as a blob.
 
 use std::sync::{Arc, OnceLock, atomic::AtomicBool};
 
-use shunter_model::{Array, DecodeError, Problem};
+use shunter_model::{Array, BlobReader, BlobWriter, DecodeError, Problem, expand_blob};
 use shunter_presolve::{
-    CostRelaxation, Infeasible, Mode, Options, PresolveOutcome as Outcome, Presolved,
-    presolve_with_blocks,
+    Annotations, CostRelaxation, Infeasible, Mode, Options, PresolveOutcome as Outcome, Presolved,
+    presolve_annotated,
 };
 use shunter_reformulate::Penalties;
+use shunter_structure::{
+    AuditRecord, Options as StructureOptions, Reformulated, Reformulation, StepReport,
+    reformulate_problem,
+};
 use shunter_tree::ObjectiveLattice;
 
 use crate::sources::relax_cost_totals;
+
+/// A blob with a reformulation, which contains the blob of its presolve. Version 0.4.0 refuses it.
+const REFORMULATED_BLOB_TAG: [u8; 8] = *b"SHPREP02";
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PrepareOptions {
@@ -21,6 +28,8 @@ pub struct PrepareOptions {
 /// The problem that the tree of a job refers to, and the way back to the original columns.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Prepared {
+    /// Leads from the original problem to the input of presolve.
+    reformulation: Reformulation,
     outcome: Outcome,
     /// Empty for a problem that is not the model of a job.
     pub(crate) penalties: Penalties,
@@ -40,18 +49,41 @@ pub fn prepare_with_blocks(
     options: &PrepareOptions,
     stop: &AtomicBool,
 ) -> Prepared {
-    let mode = if options.is_counting { Mode::CountPreserving } else { Mode::Full };
-    let options = Options { add_cardinality_column: !options.is_counting, ..Options::new(mode) };
-    Prepared::from_outcome(match presolve_with_blocks(original, row_blocks, &options, stop) {
-        Ok(mut presolved) => {
-            if mode != Mode::CountPreserving {
-                crate::sum_columns::append_common_sums(&mut presolved);
-                crate::sum_columns::append_unbounded_sums(&mut presolved);
-            }
-            Outcome::Reduced(Arc::new(declare_slacks_integer(presolved)))
-        }
+    let annotations = Annotations { row_blocks, kept_columns: &[] };
+    Prepared::from_outcome(match run_presolve(original, annotations, options.is_counting, stop) {
+        Ok(presolved) => Outcome::Reduced(Arc::new(presolved)),
         Err(Infeasible { rows }) => Outcome::Infeasible { original: original.clone().into(), rows },
     })
+}
+
+/// Reformulates `original`, and presolves the result. Returns `None` if no step applies or `stop` interrupts one,
+/// and if presolve proves infeasibility, because only [`prepare`] can name the original rows of a conflict.
+pub fn prepare_reformulated(
+    original: &Problem,
+    options: &StructureOptions,
+    stop: &AtomicBool,
+) -> Option<Prepared> {
+    let Reformulated { problem, reformulation } = reformulate_problem(original, options, stop)?;
+    let annotations =
+        Annotations { row_blocks: &[], kept_columns: reformulation.get_kept_columns() };
+    let presolved = run_presolve(&problem, annotations, options.is_counting, stop).ok()?;
+    Some(Prepared { reformulation, ..presolved.into() })
+}
+
+fn run_presolve(
+    problem: &Problem,
+    annotations: Annotations,
+    is_counting: bool,
+    stop: &AtomicBool,
+) -> Result<Presolved, Infeasible> {
+    let mode = if is_counting { Mode::CountPreserving } else { Mode::Full };
+    let options = Options { add_cardinality_column: !is_counting, ..Options::new(mode) };
+    let mut presolved = presolve_annotated(problem, annotations, &options, stop)?;
+    if !is_counting {
+        crate::sum_columns::append_common_sums(&mut presolved);
+        crate::sum_columns::append_unbounded_sums(&mut presolved);
+    }
+    Ok(declare_slacks_integer(presolved))
 }
 
 /// Lets the search branch on implied integers that measure the excess of one row, such as leased
@@ -74,7 +106,37 @@ impl From<Presolved> for Prepared {
 
 impl Prepared {
     fn from_outcome(outcome: Outcome) -> Self {
-        Self { outcome, penalties: Penalties::default(), cost_relaxation: OnceLock::new() }
+        let (reformulation, penalties, cost_relaxation) = Default::default();
+        Self { reformulation, outcome, penalties, cost_relaxation }
+    }
+
+    /// Presolves [`Self::get_problem`] within the column bounds `lower` and `upper`, for a job that does not count.
+    /// The result maps to the same original columns. Returns `None` if it is infeasible.
+    pub fn presolve_again(&self, lower: &[f64], upper: &[f64], stop: &AtomicBool) -> Option<Self> {
+        let first = self.get_presolved()?;
+        let mut reformulation = self.reformulation.clone();
+        reformulation.append_presolve(first);
+        let (column_lower, column_upper) = (lower.to_vec().into(), upper.to_vec().into());
+        let problem = Problem { column_lower, column_upper, ..first.problem.clone() };
+        let annotations = Annotations {
+            row_blocks: &first.row_blocks,
+            kept_columns: reformulation.get_kept_columns(),
+        };
+        // The second presolve takes widened rows for exact ones, so its own lattice may miss the optimum.
+        let second = Presolved {
+            lattice: first.lattice,
+            ..run_presolve(&problem, annotations, false, stop).ok()?
+        };
+        Some(Self { reformulation, penalties: self.penalties.clone(), ..second.into() })
+    }
+
+    pub fn list_step_reports(&self) -> &[StepReport] {
+        self.reformulation.get_reports()
+    }
+
+    /// Returns the model and the proof of each step, if the reformulation was audited.
+    pub fn list_audit_records(&self) -> &[AuditRecord] {
+        self.reformulation.get_audit_records()
     }
 
     /// Adds the penalty columns of `model_blob`, the blob of the original problem.
@@ -114,12 +176,24 @@ impl Prepared {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        self.outcome.encode()
+        if self.reformulation.is_empty() {
+            return self.outcome.encode();
+        }
+        let mut writer = BlobWriter::new(REFORMULATED_BLOB_TAG);
+        self.reformulation.write_sections(&mut writer);
+        writer.write_shared_array(&self.outcome.encode().into());
+        writer.into_bytes()
     }
 
     /// The arrays of the problem share the memory of `bytes`, which may be a mapped file.
     pub fn decode(bytes: Array<u8>) -> Result<Self, DecodeError> {
-        Outcome::decode(bytes).map(Self::from_outcome)
+        let bytes = expand_blob(bytes)?;
+        if !bytes.starts_with(&REFORMULATED_BLOB_TAG) {
+            return Outcome::decode(bytes).map(Self::from_outcome);
+        }
+        let mut reader = BlobReader::new(bytes, REFORMULATED_BLOB_TAG)?;
+        let reformulation = Reformulation::read_sections(&mut reader)?;
+        Ok(Self { reformulation, ..Self::from_outcome(Outcome::decode(reader.read_array()?)?) })
     }
 
     /// Returns `None` for an infeasible problem.
@@ -139,7 +213,7 @@ impl Prepared {
         for (value, _) in values.iter_mut().zip(&*problem.is_integer).filter(|(_, flag)| **flag) {
             *value = value.round();
         }
-        postsolve.restore_solution(&values)
+        self.reformulation.restore_solution(postsolve.restore_solution(&values))
     }
 
     /// Projects a point on the presolved columns. Presolve may have excluded the result.
@@ -147,7 +221,9 @@ impl Prepared {
         match self.get_presolved() {
             Some(presolved) => crate::sum_columns::append_sum_values(
                 &presolved.problem,
-                presolved.postsolve.reduce_solution(original_values),
+                presolved
+                    .postsolve
+                    .reduce_solution(&self.reformulation.reduce_solution(original_values)),
             ),
             None => original_values.to_vec(),
         }

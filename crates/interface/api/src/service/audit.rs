@@ -9,6 +9,7 @@ use shunter_client::{ApiError, JobStatus};
 use shunter_ledger::{AuditLog, BlobHash, Job, JobRecord};
 use shunter_model::{Array, Model, Problem, Sense, list_mps_column_names, write_solution};
 use shunter_search::{Prepared, append_named_sums};
+use shunter_structure::AuditRecord;
 use shunter_tree::{LeafId, Refinement, Subtree, SubtreeNode};
 use tokio::{runtime::Handle, sync::Semaphore};
 
@@ -24,6 +25,8 @@ use super::{
 use crate::sized_buffer::format_text;
 
 const AUDIT_FORMAT_VERSION: u32 = 3;
+/// Only an export with a reformulation has it, so that a checker of version 3 reads all others.
+const REFORMULATED_FORMAT_VERSION: u32 = 4;
 /// Its `original_mps` has the sides of the file, without allowances.
 const LITERAL_MODEL_FORMAT_VERSION: u32 = 2;
 
@@ -87,6 +90,11 @@ pub(super) enum AuditLine {
         presolved_mps: Option<MpsText>,
         solution: Option<String>,
     },
+    Reformulation {
+        step: String,
+        mps: MpsText,
+        proof: Value,
+    },
     Refinement {
         leaf_id: String,
         cutoff: Value,
@@ -99,6 +107,7 @@ pub(super) enum AuditLine {
     Decomposition(Value),
     DualCertificate(Value),
     End {
+        reformulation_count: usize,
         decomposition_count: usize,
         dual_certificate_count: usize,
         refinement_count: usize,
@@ -187,12 +196,18 @@ impl Service {
                 sums.add_refinements(&keep_alive.run_step(|| load_archive(hash))?);
             }
             sums.add_refinements(snapshot.refinements.iter_refinements());
+            let records = prepared.iter().flat_map(Prepared::list_audit_records);
+            let steps: Vec<_> = keep_alive.run_step(|| records.map(convert_step).collect())?;
             let presolved = prepared.map(|prepared| sums.extend_problem(prepared.get_problem()));
             // The solution needs the names of `original_mps`.
             let column_names = list_mps_column_names(&model.linear).into_iter().collect();
             let original = Model { column_names, ..model.linear.clone() };
             let header = AuditLine::Header {
-                format_version,
+                format_version: if steps.is_empty() {
+                    format_version
+                } else {
+                    REFORMULATED_FORMAT_VERSION
+                },
                 job: job.into(),
                 level: model.get_levels().get(snapshot.record.levels.current_index).map(|level| {
                     let tolerances = [level.absolute_tolerance, level.relative_tolerance];
@@ -218,7 +233,7 @@ impl Service {
                 original_mps: MpsText(original.into()),
             };
             let archives = snapshot.refinements.iter_blobs().map(load_archive);
-            encode_lines(header, archives, &snapshot, &sums, certificate, output)
+            encode_lines(header, steps, archives, &snapshot, &sums, certificate, output)
         })
     }
 }
@@ -277,6 +292,7 @@ fn take_snapshot(job: &Job) -> AuditSnapshot {
 
 fn encode_lines(
     header: AuditLine,
+    steps: Vec<AuditLine>,
     archives: impl Iterator<Item = Result<Vec<Refinement>, ApiError>>,
     snapshot: &AuditSnapshot,
     sums: &SumColumns,
@@ -285,6 +301,7 @@ fn encode_lines(
 ) -> Result<(), ApiError> {
     let open_leaves = snapshot.open_leaves.iter().map(convert_open_leaf);
     let end = AuditLine::End {
+        reformulation_count: steps.len(),
         decomposition_count: matches!(certificate, Some(AuditLine::Decomposition(_))).into(),
         dual_certificate_count: matches!(certificate, Some(AuditLine::DualCertificate(_))).into(),
         refinement_count: snapshot.refinements.refinement_count()
@@ -301,12 +318,18 @@ fn encode_lines(
         serde_json::to_writer(&mut *output, &line).map_err(ApiError::failed)?;
         writeln!(output).map_err(ApiError::failed)
     };
-    write_line(header)?;
+    [header].into_iter().chain(steps).try_for_each(&mut write_line)?;
     for archive in archives {
         archive?.iter().map(convert).try_for_each(&mut write_line)?;
     }
     let lines = refinements.chain(open_leaves).chain(certificate);
     lines.chain([end]).try_for_each(write_line)
+}
+
+fn convert_step(AuditRecord { step, problem, proof }: &AuditRecord) -> Result<AuditLine, ApiError> {
+    let (step, mps) = (step.clone(), format_presolved_mps(problem.clone()));
+    let proof = serde_json::from_slice(proof).map_err(ApiError::failed)?;
+    Ok(AuditLine::Reformulation { step, mps, proof })
 }
 
 pub(super) fn convert_open_leaf(&(id, bound): &(LeafId, f64)) -> AuditLine {

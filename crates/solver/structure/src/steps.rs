@@ -1,0 +1,70 @@
+//! The table of steps, and the contract between a step and the stage.
+
+use std::sync::{
+    OnceLock,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use shunter_model::Problem;
+
+use crate::{choices::Choices, column_map::ColumnMap};
+
+pub(crate) struct Step {
+    /// Names the step in the log, in the audit export and in its switch.
+    pub name: &'static str,
+    /// Whether the step maps the feasible points one to one.
+    pub keeps_count: bool,
+    /// Returns `None` if the problem lacks the structure. Its result is discarded after a stop.
+    pub reformulate: fn(&Context) -> Option<StepResult>,
+}
+
+/// Steps that replace columns come first, so that no later step removes a kept column.
+pub(crate) const STEPS: &[Step] =
+    &[Step { name: "hulls", keeps_count: true, reformulate: crate::hulls::reformulate }];
+
+/// Returns the names of the steps, in the order in which they run.
+pub fn list_step_names() -> impl Iterator<Item = &'static str> {
+    STEPS.iter().map(|step| step.name)
+}
+
+/// The input of a step. It caches the detections that several steps use.
+pub(crate) struct Context<'a> {
+    pub problem: Problem,
+    /// The kept columns of the previous step.
+    pub kept_columns: Vec<u32>,
+    /// Whether the step has to return a proof.
+    pub is_audited: bool,
+    stop: &'a AtomicBool,
+    choices: OnceLock<Choices>,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(
+        problem: Problem,
+        kept_columns: Vec<u32>,
+        is_audited: bool,
+        stop: &'a AtomicBool,
+    ) -> Self {
+        Self { problem, kept_columns, is_audited, stop, choices: OnceLock::new() }
+    }
+
+    pub fn should_stop(&self) -> bool {
+        self.stop.load(Relaxed)
+    }
+
+    /// Call it outside of parallel loops, because the detection is one itself.
+    pub fn get_choices(&self) -> &Choices {
+        self.choices.get_or_init(|| Choices::detect(&self.problem))
+    }
+}
+
+pub(crate) struct StepResult {
+    pub problem: Problem,
+    pub map: ColumnMap,
+    /// The ascending columns of `problem` that presolve must not substitute.
+    pub kept_columns: Vec<u32>,
+    /// What the step found, for the log.
+    pub summary: String,
+    /// An object whose `method` selects the checker in `tests/audit`. It is `Some` if the context is audited.
+    pub proof: Option<serde_json::Value>,
+}

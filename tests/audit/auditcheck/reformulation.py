@@ -1,0 +1,34 @@
+"""Follows the reformulation steps from the original model to the input of presolve."""
+
+from collections.abc import Callable, Iterable
+
+from . import extension
+from .claims import Check
+from .export import AuditError, Export, JsonObject, require
+from .model import Model, read_presolved_model
+
+#: Gets the models before and after a step, and its proof. Raises AuditError if the step may raise
+#: the optimal value, and returns the parts of that check that may be sampled. Each has a premise.
+StepChecker = Callable[[Model, Model, JsonObject], Iterable[Check]]
+
+STEP_CHECKERS: dict[str, StepChecker] = {
+    "extension": extension.list_checks,
+}
+#: These methods map the feasible points one to one.
+COUNTING_METHODS = ("extension",)
+
+
+def replay_steps(export: Export, original: Model) -> tuple[Model, list[Check]]:
+    """Returns the model after the last step, and the remaining checks of all steps."""
+    model, checks = original, list[Check]()
+    for record in export.reformulations:
+        after, method = read_presolved_model(record["mps"]), record["proof"]["method"]
+        try:
+            require(method in STEP_CHECKERS, f"the method {method} is unknown")
+            is_allowed = method in COUNTING_METHODS or not export.is_counting
+            require(is_allowed, f"the method {method} does not keep the count")
+            checks += STEP_CHECKERS[method](model, after, record["proof"])
+        except AuditError as error:
+            raise AuditError(f"reformulation {record['step']}: {error}") from error
+        model = after
+    return model, checks
