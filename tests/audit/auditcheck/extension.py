@@ -53,7 +53,9 @@ def list_checks(before: Model, after: Model, proof: JsonObject) -> Iterator[Chec
             message = f"row {index} has a column that is not yet defined"
             require(max(rows[index].entries, default=-1) < column_count, message)
             name = f"the implied row {index}"
-            yield Check("implied rows", partial(solver.check_row, name, rows[index], premise_rows), name)
+            yield Check(
+                "implied rows", partial(solver.check_row, name, rows[index], premise_rows), name
+            )
     require(len(rows) == len(after_rows), f"no operation appends row {len(rows)}")
     column_count = len(before.names) + len(definitions)
     require(column_count == len(after.names), f"no operation defines column {column_count}")
@@ -86,10 +88,15 @@ def check_definition(model: Model, column: int, row: Row) -> None:
     )
     require(is_definition, f"column {column} is not a free integral sum of earlier integer columns")
     for sign, bound in (-1, model.box.lower[column]), (1, model.box.upper[column]):
-        limits = {j: (model.box.upper if a * sign > 0 else model.box.lower)[j] for j, a in terms.items()}
+        limits = {
+            j: (model.box.upper if a * sign > 0 else model.box.lower)[j] for j, a in terms.items()
+        }
         extreme: Fraction | float = math.inf
         if all(map(math.isfinite, limits.values())):
-            extreme = sum(abs(a) * math.floor(limits[j] * (1 if a * sign > 0 else -1)) for j, a in terms.items())
+            extreme = sum(
+                abs(a) * math.floor(limits[j] * (1 if a * sign > 0 else -1))
+                for j, a in terms.items()
+            )
         require(sign * bound >= extreme, f"the bound {bound} of column {column} restricts its sum")
 
 

@@ -72,7 +72,9 @@ def check_export(export: Export, options: Options) -> Counter[str]:
     step_counts, outcomes = run_sample(checks, options)
     is_equivalent = is_each_premise_confirmed(outcomes)
     counts += step_counts
-    counts[f"reformulations {'confirmed' if is_equivalent else 'undecided'}"] += len(export.reformulations)
+    counts[f"reformulations {'confirmed' if is_equivalent else 'undecided'}"] += len(
+        export.reformulations
+    )
     if not is_equivalent:
         del counts[SUPPORT_KEY]
     if not options.is_original_skipped:

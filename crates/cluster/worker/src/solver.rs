@@ -68,8 +68,7 @@ impl SearchBackend for SolverBackend {
             let model = Array::from_owner(model);
             let original = Problem::decode_blob(model.clone())?;
             let row_blocks = shunter_model::decode_row_blocks(model.clone())?;
-            let options =
-                shunter_structure::Options { is_counting, is_audited, disabled_steps: Vec::new() };
+            let options = shunter_structure::Options { is_counting, is_audited };
             let prepared = ThreadPool::for_nonzero_count(original.nonzero_count()).run_work(|| {
                 // The modeller's decomposition refers to the original rows.
                 let reformulate = || prepare_reformulated(&original, &options, &stop);

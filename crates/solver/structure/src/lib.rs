@@ -21,20 +21,15 @@ use std::sync::atomic::AtomicBool;
 
 use shunter_model::Problem;
 
+pub use crate::record::{AuditRecord, ProblemSize, Reformulation, StepReport};
 use crate::steps::{Context, STEPS, StepResult};
-pub use crate::{
-    record::{AuditRecord, ProblemSize, Reformulation, StepReport},
-    steps::list_step_names,
-};
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
     /// Skips the steps that do not keep the count of feasible points.
     pub is_counting: bool,
     /// Stores the model and the proof of each step.
     pub is_audited: bool,
-    /// Entries of [`list_step_names`].
-    pub disabled_steps: Vec<String>,
 }
 
 /// An equivalent problem, and the maps between its columns and those of the input.
@@ -52,24 +47,20 @@ pub fn reformulate_problem(
 ) -> Option<Reformulated> {
     let mut context = Context::new(original.clone(), Vec::new(), options.is_audited, stop);
     let mut reformulation = Reformulation::default();
-    for step in STEPS {
-        if options.is_counting && !step.keeps_count
-            || options.disabled_steps.iter().any(|name| name == step.name)
-        {
-            continue;
-        }
-        let result = (step.reformulate)(&context);
+    for step in STEPS.iter().filter(|step| step.keeps_count || !options.is_counting) {
+        let name = step.switch.get_name().trim_start_matches("structure.");
+        let result = step.switch.run_method(|| (step.reformulate)(&context)).flatten();
         if context.should_stop() {
             return None;
         }
-        tracing::debug!(step = step.name, is_applied = result.is_some(), "structure");
+        tracing::debug!(step = name, is_applied = result.is_some(), "structure");
         let Some(StepResult { problem, map, kept_columns, summary, proof }) = result else {
             continue;
         };
-        debug_assert!(problem.validate().is_ok(), "step={} gave an invalid problem", step.name);
-        assert_eq!(proof.is_some(), options.is_audited, "step={} and its proof", step.name);
+        debug_assert!(problem.validate().is_ok(), "step={name} gave an invalid problem");
+        assert_eq!(proof.is_some(), options.is_audited, "step={name} and its proof");
         let report = StepReport {
-            step: step.name.to_owned(),
+            step: name.to_owned(),
             summary,
             size_before: ProblemSize::measure(&context.problem),
             size_after: ProblemSize::measure(&problem),

@@ -6,12 +6,13 @@ use std::sync::{
 };
 
 use shunter_model::Problem;
+use shunter_settings::Switch;
 
 use crate::{choices::Choices, column_map::ColumnMap};
 
 pub(crate) struct Step {
-    /// Names the step in the log, in the audit export and in its switch.
-    pub name: &'static str,
+    /// Its name, without the prefix `structure.`, is that of the step in the log and in the audit export.
+    pub switch: &'static Switch,
     /// Whether the step maps the feasible points one to one.
     pub keeps_count: bool,
     /// Returns `None` if the problem lacks the structure. Its result is discarded after a stop.
@@ -19,13 +20,11 @@ pub(crate) struct Step {
 }
 
 /// Steps that replace columns come first, so that no later step removes a kept column.
-pub(crate) const STEPS: &[Step] =
-    &[Step { name: "hulls", keeps_count: true, reformulate: crate::hulls::reformulate }];
-
-/// Returns the names of the steps, in the order in which they run.
-pub fn list_step_names() -> impl Iterator<Item = &'static str> {
-    STEPS.iter().map(|step| step.name)
-}
+pub(crate) const STEPS: &[Step] = &[Step {
+    switch: &crate::hulls::SWITCH,
+    keeps_count: true,
+    reformulate: crate::hulls::reformulate,
+}];
 
 /// The input of a step. It caches the detections that several steps use.
 pub(crate) struct Context<'a> {

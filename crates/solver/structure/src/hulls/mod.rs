@@ -27,6 +27,8 @@ use crate::{
     steps::{Context, StepResult},
 };
 
+shunter_settings::define_switch!(pub(crate) SWITCH, "structure.hulls", true, "Facets of small integer blocks, also on the alternatives of a choice");
+
 /// The enumeration of all distinct blocks may visit this many rows for each nonzero of the problem.
 const ENUMERATION_WORK_PER_NONZERO: usize = 200;
 const MAX_BLOCK_WORK: usize = 200_000;

@@ -38,8 +38,7 @@ pub fn check_generated_problems(
             problem = perturb_problem(&problem, random);
         }
         let problem = shuffle_problem(&problem, random);
-        let options =
-            Options { is_counting: seed % 4 == 0, is_audited: true, ..Options::default() };
+        let options = Options { is_counting: seed % 4 == 0, is_audited: true };
         let result = run_stage(&problem, &options);
         assert_eq!(result, pool.run_work(|| run_stage(&problem, &options)), "seed={seed}");
         let Some(result) = result else { continue };

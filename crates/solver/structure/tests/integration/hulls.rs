@@ -3,6 +3,7 @@ use std::sync::atomic::AtomicBool;
 use rand::{Rng, SeedableRng};
 use shunter_generate::random::solve_by_enumeration;
 use shunter_model::{Problem, ProblemBuilder, parse_model};
+use shunter_settings::{Overrides, Scope};
 use shunter_structure::{Options, reformulate_problem};
 
 use crate::common::{INFINITY, Random, check_generated_problems, run_stage, shuffle_problem};
@@ -144,7 +145,7 @@ fn nearly_attained_side_is_not_attained() {
 #[test]
 fn disabled_or_stopped_stage_returns_nothing() {
     let problem = parse_problem(CONNECTION_MODEL);
-    let options = Options { disabled_steps: vec!["hulls".to_owned()], ..Options::default() };
-    assert_eq!(run_stage(&problem, &options), None);
+    let scope = Scope::new(Overrides::parse_entries([("structure.hulls", "off")]).unwrap());
+    assert_eq!(scope.run_inside(|| run_stage(&problem, &Options::default())), None);
     assert_eq!(reformulate_problem(&problem, &Options::default(), &AtomicBool::new(true)), None);
 }
