@@ -27,6 +27,8 @@ spec:
   replicas: 5
   ordinals: { start: 1 }
   podManagementPolicy: Parallel
+  # A rolling update ignores the disruption budget, and would stop a replica while others are down.
+  updateStrategy: { type: OnDelete }
   selector: { matchLabels: { app: shunter-coordinator } }
   template:
     metadata:

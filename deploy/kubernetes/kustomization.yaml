@@ -1,2 +1,3 @@
 resources: [coordinators.yaml, workers.yaml]
-images: [{ name: shunter, newName: registry.example/shunter, newTag: latest }]
+# Name a release. With `latest`, any restart of a pod could upgrade it, and an upgraded cluster cannot go back.
+images: [{ name: shunter, newName: registry.example/shunter, newTag: 0.4.0 }]

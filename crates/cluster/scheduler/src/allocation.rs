@@ -5,9 +5,6 @@
 
 use std::cmp::Reverse;
 
-/// Only this many jobs get workers, since each step of the leader and each command visits them all.
-pub(crate) const MAX_JOB_COUNT: usize = 64;
-
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct JobDemand {
     pub priority: i32,
@@ -36,7 +33,7 @@ pub(crate) struct WorkerSupply {
 
 #[derive(Clone, Copy, PartialEq)]
 enum ClaimKind {
-    /// One worker, for the first job of a priority and for each job with a deadline.
+    /// One worker. Each job of a priority gets it before any gets a second.
     Reservation,
     Demand,
     Surplus,
@@ -66,11 +63,6 @@ pub(crate) fn allocate_workers(
     let (mut shares, mut totals) = (vec![None; workers.len()], vec![0; jobs.len()]);
     for (claim_index, claim) in claims.iter().enumerate() {
         let (job_index, job) = (claim.job_index, &jobs[claim.job_index]);
-        if totals[job_index] == 0
-            && totals.iter().filter(|&&total| total > 0).count() == MAX_JOB_COUNT
-        {
-            continue;
-        }
         let can_take = |&&index: &&usize| {
             let is_released =
                 claims.get(holders[index]).is_none_or(|holder| match (claim.kind, holder.kind) {
@@ -108,7 +100,9 @@ fn list_claims(jobs: &[JobDemand]) -> Vec<Claim> {
     };
     let (mut claims, indices) = (Vec::new(), Vec::from_iter(0..jobs.len()));
     for group in indices.chunk_by(|&a, &b| jobs[a].priority == jobs[b].priority) {
-        for &index in group.iter().filter(|&&index| index == group[0] || jobs[index].has_deadline) {
+        let mut reservations = group.to_vec();
+        reservations[1..].sort_by_key(|&index| !jobs[index].has_deadline);
+        for index in reservations {
             claims.push(create_claim(index, ClaimKind::Reservation, 1));
         }
         for &index in group {

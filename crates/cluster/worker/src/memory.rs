@@ -153,6 +153,10 @@ impl MemoryGuard {
         self.limit_bytes.saturating_sub(IDLE_BYTES) / self.model_factor
     }
 
+    pub fn get_model_factor(&self) -> u64 {
+        self.model_factor
+    }
+
     pub fn refuse_model(&mut self, run_id: RunId, blob_length: u64, now: Instant) {
         self.record_shortage(run_id, IDLE_BYTES + self.model_factor * blob_length, now);
     }

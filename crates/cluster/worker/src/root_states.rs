@@ -114,6 +114,12 @@ impl RootStates {
         }
     }
 
+    /// Afterwards, a role is confirmed only once the latest state of its kind has arrived.
+    pub fn resign_roles(&mut self) {
+        self.team = None;
+        self.parts.values_mut().for_each(|part| part.is_combiner = false);
+    }
+
     /// Returns the latest team, without the new roles whose state has not arrived.
     pub fn confirm_roles(&mut self) -> Option<Team> {
         let mut team = self.team?;

@@ -1,4 +1,4 @@
-"""docs/operations/operations.md, Sizing: a shared cache directory keeps the files of every running job."""
+"""docs/operations/sizing.md: a shared cache directory keeps the files of every running job."""
 
 from support.base import require, wait_until
 from support.cluster import Cluster

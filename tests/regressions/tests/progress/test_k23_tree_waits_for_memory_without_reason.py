@@ -1,4 +1,4 @@
-"""docs/operations/operations.md, Sizing: `waiting_reason` has the figures while the tree waits for memory."""
+"""docs/operations/sizing.md: `waiting_reason` has the figures while the tree waits for memory."""
 
 import random
 

@@ -1,4 +1,4 @@
-"""docs/operations/operations.md, Sizing: under `ulimit -v`, a worker runs at most one thread for each 128 MiB.
+"""docs/operations/sizing.md: under `ulimit -v`, a worker runs at most one thread for each 128 MiB.
 
 With --control, the workers are isolated.
 """

@@ -1,4 +1,4 @@
-"""docs/operations/operations.md, Sizing: a worker fits its threads and its memory to `ulimit -v` and `ulimit -d`."""
+"""docs/operations/sizing.md: a worker fits its threads and its memory to `ulimit -v` and `ulimit -d`."""
 
 import pytest
 

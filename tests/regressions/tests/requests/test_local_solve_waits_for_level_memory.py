@@ -1,4 +1,4 @@
-"""docs/operations/operations.md, Sizing: a `solve` under `ulimit -d` ends, as `failed` if it lacks memory.
+"""docs/operations/sizing.md: a `solve` under `ulimit -d` ends, as `failed` if it lacks memory.
 
 Version 0.3.0 solves this model under the same limit. With --control, the limit is 1,500 MiB.
 """

@@ -1,4 +1,4 @@
-"""docs/operations/operations.md, Sizing: the memory that a local solve has freed does not count toward `ulimit -d`.
+"""docs/operations/sizing.md: the memory that a local solve has freed does not count toward `ulimit -d`.
 
 The solve needs about 250 MiB. With --control, it has no limit.
 """

@@ -34,15 +34,21 @@ fn allocate_threads(jobs: &[JobDemand], workers: &[WorkerSupply]) -> Vec<u64> {
 }
 
 #[test]
-fn later_jobs_get_what_earlier_ones_cannot_use() {
+fn later_jobs_get_one_worker_and_what_earlier_ones_cannot_use() {
     let workers = create_workers(&[None; 4], false);
-    assert_eq!(allocate_threads(&[LARGE_JOB, LARGE_JOB], &workers), [16, 0]);
+    assert_eq!(allocate_threads(&[LARGE_JOB, LARGE_JOB], &workers), [12, 4]);
     assert_eq!(allocate_threads(&[SMALL_JOB, LARGE_JOB], &workers), [4, 12]);
     assert_eq!(allocate_threads(&[SMALL_JOB, SMALL_JOB], &workers), [12, 4]);
     assert_eq!(
         allocate_threads(&[JobDemand { max_thread_count: 6, ..LARGE_JOB }, LARGE_JOB], &workers),
         [6, 8]
     );
+}
+
+#[test]
+fn each_of_1000_jobs_gets_one_of_1000_workers() {
+    let workers = create_workers(&[Some(0); 1000], true);
+    assert_eq!(allocate_threads(&[LARGE_JOB; 1000], &workers), [4; 1000]);
 }
 
 #[test]
@@ -59,12 +65,12 @@ fn deadline_reserves_a_worker_only_within_its_priority() {
 #[test]
 fn only_a_higher_priority_takes_a_recent_worker() {
     let [recent, settled] =
-        [true, false].map(|is_recent| create_workers(&[Some(0), Some(1)], is_recent));
-    assert_eq!(allocate_threads(&[LARGE_JOB, LARGE_JOB], &recent), [4, 4]);
-    assert_eq!(allocate_threads(&[LARGE_JOB, LARGE_JOB], &settled), [8, 0]);
+        [true, false].map(|is_recent| create_workers(&[Some(0), Some(1), Some(1)], is_recent));
+    assert_eq!(allocate_threads(&[LARGE_JOB, LARGE_JOB], &recent), [4, 8]);
+    assert_eq!(allocate_threads(&[LARGE_JOB, LARGE_JOB], &settled), [8, 4]);
     assert_eq!(
         allocate_threads(&[JobDemand { priority: 1, ..LARGE_JOB }, LARGE_JOB], &recent),
-        [8, 0]
+        [12, 0]
     );
 }
 

@@ -1,7 +1,8 @@
 //! The threads that a job claims before later jobs get any.
 
-/// A job that ends within this running time gains nothing from a second worker.
-const SINGLE_WORKER_SECONDS: f64 = 0.5;
+/// About what a thread loses when it moves to another job and back. A job claims one thread for each
+/// this many thread-seconds that it has had, so it never displaces more work than it has done.
+const MOVE_COST_SECONDS: f64 = 2.0;
 /// A move costs a worker the loading of two models, so a lower estimate has to last this long.
 const WINDOW_SECONDS: f64 = 10.0;
 /// A job whose search has ended keeps its workers this long for the switch to another level.
@@ -49,7 +50,8 @@ impl Demand {
         self.maxima.into_iter().max().filter(|&count| count < u64::MAX)
     }
 
-    pub fn get_thread_count(&self, running_seconds: f64) -> u64 {
-        if running_seconds < SINGLE_WORKER_SECONDS { 1 } else { self.maxima[0].max(self.maxima[1]) }
+    pub fn get_thread_count(&self, thread_seconds: f64) -> u64 {
+        let earned_count = (thread_seconds / MOVE_COST_SECONDS) as u64;
+        self.maxima[0].max(self.maxima[1]).min(earned_count).max(1)
     }
 }

@@ -55,7 +55,7 @@ impl JobScheduler {
 
     /// Returns the threads that the job claims before later jobs get any.
     pub fn estimate_useful_threads(&self) -> u64 {
-        self.demand.get_thread_count(self.clock.reading.running_seconds)
+        self.demand.get_thread_count(self.clock.reading.connected_thread_seconds)
     }
 
     /// Such a job gets no worker, which also stops its running time unless it waits for memory.

@@ -8,7 +8,7 @@ use shunter_protocol::ToWorker;
 use super::Scheduler;
 use crate::{
     ConnectionId, Departure,
-    allocation::{JobDemand, MAX_JOB_COUNT, Share, WorkerSupply, allocate_workers},
+    allocation::{JobDemand, Share, WorkerSupply, allocate_workers},
     job::JobScheduler,
     workers::{Worker, WorkerState},
 };
@@ -19,14 +19,20 @@ const MIN_ASSIGNMENT_DURATION: Duration = Duration::from_secs(5);
 const WORKERS_PER_MILLISECOND: usize = 64;
 /// After a failover, a job lacks its workers only because they have not registered yet.
 const FAILOVER_DELAY: Duration = Duration::from_secs(1);
+/// Jobs that no worker is eligible for must not keep the later ones from being candidates.
+const SPARE_CANDIDATE_COUNT: usize = 64;
 
 /// Returns the first jobs of `records`, and the first ones with a deadline. No other job can get a worker.
-fn select_candidates<'a>(records: impl Iterator<Item = &'a JobRecord>) -> Vec<&'a JobRecord> {
+fn select_candidates<'a>(
+    records: impl Iterator<Item = &'a JobRecord>,
+    worker_count: usize,
+) -> Vec<&'a JobRecord> {
+    let max_count = worker_count + SPARE_CANDIDATE_COUNT;
     let mut deadline_count = 0;
     let candidates = records.enumerate().filter(|(index, record)| {
         let has_deadline = record.spec.options.deadline_unix_ms.is_some();
         deadline_count += usize::from(has_deadline);
-        *index < MAX_JOB_COUNT || (has_deadline && deadline_count <= MAX_JOB_COUNT)
+        *index < max_count || (has_deadline && deadline_count <= max_count)
     });
     candidates.map(|(_, record)| record).collect()
 }
@@ -46,8 +52,8 @@ impl Scheduler {
         self.queue_length = ledger.iter_queue().len();
         let records =
             ledger.iter_queue().map(|job| &job.record).take_while(|record| !record.is_unchecked());
-        let records =
-            select_candidates(records.filter(|record| record.is_running() || record.is_ready()));
+        let records = records.filter(|record| record.is_running() || record.is_ready());
+        let records = select_candidates(records, self.worker_count());
         let failover_delay = FAILOVER_DELAY + self.pacing.pacing.get_reconnection_spread();
         let can_preempt = self.inherited_at.is_none_or(|time| self.now >= time + failover_delay);
         let proposed_jobs = std::mem::take(&mut self.starting_jobs);

@@ -219,6 +219,27 @@ impl<S: Search> Session<S> {
         self.inspect_at = now;
     }
 
+    /// Empties the frontier after a completed shutdown. Its later changes are discarded.
+    pub fn release_committed_leaves(&mut self) {
+        self.search.with_frontier(|frontier| {
+            frontier.revoke_leaves(&Vec::from_iter(frontier.iter_held_leaves()))
+        });
+        self.is_connected = false;
+    }
+
+    /// Joins the job again, as a worker without leaves. `objective` is the committed one.
+    pub fn resume_after_preemption(&mut self, objective: Option<f64>, now: Instant) {
+        (self.shutdown_flush_limit, self.has_final_checkpoint) = (None, false);
+        // The threads have worked for another job meanwhile.
+        self.search.take_statistics();
+        objective.inspect(|&objective| self.set_incumbent(objective, None));
+        self.handle_connection(now);
+    }
+
+    pub fn thread_count(&self) -> usize {
+        self.thread_count as usize
+    }
+
     pub fn is_shutdown_complete(&self) -> bool {
         self.has_final_checkpoint
             && self.unacknowledged.is_empty()

@@ -170,7 +170,8 @@ impl<B: SearchBackend> Shell<B> {
         let Some(description) = description.filter(|job| Some(job.run_id) != refused_run) else {
             self.job = None;
             (self.config.record_attempt)(None);
-            self.blobs.retain_blobs(|_| false);
+            let suspended_blobs = self.list_suspended_blobs();
+            self.blobs.retain_blobs(|hash| suspended_blobs.contains(&hash));
             self.idle_since.get_or_insert(now);
             return;
         };
@@ -193,13 +194,16 @@ impl<B: SearchBackend> Shell<B> {
             .map(|guard| guard.begin_attempt(self.history_id, &description));
         (self.config.record_attempt)(attempt);
         let JobDescription { model_blob, presolved_blob, .. } = description;
-        self.blobs.retain_blobs(|hash| hash == model_blob || Some(hash) == presolved_blob);
-        if let Some(guard) =
-            self.memory_guard.as_mut().filter(|_| self.config.is_memory_limit_enforced)
-        {
-            let max_length = guard.plan_loading(presolved_blob.is_some());
-            self.blobs.set_length_limit(model_blob, max_length);
+        let resumed_job = self.resume_job(&description, now);
+        let suspended_blobs = self.list_suspended_blobs();
+        self.blobs.retain_blobs(|hash| {
+            hash == model_blob || Some(hash) == presolved_blob || suspended_blobs.contains(&hash)
+        });
+        if let Some(job) = resumed_job {
+            self.job = Some(JobState { description, objective_check, ..job });
+            return;
         }
+        self.limit_model_length(&description);
         // The model downloads while another worker presolves.
         drop(self.blobs.get_blob(model_blob));
         let (sender, events) = mpsc::unbounded_channel();
@@ -226,6 +230,31 @@ impl<B: SearchBackend> Shell<B> {
             events,
             session: None,
         });
+    }
+
+    /// Keeps a model from arriving whose loading would not fit beside the suspended searches, or at all.
+    /// Returns the length that fits without them.
+    fn limit_model_length(&mut self, job: &JobDescription) -> u64 {
+        let spare_bytes = self.measure_bytes_beside_suspended_jobs();
+        let Some(guard) = self.memory_guard.as_mut() else { return u64::MAX };
+        let fitting_length = guard.plan_loading(job.presolved_blob.is_some());
+        let max_length =
+            if self.config.is_memory_limit_enforced { fitting_length } else { u64::MAX };
+        let spare_length = spare_bytes.map_or(u64::MAX, |bytes| bytes / guard.get_model_factor());
+        self.blobs.set_length_limit(job.model_blob, max_length.min(spare_length));
+        max_length
+    }
+
+    /// Returns the length of a model that does not fit even without the suspended searches.
+    fn take_refused_length(&mut self) -> Option<u64> {
+        let length = self.blobs.take_refused_length()?;
+        let description = self.job.as_ref()?.description.clone();
+        if length > self.limit_model_length(&description) {
+            return Some(length);
+        }
+        self.discard_suspended_jobs("the memory is needed");
+        self.limit_model_length(&description);
+        None
     }
 
     pub(super) fn handle_job_event(&mut self, event: JobEvent<B::Search>) {
@@ -304,7 +333,9 @@ impl<B: SearchBackend> Shell<B> {
         );
         let resident_bytes = usage.and_then(|_| measure_resident_bytes()).unwrap_or(0);
         let run = self.job.as_ref().map(|job| (job.description.run_id, job.session.is_some()));
-        let refusal = run.zip(self.blobs.take_refused_length());
+        usage.inspect(|&usage| self.fit_suspended_jobs(usage));
+        let refusal = run.zip(self.take_refused_length());
+        let Some(guard) = self.memory_guard.as_mut() else { return };
         refusal.inspect(|&((run_id, _), length)| guard.refuse_model(run_id, length, now));
         if refusal.is_some()
             || guard.protect_reserve(resident_bytes, run, now)
@@ -344,6 +375,14 @@ impl<S: Search> JobState<S> {
         if let Some((session, team)) = self.session.as_mut().zip(self.root_states.confirm_roles()) {
             session.set_team(&team);
         }
+    }
+
+    /// Releases the leaves, the roles and the links, which the leader passes to other workers.
+    pub fn suspend_search(&mut self) {
+        self.peers.close_links();
+        (self.repetition_task, self.lending, self.memory_limit_bytes) = (None, None, None);
+        self.root_states.resign_roles();
+        self.session.iter_mut().for_each(Session::release_committed_leaves);
     }
 
     /// A new leader has another topology, and has to learn of lent threads.

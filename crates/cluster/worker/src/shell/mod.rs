@@ -5,6 +5,7 @@ mod job;
 mod preemption;
 mod resources;
 mod resumption;
+mod suspension;
 
 use std::{io, time::Duration};
 
@@ -15,7 +16,8 @@ use futures::{
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_protocol::{
-    JobShare, Pacing, Registration, RunId, ToCoordinator, ToWorker, WorkerDescription,
+    JobShare, LeaderIdentity, Pacing, Registration, RunId, ToCoordinator, ToWorker,
+    WorkerDescription,
 };
 use shunter_transport::{Endpoint, split_address};
 use tokio::{
@@ -56,9 +58,12 @@ struct Shell<B: SearchBackend> {
     last_leader: Option<String>,
     /// The history of `last_leader`, which `job` belongs to.
     history_id: u64,
+    leader_identity: Option<LeaderIdentity>,
     commit_mark: Option<String>,
     pacing: Pacing,
     job: Option<JobState<B::Search>>,
+    /// The latest is last.
+    suspended_jobs: Vec<suspension::SuspendedJob<B::Search>>,
     guest_evaluations: GuestEvaluations,
     memory_guard: Option<MemoryGuard>,
     /// Until then, a worker whose threads are all busy does not look for the next leader.
@@ -146,9 +151,11 @@ pub async fn run_worker(
         refusals: Refusals::default(),
         last_leader: None,
         history_id,
+        leader_identity: None,
         commit_mark: None,
         pacing: Pacing::default(),
         job: None,
+        suspended_jobs: Vec::new(),
         guest_evaluations: GuestEvaluations::default(),
         memory_guard,
         reconnect_at: None,
@@ -207,6 +214,7 @@ impl<B: SearchBackend> Shell<B> {
             }
         }
         self.job = None;
+        self.suspended_jobs.clear();
         if let Some(link) = self.link.take() {
             _ = timeout(GOODBYE_TIMEOUT, link.send_goodbye()).await;
         } else if self.shutdown_limit.is_none() {
@@ -263,6 +271,7 @@ impl<B: SearchBackend> Shell<B> {
                 session_timeout,
                 offer_at,
                 memory_check_at,
+                self.expire_suspended_jobs(now),
                 self.suspend_at,
                 self.leave_limit,
                 self.handover_limit,
@@ -328,6 +337,9 @@ impl<B: SearchBackend> Shell<B> {
         if self.history_id != link.leader_identity.history_id {
             // The leader would remember the shortage for another job with the same run id.
             self.memory_guard.iter_mut().for_each(MemoryGuard::clear_shortage);
+        }
+        if self.leader_identity.replace(link.leader_identity) != Some(link.leader_identity) {
+            self.discard_suspended_jobs("the leader has changed");
         }
         self.history_id = link.leader_identity.history_id;
         self.guest_evaluations = GuestEvaluations::default();

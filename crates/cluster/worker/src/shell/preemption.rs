@@ -26,7 +26,9 @@ impl<B: SearchBackend> Shell<B> {
         let Some(limit) = self.leave_limit else { return };
         let is_committed = self.get_session().is_none_or(|session| session.is_shutdown_complete());
         if is_committed || now >= limit {
-            (self.job, self.leave_limit) = (None, None);
+            self.job.take_if(|_| !is_committed);
+            self.leave_limit = None;
+            self.suspend_job();
             self.send_message(&if is_committed {
                 ToCoordinator::JobLeft
             } else {
