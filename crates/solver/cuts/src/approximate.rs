@@ -8,12 +8,10 @@ use shunter_model::Problem;
 use shunter_presolve::{CliqueTable, Literal};
 
 use crate::{
-    Cut, CutKind, CutKinds, CutPool, Separator,
+    Cut, CutKinds, CutPool, SeparationMethod, Separator,
     generator::Generator,
-    local::LocalSeparator,
     point::{Point, TOLERANCE},
     pool::SelectionRule,
-    switches,
     variable_bounds::VariableBound,
 };
 
@@ -34,85 +32,7 @@ pub struct ApproximateSolution<'a> {
     pub tolerance: f64,
 }
 
-/// A separator that needs no basis, with its size.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SeparationMethod {
-    /// Cliques, implied bounds, and the rounding of short paths of rows.
-    Rows,
-    ZeroHalf,
-    /// Zero-half cuts of blocks with this many rows, which find odd cycles of long paths.
-    WideZeroHalf {
-        row_count: usize,
-    },
-    Elimination,
-    /// Local search over row multipliers.
-    Descent,
-    /// Exact hulls of windows of this many rows, all of them choice rows or not.
-    LocalHulls {
-        is_choice_only: bool,
-        row_count: usize,
-    },
-    /// Products of rows with the branch on each fractional column.
-    Products,
-    /// Hulls of this many columns, or of one short row, under the propagation of all rows.
-    ProbingHulls {
-        column_count: usize,
-    },
-    /// Lift-and-project cuts on windows of this many rows.
-    Splits {
-        row_count: usize,
-    },
-}
-
-impl SeparationMethod {
-    /// In ascending order of their typical cost.
-    pub const ALL: [Self; 17] = [
-        Self::Rows,
-        Self::ZeroHalf,
-        Self::Elimination,
-        Self::Products,
-        Self::ProbingHulls { column_count: 0 },
-        Self::Splits { row_count: 24 },
-        Self::LocalHulls { is_choice_only: false, row_count: 6 },
-        Self::Descent,
-        Self::LocalHulls { is_choice_only: true, row_count: 20 },
-        Self::Splits { row_count: 64 },
-        Self::WideZeroHalf { row_count: 2000 },
-        Self::ProbingHulls { column_count: 18 },
-        Self::LocalHulls { is_choice_only: false, row_count: 14 },
-        Self::Splits { row_count: 160 },
-        Self::ProbingHulls { column_count: 36 },
-        Self::LocalHulls { is_choice_only: true, row_count: 36 },
-        Self::Splits { row_count: 480 },
-    ];
-
-    /// Multiplies the size of a window. Local hulls are at the limit of their diagrams.
-    pub fn scale_size(mut self, factor: usize) -> Self {
-        if let Self::Splits { row_count: size } | Self::ProbingHulls { column_count: size } =
-            &mut self
-        {
-            *size *= factor;
-        }
-        self
-    }
-}
-
 const POINT_NANOSECONDS_PER_NONZERO: usize = 20;
-
-impl SeparationMethod {
-    fn get_work_factor(self) -> u64 {
-        if matches!(self, Self::WideZeroHalf { .. }) { 3 * WORK_FACTOR } else { WORK_FACTOR }
-    }
-
-    /// Returns the work between two polls for a stop request.
-    fn estimate_poll_nanoseconds(self) -> usize {
-        match self {
-            Self::LocalHulls { .. } | Self::ProbingHulls { .. } => 200_000,
-            Self::Products | Self::Splits { .. } => 2000,
-            _ => 8000,
-        }
-    }
-}
 
 impl Separator<'_> {
     /// Returns a selection of the cuts that `method` finds, the best first. They are valid however
@@ -125,63 +45,18 @@ impl Separator<'_> {
         should_stop: &dyn Fn() -> bool,
     ) -> Vec<Cut> {
         let should_stop = &|| {
-            shunter_clock::count_work(method.estimate_poll_nanoseconds());
+            shunter_clock::count_work(method.poll_nanoseconds);
             should_stop()
         };
         shunter_clock::count_work(POINT_NANOSECONDS_PER_NONZERO * solution.problem.nonzero_count());
         let (point, work_budget) = (
             self.create_approximate_point(solution),
-            method.get_work_factor() * self.get_work_budget(),
+            WORK_FACTOR * method.work_factor * self.get_work_budget(),
         );
         let mut generator =
             Generator::new(&point, &self.variable_bounds, CutKinds::ALL, work_budget, should_stop);
         generator.length_limit = LENGTH_LIMIT;
-        let rotation = usize::from(random.random::<u16>());
-        match method {
-            SeparationMethod::Rows => {
-                generator.kinds =
-                    CutKind::ALL.into_iter().filter(|&kind| kind != CutKind::ZeroHalf).collect();
-                self.run_row_separators(&mut generator, &[], rotation);
-            }
-            SeparationMethod::ZeroHalf => generator
-                .run_separator(&switches::ZERO_HALF, |generator| {
-                    generator.separate_zero_half(rotation)
-                }),
-            SeparationMethod::WideZeroHalf { row_count } => {
-                generator.block_row_count = row_count;
-                generator.run_separator(&switches::ZERO_HALF, |generator| {
-                    generator.separate_zero_half(rotation)
-                });
-            }
-            SeparationMethod::Elimination => generator
-                .run_separator(&switches::ELIMINATION, |generator| {
-                    generator.separate_eliminated_rows(rotation)
-                }),
-            SeparationMethod::Descent => generator.run_separator(&switches::DESCENT, |generator| {
-                generator.separate_by_descent(self.model_row_count, rotation)
-            }),
-            SeparationMethod::LocalHulls { is_choice_only, row_count } => {
-                generator.run_separator(&switches::LOCAL_HULLS, |generator| {
-                    let separator = LocalSeparator::new(&point, self.model_row_count);
-                    generator.cuts =
-                        separator.separate_windows(is_choice_only, row_count, random, should_stop);
-                });
-            }
-            SeparationMethod::Products => generator
-                .run_separator(&switches::PRODUCTS, |generator| {
-                    generator.separate_products(self.model_row_count, random)
-                }),
-            SeparationMethod::ProbingHulls { column_count } => {
-                generator.run_separator(&switches::PROBING_HULLS, |generator| {
-                    generator.separate_probing_hulls(self.model_row_count, column_count, random)
-                });
-            }
-            SeparationMethod::Splits { row_count } => {
-                generator.run_separator(&switches::SPLITS, |generator| {
-                    generator.separate_splits(self.model_row_count, row_count, random)
-                });
-            }
-        }
+        method.add_cuts(self, &mut generator, random);
         let mut cuts = generator.cuts;
         cuts.iter_mut().for_each(|cut| cut.shorten_coefficients(&point));
         self.select_from_pool(&mut CutPool::default(), cuts, &point, SELECTION)

@@ -35,6 +35,10 @@ pub fn hash_cut(entries: SparseVector) -> u64 {
     hasher.finish()
 }
 
+pub(crate) fn find_integer_scale(values: &[f64]) -> f64 {
+    if values.iter().all(|&value| is_integer(value)) { 1.0 } else { GRID_SCALE }
+}
+
 impl Cut {
     pub fn get_vector(&self) -> SparseVector<'_> {
         SparseVector { indices: &self.indices, values: &self.values }
@@ -67,7 +71,7 @@ impl Cut {
 
     /// Returns the power of two that turns shortened coefficients into integers.
     pub fn get_integer_scale(&self) -> f64 {
-        if self.values.iter().all(|&value| is_integer(value)) { 1.0 } else { GRID_SCALE }
+        find_integer_scale(&self.values)
     }
 
     /// Relaxes the coefficients to 13 bits, unless that loses much of the violation. The cut then takes

@@ -24,10 +24,12 @@ mod gomory;
 mod knapsack_cover;
 mod local;
 mod magnitudes;
+mod methods;
 mod mir;
 mod mixed_knapsack;
 mod network;
 mod node;
+mod packed_cut;
 mod point;
 mod pool;
 mod probing;
@@ -41,16 +43,18 @@ mod variable_bounds;
 mod window_rounds;
 mod zero_half;
 
-pub use approximate::{ApproximateSolution, SeparationMethod};
+pub use approximate::ApproximateSolution;
 pub use clusters::partition_rows;
 pub use cut::{Cut, hash_cut};
+pub use methods::SeparationMethod;
 pub use node::NodeSeparator;
+pub use packed_cut::{PackedCut, accumulate_differences, compute_differences};
 pub use pool::CutPool;
 pub use root_loop::{RootLoopOptions, RootLoopResult};
 pub use separator::Separator;
 pub use window_rounds::WindowRounds;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum CutKind {
     KnapsackCover,
     Clique,

@@ -11,18 +11,6 @@ use crate::{
 };
 
 /// Each slow round adds one method to the first ones. The rounds end when none is left.
-const METHODS: [SeparationMethod; 10] = [
-    SeparationMethod::Rows,
-    SeparationMethod::ZeroHalf,
-    SeparationMethod::Elimination,
-    SeparationMethod::Splits { row_count: 24 },
-    SeparationMethod::ProbingHulls { column_count: 0 },
-    SeparationMethod::Splits { row_count: 64 },
-    SeparationMethod::LocalHulls { is_choice_only: true, row_count: 20 },
-    SeparationMethod::Splits { row_count: 160 },
-    SeparationMethod::LocalHulls { is_choice_only: false, row_count: 14 },
-    SeparationMethod::Splits { row_count: 400 },
-];
 const FIRST_METHOD_COUNT: usize = 3;
 /// The methods that pay for the cuts of a single search.
 const CHEAP_METHOD_COUNT: usize = 5;
@@ -34,7 +22,7 @@ const SLACK_TOLERANCE: f64 = 0.01;
 
 /// The state of such rounds.
 pub struct WindowRounds {
-    methods: &'static [SeparationMethod],
+    methods: Vec<SeparationMethod>,
     method_count: usize,
     /// The LP objective before each round.
     objectives: Vec<f64>,
@@ -45,11 +33,15 @@ impl WindowRounds {
     /// Returns rounds for cuts that serve many searches.
     pub fn with_all_methods(seed: u64) -> Self {
         let random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        Self { methods: &METHODS, method_count: FIRST_METHOD_COUNT, objectives: Vec::new(), random }
+        let methods = SeparationMethod::ALL.iter().copied();
+        let methods = methods.filter(|method| method.joins_window_rounds).collect();
+        Self { methods, method_count: FIRST_METHOD_COUNT, objectives: Vec::new(), random }
     }
 
     pub(crate) fn with_cheap_methods(seed: u64) -> Self {
-        Self { methods: &METHODS[..CHEAP_METHOD_COUNT], ..Self::with_all_methods(seed) }
+        let mut rounds = Self::with_all_methods(seed);
+        rounds.methods.truncate(CHEAP_METHOD_COUNT);
+        rounds
     }
 
     /// Returns the cuts of the next round, or none once the rounds have stalled.

@@ -4,15 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use shunter_cuts::Cut;
+use shunter_cuts::{Cut, PackedCut, accumulate_differences, compute_differences};
 use shunter_model::Problem;
 use shunter_relax::{CertifiedBound, DualCertificate};
 use shunter_task::BoundOffer;
 
-use crate::{
-    cut_rows::append_cuts,
-    packing::{PackedCut, accumulate_differences, compute_differences},
-};
+use crate::cut_rows::append_cuts;
 
 const FORMAT_TAG: [u8; 8] = *b"SHDUAL01";
 

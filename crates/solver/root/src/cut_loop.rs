@@ -288,8 +288,10 @@ impl FirstOrderRoot {
         self.lp.update_idle_weight();
         let mut gains = [0.0; METHOD_COUNT];
         for index in 0..self.lp.cuts.len() {
-            if let Some(origin) = self.lp.origins[index].take() {
-                gains[origin.method] += f64::from(origin.violation) * self.lp.get_cut_dual(index);
+            if let Some(origin) = self.lp.origins[index].take()
+                && let Some(gain) = gains.get_mut(origin.method)
+            {
+                *gain += f64::from(origin.violation) * self.lp.get_cut_dual(index);
             }
         }
         tracing::trace!("gains {gains:.2?} in seconds {:.2?}", self.costs.seconds);

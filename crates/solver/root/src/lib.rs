@@ -25,6 +25,7 @@ mod relax_source;
 mod schedule;
 mod separate_source;
 mod snapshot;
+mod snapshot_format_4;
 #[cfg(test)]
 mod testing;
 

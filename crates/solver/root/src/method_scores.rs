@@ -34,6 +34,7 @@ pub struct CutOrigin {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MethodScores {
     /// The sum of each round's shares of that round's gain.
+    #[serde(with = "by_name")]
     gain_shares: [f64; METHOD_COUNT],
     costs: MethodCosts,
 }
@@ -41,18 +42,33 @@ pub struct MethodScores {
 /// By index in [`SeparationMethod::ALL`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct MethodCosts {
+    #[serde(with = "by_name")]
     pub seconds: [f64; METHOD_COUNT],
+    #[serde(with = "by_name")]
     pub call_counts: [f64; METHOD_COUNT],
 }
 
-/// Each method counts as having gained this share of all gains too, so that it is tried again. The
-/// measured gains understate splits and probing hulls, whose cuts last longer (`journal/decisions/region-loops.md`).
-fn get_prior_share(method: SeparationMethod) -> f64 {
-    match method {
-        SeparationMethod::Splits { row_count: ..=160 }
-        | SeparationMethod::ProbingHulls { column_count: ..=18 } => 0.08,
-        SeparationMethod::WideZeroHalf { .. } => 0.03,
-        _ => MIN_PRIOR_SHARE,
+/// For `#[serde(with)]`: one number for each method, under its name. A reader skips unknown methods.
+mod by_name {
+    use std::collections::BTreeMap;
+
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::{METHOD_COUNT, SeparationMethod};
+
+    pub fn serialize<S: Serializer>(
+        values: &[f64; METHOD_COUNT],
+        output: S,
+    ) -> Result<S::Ok, S::Error> {
+        output.collect_map(SeparationMethod::ALL.iter().map(|method| method.name).zip(values))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        input: D,
+    ) -> Result<[f64; METHOD_COUNT], D::Error> {
+        let values = BTreeMap::<String, f64>::deserialize(input)?;
+        let get_value = |index: usize| values.get(SeparationMethod::ALL[index].name);
+        Ok(std::array::from_fn(|index| get_value(index).copied().unwrap_or(0.0)))
     }
 }
 
@@ -90,7 +106,7 @@ impl MethodScores {
             let time_share = self.costs.seconds[method] / total_seconds;
             let relative_rate = (share + RATE_SMOOTHING) / (time_share + RATE_SMOOTHING);
             let prior_limit = MIN_PRIOR_SHARE + unmeasured_share + MAX_PRIOR_FACTOR * share;
-            (share + get_prior_share(SeparationMethod::ALL[method]).min(prior_limit))
+            (share + SeparationMethod::ALL[method].prior_share.clamp(MIN_PRIOR_SHARE, prior_limit))
                 * relative_rate
                 / (duration * penalties[method])
         };
@@ -104,15 +120,22 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
+    use crate::packing::{decode_payload, encode_payload};
+
+    #[test]
+    fn costs_of_a_release_with_other_methods_are_matched_by_name() {
+        let (name, other_name) = (SeparationMethod::ALL[3].name, "method_of_a_later_release");
+        let values = std::collections::BTreeMap::from([(name, 2.0), (other_name, 5.0)]);
+        let fields = ["seconds", "call_counts", "later_field"].map(|field| (field, &values));
+        let payload = encode_payload(&std::collections::BTreeMap::from(fields));
+        let costs: MethodCosts = decode_payload(&payload).unwrap();
+        assert_eq!((costs.seconds[3], costs.seconds.iter().sum::<f64>()), (2.0, 2.0));
+    }
 
     #[test]
     fn time_moves_to_the_faster_gain_and_away_from_a_prior_without_gain() {
-        let [fast, slow, useless] = [
-            SeparationMethod::Splits { row_count: 64 },
-            SeparationMethod::Splits { row_count: 24 },
-            SeparationMethod::ProbingHulls { column_count: 18 },
-        ]
-        .map(|method| SeparationMethod::ALL.iter().position(|&other| other == method).unwrap());
+        let [fast, slow, useless] = ["splits_64", "splits_24", "probing_hulls_18"]
+            .map(|name| SeparationMethod::ALL.iter().position(|other| other.name == name).unwrap());
         let (mut gains, mut seconds) = ([0.0; METHOD_COUNT], [1.0; METHOD_COUNT]);
         (gains[fast], gains[slow]) = (1.0, 1.0);
         (seconds[fast], seconds[slow], seconds[useless]) = (20.0, 60.0, 20.0);

@@ -1,71 +1,33 @@
-//! Compact forms of cuts and iterates, for a format with variable-length integers.
+//! The encoding of messages and states. Their fields are tagged, so they can gain fields and separation
+//! methods. The cuts and vectors inside them are positional byte strings.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use shunter_cuts::{Cut, CutKind};
+use shunter_cuts::{accumulate_differences, compute_differences};
 use shunter_first_order::FirstOrderSolver;
 
-/// The first byte of each message and state. It changes with their layout.
-const FORMAT_VERSION: u8 = 4;
-
 pub fn encode_payload(value: &impl Serialize) -> Bytes {
-    postcard::to_extend(value, vec![FORMAT_VERSION]).expect("postcard supports the type").into()
+    shunter_encoding::encode_stored(value).expect("MessagePack supports the type").into()
 }
 
-/// Returns `None` for another format version.
+/// Returns `None` for a payload of another type or format.
 pub fn decode_payload<Value: DeserializeOwned>(payload: &[u8]) -> Option<Value> {
-    decode_payload_with_suffix::<Value, ()>(payload).map(|(value, _)| value)
+    shunter_encoding::decode_stored(payload).ok()
 }
 
-/// Decodes the payload of a pair, or that of its first value alone. Earlier releases ignore the suffix.
-pub fn decode_payload_with_suffix<Value: DeserializeOwned, Suffix: DeserializeOwned>(
-    payload: &[u8],
-) -> Option<(Value, Option<Suffix>)> {
-    let (value, suffix) =
-        postcard::take_from_bytes(payload.strip_prefix(&[FORMAT_VERSION])?).ok()?;
-    Some((value, postcard::from_bytes(suffix).ok()))
-}
+/// For `#[serde(with)]`: a field as one byte string with variable-length integers. Its layout must not change.
+pub mod positional {
+    use bytes::Bytes;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
-/// An exact copy of a cut.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PackedCut {
-    index_differences: Vec<u32>,
-    values: PackedValues,
-    upper: f64,
-    kind: CutKind,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-enum PackedValues {
-    Fractions { numerators: Vec<i32>, denominator: u32 },
-    Reals(Vec<f64>),
-}
-
-impl PackedCut {
-    pub fn pack_cut(cut: &Cut) -> Self {
-        let scale = cut.get_integer_scale();
-        let numerators = cut.values.iter().map(|value| value * scale);
-        let values = if numerators.clone().all(|value| f64::from(value as i32) == value) {
-            PackedValues::Fractions {
-                numerators: numerators.map(|value| value as i32).collect(),
-                denominator: scale as u32,
-            }
-        } else {
-            PackedValues::Reals(cut.values.clone())
-        };
-        let index_differences = compute_differences(&cut.indices);
-        Self { index_differences, values, upper: cut.upper, kind: cut.kind }
+    pub fn serialize<S: Serializer>(value: &impl Serialize, output: S) -> Result<S::Ok, S::Error> {
+        output.serialize_bytes(&postcard::to_stdvec(value).map_err(ser::Error::custom)?)
     }
 
-    pub fn unpack_cut(&self) -> Cut {
-        let values = match &self.values {
-            PackedValues::Fractions { numerators, denominator } => {
-                numerators.iter().map(|&value| f64::from(value) / f64::from(*denominator)).collect()
-            }
-            PackedValues::Reals(values) => values.clone(),
-        };
-        let indices = accumulate_differences(&self.index_differences).collect();
-        Cut { indices, values, upper: self.upper, kind: self.kind }
+    pub fn deserialize<'de, D: Deserializer<'de>, Value: de::DeserializeOwned>(
+        input: D,
+    ) -> Result<Value, D::Error> {
+        postcard::from_bytes(&Bytes::deserialize(input)?).map_err(de::Error::custom)
     }
 }
 
@@ -96,10 +58,13 @@ impl PackedVector {
 /// What a [`FirstOrderSolver`] continues from. It only guides, so it has single precision.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PackedIterate {
+    #[serde(with = "positional")]
     pub values: PackedVector,
+    #[serde(with = "positional")]
     pub duals: PackedVector,
-    primal_weight: f64,
-    step_adaptations: Vec<i8>,
+    pub primal_weight: f64,
+    #[serde(with = "positional")]
+    pub step_adaptations: Vec<i8>,
 }
 
 impl PackedIterate {
@@ -127,17 +92,4 @@ impl PackedIterate {
         solver.set_primal_weight(self.primal_weight);
         solver.set_step_adaptations(&self.step_adaptations);
     }
-}
-
-/// `indices` ascend.
-pub fn compute_differences(indices: &[u32]) -> Vec<u32> {
-    let previous_indices = std::iter::once(&0).chain(indices);
-    indices.iter().zip(previous_indices).map(|(index, previous)| index - previous).collect()
-}
-
-pub fn accumulate_differences(differences: &[u32]) -> impl Iterator<Item = u32> {
-    differences.iter().scan(0, |index, difference| {
-        *index += difference;
-        Some(*index)
-    })
 }

@@ -4,12 +4,12 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shunter_cuts::{Cut, Separator};
+use shunter_cuts::{Cut, PackedCut, Separator, accumulate_differences, compute_differences};
 use shunter_model::{Array, Problem, ProblemBuilder};
 
 use crate::{
     cut_lp::CutLp,
-    packing::{PackedCut, PackedIterate, accumulate_differences, compute_differences},
+    packing::{PackedIterate, positional},
 };
 
 /// A longer cut is not used to derive further cuts.
@@ -23,10 +23,13 @@ const MAX_BOUNDARY_CHANGE: f64 = 0.1;
 /// The form in which a region travels.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PackedRegion {
+    #[serde(with = "positional")]
     row_differences: Vec<u32>,
+    #[serde(with = "positional")]
     cuts: Vec<PackedCut>,
     iterate: PackedIterate,
     /// By column of the region, from [`encode_cost`]. It is 0 unless it holds the column at a bound.
+    #[serde(with = "positional")]
     reduced_costs: Vec<i8>,
 }
 

@@ -12,13 +12,13 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shunter_clock::Instant;
-use shunter_cuts::{ApproximateSolution, Cut, SeparationMethod, Separator};
+use shunter_cuts::{ApproximateSolution, Cut, PackedCut, SeparationMethod, Separator};
 use shunter_first_order::RunOptions;
 use shunter_model::Problem;
 
 use crate::{
     method_scores::{BASE_METHOD_COUNT, CutOrigin, METHOD_COUNT, MethodCosts, MethodScores},
-    packing::PackedCut,
+    packing::positional,
     region::Region,
 };
 
@@ -57,6 +57,7 @@ pub struct SeparationResult {
     /// Of all threads, the LP included.
     pub seconds: f64,
     pub costs: MethodCosts,
+    #[serde(with = "positional")]
     pub cuts: Vec<(PackedCut, Option<CutOrigin>)>,
 }
 

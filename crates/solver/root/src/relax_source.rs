@@ -25,7 +25,7 @@ use crate::{
     distribution::Distributor,
     division::{SeparationCapacity, is_small},
     pacing::{StatePacer, compute_paced_seconds},
-    packing::{decode_payload, decode_payload_with_suffix, encode_payload},
+    packing::encode_payload,
     snapshot::RootSnapshot,
 };
 
@@ -163,12 +163,12 @@ impl RelaxSource {
     fn load_root(&self, context: &dyn TaskContext, state: &mut SourceState) -> FirstOrderRoot {
         let payload =
             self.job.get_state(TaskKind::Relax).map(|state| state.payload).unwrap_or_default();
-        let Some((snapshot, due_job_seconds)) = decode_payload_with_suffix::<_, f64>(&payload)
-        else {
+        let Some(snapshot) = RootSnapshot::decode_state(&payload) else {
             let root = FirstOrderRoot::new(&self.presolved.problem);
             state.pacer = StatePacer::new(Instant::now());
             return root;
         };
+        let successor_job_seconds = snapshot.successor_job_seconds;
         let mut root = FirstOrderRoot::from_snapshot(&self.presolved.problem, snapshot);
         // The last offer of the previous combiner may be lost, and a finished root runs no further round.
         root.run_solver(1, 0, &|| false, &mut |offer| context.offer_bound(offer));
@@ -177,7 +177,7 @@ impl RelaxSource {
         state.pacer = StatePacer::from_state(
             Instant::now(),
             compute_paced_seconds(payload.len(), root.get_round_count()),
-            due_job_seconds.map_or(0.0, |seconds| seconds - self.get_job_seconds()),
+            successor_job_seconds - self.get_job_seconds(),
         );
         root
     }
@@ -358,10 +358,11 @@ impl RelaxSource {
             let byte_count = state.byte_count.clone();
             let paced_seconds =
                 compute_paced_seconds(byte_count.load(Relaxed), root.get_round_count());
-            let due_job_seconds =
+            let successor_job_seconds =
                 self.get_job_seconds() + state.pacer.record_state(Instant::now(), paced_seconds);
             root.get_solver().get_executor().spawn_task(move || {
-                let payload = encode_payload(&(finish_snapshot(), due_job_seconds));
+                let payload =
+                    encode_payload(&RootSnapshot { successor_job_seconds, ..finish_snapshot() });
                 byte_count.store(payload.len(), Relaxed);
                 job.publish_state(TaskKind::Relax, bound, payload);
             });
@@ -370,7 +371,7 @@ impl RelaxSource {
 
     fn decode_state(&self, published: &PublishedState, state: &mut SourceState) {
         let started_at = Instant::now();
-        if let Some(snapshot) = decode_payload::<RootSnapshot>(&published.payload) {
+        if let Some(snapshot) = RootSnapshot::decode_state(&published.payload) {
             self.job.set_relaxation(snapshot.build_relaxation(&self.presolved.problem).into());
         }
         state.next_decoding_at = started_at

@@ -1,7 +1,7 @@
 //! The state of a [`FirstOrderRoot`] in a form that other processes can use or continue from.
 
 use serde::{Deserialize, Serialize};
-use shunter_cuts::Cut;
+use shunter_cuts::{Cut, PackedCut};
 use shunter_model::Problem;
 use shunter_task::RootRelaxation;
 
@@ -10,21 +10,31 @@ use crate::{
     cut_lp::CutLp,
     cut_rows::append_cuts,
     method_scores::MethodScores,
-    packing::{PackedCut, PackedIterate},
+    packing::{PackedIterate, decode_payload, positional},
     schedule::RoundSchedule,
+    snapshot_format_4,
 };
 
+/// It is stored, so a new field needs `#[serde(default)]`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RootSnapshot {
-    cuts: Vec<PackedCut>,
-    iterate: PackedIterate,
-    bound: f64,
-    objective_limit: f64,
-    schedule: RoundSchedule,
-    scores: MethodScores,
+    #[serde(with = "positional")]
+    pub cuts: Vec<PackedCut>,
+    pub iterate: PackedIterate,
+    pub bound: f64,
+    pub objective_limit: f64,
+    pub schedule: RoundSchedule,
+    pub scores: MethodScores,
+    /// The age of the job at which the next state is due.
+    pub successor_job_seconds: f64,
 }
 
 impl RootSnapshot {
+    /// Reads the state of any release since 0.3.0.
+    pub fn decode_state(payload: &[u8]) -> Option<Self> {
+        decode_payload(payload).or_else(|| snapshot_format_4::decode_snapshot(payload))
+    }
+
     /// `model` is the presolved problem that the snapshot was taken of.
     pub fn build_relaxation(&self, model: &Problem) -> RootRelaxation {
         RootRelaxation {
@@ -60,6 +70,7 @@ impl FirstOrderRoot {
             objective_limit: self.objective_limit,
             schedule: self.schedule.clone(),
             scores: self.scores.clone(),
+            successor_job_seconds: 0.0,
         };
         move || RootSnapshot {
             cuts: cuts.iter().map(|cut| PackedCut::pack_cut(cut)).collect(),
@@ -86,7 +97,6 @@ mod tests {
     use std::process::Command;
 
     use super::*;
-    use crate::packing::decode_payload;
 
     #[test]
     fn snapshot_of_commit_d1d5aa71_is_readable() {
@@ -94,7 +104,8 @@ mod tests {
             concat!(env!("CARGO_MANIFEST_DIR"), "/../../cli/tests/data/rail-format-4.tar.xz");
         let name = "state/blob-2fdd48ef69eb9c2a3bee5d4e15d9c26d94fc753d784e40da460c3007e8b41203";
         let payload = Command::new("tar").args(["-xOf", archive, name]).output().unwrap().stdout;
-        let snapshot: RootSnapshot = decode_payload(&payload).unwrap();
+        let snapshot = RootSnapshot::decode_state(&payload).unwrap();
         assert!(!snapshot.cuts.is_empty() && (200_000.0..216_144.0).contains(&snapshot.bound));
+        assert!(snapshot.schedule.get_round_count() > 0 && snapshot.iterate.primal_weight > 0.0);
     }
 }

@@ -175,7 +175,7 @@ mod tests {
         values[unused] = 0.0;
         let cuts = Separator::new(&problem, &Default::default(), &[], &[]).separate_solution(
             &ApproximateSolution { problem: &problem, values: &values, tolerance: 0.05 },
-            SeparationMethod::Splits { row_count },
+            SeparationMethod::find_by_name("splits_24").replace_size(row_count),
             &mut rand_xoshiro::Xoshiro256PlusPlus::seed_from_u64(1),
             &|| false,
         );

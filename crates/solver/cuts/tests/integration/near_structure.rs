@@ -153,7 +153,10 @@ fn network_cuts_are_valid_on_near_networks() {
 #[test]
 fn rounding_cuts_are_valid_on_near_line_plans() {
     for kind in [CutKind::MixedIntegerRounding, CutKind::Gomory] {
-        assert!(check_cuts(generate_near_line_plan, kind, &[SeparationMethod::Rows]) > 200);
+        assert!(
+            check_cuts(generate_near_line_plan, kind, &[SeparationMethod::find_by_name("rows")])
+                > 200
+        );
     }
 }
 
@@ -190,11 +193,11 @@ fn cycle_cuts_are_valid_on_near_timetables() {
 #[test]
 fn probing_and_split_cuts_are_valid_on_near_choices() {
     let methods = [
-        SeparationMethod::Products,
-        SeparationMethod::ProbingHulls { column_count: 18 },
-        SeparationMethod::LocalHulls { is_choice_only: true, row_count: 20 },
-        SeparationMethod::Splits { row_count: 24 },
-        SeparationMethod::Descent,
+        SeparationMethod::find_by_name("products"),
+        SeparationMethod::find_by_name("probing_hulls_18"),
+        SeparationMethod::find_by_name("choice_hulls_20"),
+        SeparationMethod::find_by_name("splits_24"),
+        SeparationMethod::find_by_name("descent"),
     ];
     assert!(check_cuts(generate_near_choice, CutKind::FlowCover, &methods) > 100);
 }

@@ -220,7 +220,7 @@ fn cuts_from_a_noisy_solution_are_valid() {
             .collect();
         let solution = ApproximateSolution { problem, values: &values, tolerance: 1e-3 };
         let separator = Separator::new(problem, &presolved.cliques, &presolved.implications, &[]);
-        for (method, cut_count) in SeparationMethod::ALL.into_iter().zip(&mut cut_counts) {
+        for (method, cut_count) in SeparationMethod::ALL.iter().copied().zip(&mut cut_counts) {
             for cut in separator.separate_solution(&solution, method, &mut rng, &|| false) {
                 assert_valid(problem, &cut, &label);
                 *cut_count += 1;
@@ -291,7 +291,11 @@ fn split_disaggregates_a_demand_over_exclusive_big_m_arcs() {
     builder.add_row(1.0, 1.0, [(1, 1.0), (3, 1.0), (5, 1.0)]);
     builder.add_row(2.5, INFINITY, [(0, 1.0), (2, 1.0), (4, 1.0)]);
     let (problem, values) = (builder.build(), [0.1, 0.5, 3.0, 0.3, 2.0, 0.2]);
-    let cuts = separate_point(&problem, &values, SeparationMethod::Splits { row_count: 5 });
+    let cuts = separate_point(
+        &problem,
+        &values,
+        SeparationMethod::find_by_name("splits_24").replace_size(5),
+    );
     assert!(cuts.iter().any(|cut| cut.compute_violation(&values) > 0.05), "{cuts:?}");
     cuts.iter().for_each(|cut| assert_valid(&problem, cut, "three arcs"));
 }
@@ -304,7 +308,7 @@ fn product_bounds_the_members_of_a_choice_by_their_facility_count() {
     builder.add_row(1.0, 1.0, [(0, 1.0), (1, 1.0), (2, 1.0)]);
     builder.add_row(-INFINITY, 0.0, [(0, 1.0), (1, 1.0), (count, -1000.0)]);
     let (problem, values) = (builder.build(), [0.4, 0.4, 0.2, 0.3]);
-    let cuts = separate_point(&problem, &values, SeparationMethod::Products);
+    let cuts = separate_point(&problem, &values, SeparationMethod::find_by_name("products"));
     let is_product = |cut: &Cut| cut.indices == [0, 1, 3] && cut.values == [1.0, 1.0, -1.0];
     assert!(cuts.iter().any(is_product), "{cuts:?}");
     cuts.iter().for_each(|cut| assert_valid(&problem, cut, "one facility"));
@@ -334,7 +338,7 @@ fn probing_hull_requires_a_whole_consist_on_each_arc() {
     // The first arc has 1.5 locomotives per unit of its switch, which have enough power.
     let values = [2.25, 0.0, 0.75, 0.0, 0.5, 1.5, 0.0, 0.5];
     let cuts =
-        separate_point(&problem, &values, SeparationMethod::ProbingHulls { column_count: 0 });
+        separate_point(&problem, &values, SeparationMethod::find_by_name("probing_row_hulls"));
     let is_hull = |cut: &Cut| cut.indices == [2, 3, 4] && cut.values == [-1.0, -1.0, 2.0];
     assert!(cuts.iter().any(is_hull), "{cuts:?}");
 }
@@ -348,8 +352,10 @@ fn probing_cuts_of_random_points_are_valid() {
             generate_consist_problem(powers, rng.random_range(3..9).into(), index % 2 == 0);
         let values =
             Vec::from_iter(problem.column_upper.iter().map(|upper| upper * rng.random::<f64>()));
-        let methods =
-            [SeparationMethod::Products, SeparationMethod::ProbingHulls { column_count: 8 }];
+        let methods = [
+            SeparationMethod::find_by_name("products"),
+            SeparationMethod::find_by_name("probing_hulls_18").replace_size(8),
+        ];
         for (method, cut_count) in methods.into_iter().zip(&mut cut_counts) {
             for cut in separate_point(&problem, &values, method) {
                 assert_valid(&problem, &cut, &format!("consist {index}"));
@@ -371,7 +377,11 @@ fn cuts_keep_distant_points_of_an_unbounded_column() {
             builder.add_column(0.0, 0.0, 5.0, true);
             builder.add_column(0.0, lower, upper, is_integer);
             builder.add_row(-INFINITY, 0.5, [(0, 1.0), (1, -1e-13 * sign)]);
-            for cut in separate_point(&builder.build(), &[0.5, 0.0], SeparationMethod::Rows) {
+            for cut in separate_point(
+                &builder.build(),
+                &[0.5, 0.0],
+                SeparationMethod::find_by_name("rows"),
+            ) {
                 assert!(cut.compute_violation(&[5.0, 1e14 * sign]) <= 0.0, "{cut:?}");
                 cut_count += 1;
             }
@@ -391,7 +401,8 @@ fn demand_opens_an_arc_under_a_big_m_coefficient() {
         }
         builder.add_row(20.0, INFINITY, [(0, 1.0), (2, 1.0)]);
         let values = [10.0, 1e-4, 10.0, 1e-4];
-        let cuts = separate_point(&builder.build(), &values, SeparationMethod::Rows);
+        let cuts =
+            separate_point(&builder.build(), &values, SeparationMethod::find_by_name("rows"));
         assert!(cuts.iter().any(|cut| cut.compute_violation(&values) > 0.99), "{cuts:?}");
         assert!(cuts.iter().all(|cut| cut.compute_violation(&[20.0, 1.0, 0.0, 0.0]) <= 0.0));
     }

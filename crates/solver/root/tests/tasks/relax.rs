@@ -185,7 +185,11 @@ fn continue_large_state(
     job_seconds: usize,
 ) -> Process {
     let (process, mut payload) = (Process::new(presolved, true), state.payload.to_vec());
-    payload.resize(16_000_000, 0);
+    // The third byte has the field count of a MessagePack map. The added field is unknown to the reader.
+    payload[2] += 1;
+    shunter_encoding::append_message("padding", &mut payload).unwrap();
+    shunter_encoding::append_message(&" ".repeat(16_000_000 - payload.len()), &mut payload)
+        .unwrap();
     process.job.set_state(TaskKind::Relax, PublishedState { payload: payload.into(), ..*state });
     set_job_seconds(&process, job_seconds);
     process

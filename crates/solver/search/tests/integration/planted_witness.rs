@@ -67,7 +67,7 @@ fn first_order_cuts_keep_the_planted_point() {
         let solution = ApproximateSolution { problem, values: &values, tolerance: 1e9 };
         let count_cuts =
             |method| separator.separate_solution(&solution, method, &mut random, &|| false).len();
-        SeparationMethod::ALL.into_iter().map(count_cuts).sum()
+        SeparationMethod::ALL.iter().copied().map(count_cuts).sum()
     });
     assert!(cut_count > 1000, "only {cut_count} cuts were found");
 }
