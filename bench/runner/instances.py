@@ -8,6 +8,7 @@ from pathlib import Path
 
 LIST_DIRECTORY = Path(__file__).resolve().parent.parent / "lists"
 CANONICAL_OPTIMA_PATH = Path(__file__).parents[1] / "lists" / "canonical_optima.csv"
+PUBLISHED_TOLERANCE = 1e-5
 
 
 class UsageError(Exception):
@@ -53,6 +54,24 @@ def read_catalog(directory: Path) -> dict[Path, Instance]:
     return catalog
 
 
+def read_index(path: Path) -> dict[Path, Instance]:
+    """Read the published values of the MIPLIB models, if `path` exists.
+
+    They hold within the tolerances of other solvers, so they only limit the bound, with a margin.
+    """
+    catalog = {}
+    for row in csv.DictReader(path.read_text().splitlines() if path.exists() else []):
+        reference = Reference("infeasible", None)
+        if row["reference_status"] != "infeasible":
+            objective = float(row["reference_objective"])
+            margin = PUBLISHED_TOLERANCE * max(1.0, abs(objective))
+            sign = 1 if row["sense"] == "min" else -1
+            reference = Reference("best_known", objective + sign * margin)
+        model_path = path.with_name(row["file"]).resolve()
+        catalog[model_path] = Instance(row["file"], model_path, reference=reference)
+    return catalog
+
+
 def read_list(path: Path, subset: str | None) -> list[str]:
     """Return the entries of a list, or only those under the header `[subset]`."""
     entries, section = [], None
@@ -76,7 +95,7 @@ def resolve_instances(
     targets: list[str], directory: Path, subset: str | None, seed_offset: int
 ) -> list[Instance]:
     """Expand list names, list files, model files, glob patterns and generator commands."""
-    catalog = read_catalog(directory)
+    catalog = read_catalog(directory) | read_index(directory.parent / "real" / "index.csv")
     entries: list[str] = []
     for target in targets:
         list_paths = [LIST_DIRECTORY / f"{target}.list", Path(target)]

@@ -17,17 +17,23 @@ import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from dataclasses import asdict
+from itertools import product
 from multiprocessing.queues import SimpleQueue
 from pathlib import Path
 
+from .comparison import format_comparisons, format_methods
 from .instances import Instance, UsageError, resolve_instances
 from .readers import read_model
 from .report import format_cell, format_report
 from .results import PEERS, Checker, Result
-from .solvers import RunError, Settings, run_command, run_solver
+from .solvers import RunError, Settings, parse_solver, run_command, run_solver
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PEER_PACKAGES = {"highs": "highspy", "scip": "pyscipopt", "cpsat": "ortools"}
+
+
+def parse_seeds(text: str) -> tuple[int, ...]:
+    return tuple(map(int, text.split(",")))
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -40,7 +46,8 @@ def parse_arguments() -> argparse.Namespace:
         "--solvers",
         default="shunter",
         help="comma-separated: shunter[=BINARY], cluster[=BINARY], crash[=BINARY], "
-        "highs, scip, cbc, cpsat; or peers for those four",
+        "highs, scip, cbc, cpsat; or peers for those four. "
+        "Each +NAME=VALUE after one of the first three is passed to --set",
     )
     add("--binary", type=Path, default=REPOSITORY / "target/release/shunter", help="the product")
     add(
@@ -53,7 +60,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--workers", type=int, help="worker processes of `cluster`; None is one per thread")
     add("--time-limit", type=float, default=60.0, help="seconds per run")
     add("--gap", type=float, default=0.0, help="relative gap to stop at")
-    add("--repeats", type=int, default=1, help="runs per solver and instance, alternating")
+    add("--repeats", type=int, default=1, help="runs per solver, instance and seed, alternating")
+    add("--seeds", type=parse_seeds, default="0", help="comma-separated seeds of the solver")
     add("--slots", type=int, default=1, help="instances to run at once; 0 uses all CPUs")
     add("--shard", default="0/1", help="I/N runs every Nth instance, from index I (0-based)")
     add("--subset", choices=["tuning", "held-out"], help="only this section of the lists")
@@ -61,6 +69,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--solve-arguments", default="", help="more arguments for `shunter solve`")
     add("--require-solved", action="store_true", help="also fail if Shunter hits the time limit")
     add("--output", type=Path, help="append one JSON line per run to this file")
+    add("--methods", action="store_true", help="also print the methods of the first solver")
     add("--report", action="store_true", help="run nothing; the targets are JSON lines files")
     return parser.parse_args()
 
@@ -69,7 +78,7 @@ def create_settings(arguments: argparse.Namespace) -> Settings:
     names = arguments.solvers.split(",")
     solvers = [solver for name in names for solver in (PEERS if name == "peers" else [name])]
     for solver in solvers:
-        mode, _, binary = solver.partition("=")
+        mode, binary, _ = parse_solver(solver)
         if solver in PEER_PACKAGES:
             if importlib.util.find_spec(PEER_PACKAGES[solver]) is None:
                 raise UsageError(f"solver {solver} needs: pip install {PEER_PACKAGES[solver]}")
@@ -95,6 +104,7 @@ def create_settings(arguments: argparse.Namespace) -> Settings:
         time_limit_seconds=arguments.time_limit,
         gap=arguments.gap,
         repeat_count=arguments.repeats,
+        seeds=arguments.seeds,
         solve_arguments=tuple(shlex.split(arguments.solve_arguments)),
     )
 
@@ -133,13 +143,14 @@ def run_instance(instance: Instance, settings: Settings) -> list[Result]:
     with tempfile.TemporaryDirectory(prefix="shunter-bench-") as directory:
         original_path, model_arguments = prepare_model(instance, settings, Path(directory))
         checker = Checker(read_model(original_path, instance.format_name), instance.reference)
-        for solver in settings.solvers * settings.repeat_count:
+        for seed, solver in product(settings.seeds, settings.solvers * settings.repeat_count):
             result = Result(
                 instance.name,
                 solver,
                 settings.thread_count,
                 settings.time_limit_seconds,
                 settings.gap,
+                seed=seed,
             )
             with tempfile.TemporaryDirectory(dir=directory) as run_directory:
                 values = run_solver(result, model_arguments, settings, Path(run_directory))
@@ -201,5 +212,9 @@ def main() -> int:
         print(f"error: {error}", file=sys.stderr)
         return 2
     print(format_report(results) if results else "The shard has no instance.")
+    if comparisons := format_comparisons(results):
+        print("", *comparisons, sep="\n")
+    if arguments.methods and results:
+        print("", format_methods(results, results[0].solver), sep="\n")
     failures = [r for r in results if r.errors or (arguments.require_solved and not r.is_solved)]
     return int(any(not result.is_peer for result in failures))

@@ -30,6 +30,7 @@ class Result:
     node_count: int | None = None
     errors: list[str] = field(default_factory=list)
     details: dict[str, Any] = field(default_factory=dict)
+    seed: int = 0
 
     @property
     def is_peer(self) -> bool:

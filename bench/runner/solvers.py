@@ -36,7 +36,15 @@ class Settings:
     time_limit_seconds: float
     gap: float
     repeat_count: int
+    seeds: tuple[int, ...]
     solve_arguments: tuple[str, ...]
+
+
+def parse_solver(solver: str) -> tuple[str, str, list[str]]:
+    """Split `MODE[=BINARY][+NAME=VALUE...]` into the mode, the binary and the settings."""
+    program, *solver_settings = solver.split("+")
+    mode, _, binary = program.partition("=")
+    return mode, binary, solver_settings
 
 
 @contextlib.contextmanager
@@ -120,11 +128,13 @@ def kill_nodes_at_first_solution(
 def run_product(
     result: Result, model_arguments: list[str], settings: Settings, directory: Path
 ) -> dict[str, float] | None:
-    mode, _, binary = result.solver.partition("=")
+    mode, binary, solver_settings = parse_solver(result.solver)
     binary = binary or str(settings.binary)
     solution_path = directory / "solution.sol"
     command = [binary, "solve", *model_arguments, "--json", "--solution", str(solution_path)]
     command += ["--time-limit", str(settings.time_limit_seconds), "--gap", str(settings.gap)]
+    command += [f"--set={setting}" for setting in solver_settings]
+    command += [f"--seed={result.seed}"] * (result.seed != 0)
     command += settings.solve_arguments
     with contextlib.ExitStack() as stack:
         if mode in ("cluster", "crash"):

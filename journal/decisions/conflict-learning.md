@@ -1,6 +1,6 @@
 # Conflict learning and the conflict search
 
-**Problem.** Of the 77 tuning models of `bench/lists/real.txt`, 14 were solved in 60 s on 8 threads. Many losses have an LP
+**Problem.** Of the 77 tuning models of `bench/lists/real.list`, 14 were solved in 60 s on 8 threads. Many losses have an LP
 that says little: net12 was 31% from its bound after 702 nodes, and rocI-4-11 had no solution after 741,166.
 
 Figures are single runs of 30 s on 8 threads, each model always on the same machine. `a/b` is the distance in percent

@@ -1,6 +1,6 @@
 # Cuts below the root, restarts, and node LPs
 
-**Problem.** The railway models of `bench/lists/real.txt` stalled within 1% after 0.2 to 5 million nodes, on an LP that was
+**Problem.** The railway models of `bench/lists/real.list` stalled within 1% after 0.2 to 5 million nodes, on an LP that was
 only cut at the root. Figures are as in [conflict-learning.md](conflict-learning.md).
 
 ## Local roots instead of a cut pool

@@ -2,7 +2,7 @@
 
 ## Problem
 
-On the tuning models of `bench/lists/real.txt`, peers finished or had far better bounds where our root cuts closed little of
+On the tuning models of `bench/lists/real.list`, peers finished or had far better bounds where our root cuts closed little of
 the gap. Figures are the share of the gap between the presolved LP and the optimum that the `root_bound` example closes.
 It is deterministic, but a changed constant moves single models by several points.
 
