@@ -47,9 +47,10 @@ impl SearchBackend for FixedTreeBackend {
         _: Bytes,
         is_counting: bool,
         is_audited: bool,
+        scope: shunter_settings::Scope,
         stop: Arc<AtomicBool>,
     ) -> Result<PreparedJob, String> {
-        self.backend.prepare_job(self.model.clone(), is_counting, is_audited, stop).await
+        self.backend.prepare_job(self.model.clone(), is_counting, is_audited, scope, stop).await
     }
 
     async fn start_search(&self, setup: SearchSetup) -> Result<EmulatedSearch, String> {

@@ -44,6 +44,8 @@ pub enum Command {
     Export(ExportCommand),
     #[command(flatten)]
     File(FileCommand),
+    /// List the settings of --set, with their defaults
+    Settings,
     /// Run a cluster of separate processes on this machine, until Ctrl-C
     Up(UpArguments),
     /// Write cluster.toml and the credentials of a new cluster
@@ -407,6 +409,9 @@ pub struct JobArguments {
     /// Random seed. Only a one-thread solve below 20,000 rows and with one objective level is reproducible
     #[arg(long, value_name = "S", default_value_t = 0)]
     pub seed: u64,
+    /// Change a setting of the solver, such as heuristic.rins=off. Repeatable; `shunter settings` lists them
+    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = parse_setting)]
+    pub settings: Vec<(String, String)>,
     /// Submits with one request id create one job [default: random]
     #[arg(long, value_name = "ID")]
     pub request_id: Option<String>,
@@ -576,6 +581,11 @@ pub struct RecoverArguments {
     /// Restore a backup without the file `log-end`, whose completeness cannot be checked
     #[arg(long, requires = "restore")]
     pub confirm_complete: bool,
+}
+
+fn parse_setting(text: &str) -> Result<(String, String), String> {
+    let (name, value) = text.split_once('=').ok_or("expected NAME=VALUE")?;
+    Ok((name.trim().to_owned(), value.trim().to_owned()))
 }
 
 fn parse_finite(text: &str) -> Result<f64, String> {

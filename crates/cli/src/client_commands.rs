@@ -222,6 +222,7 @@ pub fn build_options(job: &JobArguments) -> JobOptions {
         count: job.count,
         audit: job.audit,
         seed: job.seed,
+        settings: job.settings.iter().cloned().map(|(name, value)| (name, value.into())).collect(),
         relax_rows: job.relax_rows.clone(),
         change_penalty: job.change_penalty,
         feasibility_tolerance: job.tolerance.feasibility_tolerance,

@@ -319,7 +319,7 @@ async fn submit_or_resume(
                 if has_search_left {
                     output.print_progress(&format!("Resuming after {:.1} s", job.elapsed_seconds));
                 }
-                return result.map(|job| warn_about_pool(job, options));
+                return result.map(|job| warn_about_ignored_options(job, options));
             }
         }
     } else if is_gap_too_large {
@@ -341,8 +341,12 @@ fn inherit_options(options: &mut JobOptions, stored: JobOptions) {
     }
 }
 
-/// A job that cannot resume does not take the pool options of `options`.
-fn warn_about_pool(mut job: JobStatus, options: &JobOptions) -> JobStatus {
+/// A job keeps its settings, and one that cannot resume does not take the pool options of `options`.
+fn warn_about_ignored_options(mut job: JobStatus, options: &JobOptions) -> JobStatus {
+    if !options.settings.is_empty() && options.settings != job.options.settings {
+        let warning = "the job keeps the settings of its first run, so --set has no effect; pass another --data-dir";
+        job.warnings.push(warning.to_owned());
+    }
     let get_pool = |options: &JobOptions| (options.pool_size, options.min_distance.unwrap_or(1));
     if options.pool_size.is_some() && get_pool(options) != get_pool(&job.options) {
         let warning = "the search has ended, so --pool-size and --min-distance have no effect; pass another --data-dir";

@@ -23,6 +23,7 @@ mod progress;
 mod recover;
 mod restart;
 mod row_files;
+mod settings;
 mod tables;
 mod tokens;
 mod up;
@@ -114,6 +115,7 @@ async fn run_command(command: Command, output: Output) -> CommandResult {
         Command::Cluster(command) => client_commands::run_command(command, output).await,
         Command::Export(command) => export::run_command(command, output).await,
         Command::File(command) => file_commands::run_command(command, output),
+        Command::Settings => settings::list_settings(output),
         Command::Up(arguments) => up::run_cluster(arguments, output).await,
         Command::Init { coordinators, output: directory } => {
             membership::initialize_cluster(coordinators, &directory, output)

@@ -47,6 +47,9 @@ impl Output {
         job: &JobStatus,
         require_solution: bool,
     ) -> Result<ExitCode, ApiError> {
+        if !self.is_json && !job.methods.is_empty() {
+            self.print_progress(&crate::settings::format_methods(&job.methods));
+        }
         let exit_code = self.print_job(job)?;
         if require_solution && !job.has_solution() {
             print_notice(&format!("error: job {} has no solution ({})", job.job_id, job.status));

@@ -301,7 +301,9 @@ def format_options(options: Mapping[str, Any], scratch_directory: Path) -> list[
     arguments = []
     for key, value in convert_numpy_values(options).items():
         flag = "--" + key.replace("_", "-")
-        if isinstance(value, Mapping):
+        if key == "settings" and value is not None:
+            arguments += [f"--set={name}={setting}" for name, setting in value.items()]
+        elif isinstance(value, Mapping):
             content = encode_assignment(value, keeps_header=needs_header(key, options))
             (scratch_directory / key).write_bytes(content)
             arguments.append(f"{flag}={scratch_directory / key}")

@@ -62,6 +62,8 @@ class JobOptions(JobUpdate, total=False):
     count: bool
     audit: bool
     seed: int
+    # The values of `--set` by name, such as {"heuristic.rins": False}.
+    settings: Mapping[str, bool | float | str]
     request_id: str
     # One or several of "PATTERN" and "PATTERN=PENALTY".
     relax_rows: str | Sequence[str]

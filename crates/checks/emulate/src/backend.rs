@@ -91,6 +91,7 @@ impl SearchBackend for EmulatedBackend {
         model: Bytes,
         _: bool,
         _: bool,
+        _scope: shunter_settings::Scope,
         stop: Arc<AtomicBool>,
     ) -> Result<PreparedJob, String> {
         let parameters = &self.load_tree(model)?.parameters;

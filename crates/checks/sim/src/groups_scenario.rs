@@ -70,7 +70,14 @@ impl Workload {
                 && let Ok(model) = coordinator.put_blob(self.tree.encode_model().into()).await
             {
                 let (name, options, metadata) = Default::default();
-                let spec = JobSpec { request_id: "groups".into(), name, model, options, metadata };
+                let spec = JobSpec {
+                    settings: None,
+                    request_id: "groups".into(),
+                    name,
+                    model,
+                    options,
+                    metadata,
+                };
                 is_submitted = coordinator
                     .propose(Operation::Submit(NewJob::from_spec(spec)).into())
                     .await

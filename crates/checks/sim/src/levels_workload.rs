@@ -164,7 +164,14 @@ impl LevelsWorkload {
         let job = NewJob {
             starts: vec![self.store_start(coordinator, FIRST_PLAN, 0, Some(model)).await?],
             level_bounds: vec![f64::NEG_INFINITY; LEVEL_COUNT],
-            ..NewJob::from_spec(JobSpec { request_id, name, model, options, metadata })
+            ..NewJob::from_spec(JobSpec {
+                settings: None,
+                request_id,
+                name,
+                model,
+                options,
+                metadata,
+            })
         };
         coordinator.propose(Operation::Submit(job).into()).await.ok().map(drop)
     }

@@ -356,6 +356,7 @@ impl SolveWorkload {
 
     async fn submit_job(&self, coordinator: &Coordinator, job: &PlannedJob) -> Option<()> {
         let spec = JobSpec {
+            settings: None,
             request_id: job.request_id.clone(),
             name: String::new(),
             model: coordinator.put_blob(job.instance.encode_model()).await.ok()?,

@@ -19,6 +19,7 @@ mod process;
 mod replanned_job;
 mod replanning;
 mod requests;
+mod settings;
 mod stored_cluster;
 mod stored_fixings;
 mod stored_job;

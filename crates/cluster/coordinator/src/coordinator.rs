@@ -281,7 +281,7 @@ impl Coordinator {
     }
 
     /// Reads this replica's ledger, which is committed but possibly stale.
-    pub(crate) fn read_local<T>(&self, read: impl FnOnce(&Ledger) -> T) -> T {
+    pub fn read_local<T>(&self, read: impl FnOnce(&Ledger) -> T) -> T {
         self.replica.with_state(|machine| read(&machine.0))
     }
 

@@ -43,7 +43,7 @@ async fn start_job(directory: &tempfile::TempDir, is_audited: bool) -> Coordinat
     let blob = coordinator.put_blob("model".into()).await.unwrap();
     let options = JobOptions { is_audited, ..JobOptions::default() };
     let (request_id, name, metadata) = Default::default();
-    let spec = JobSpec { request_id, name, model: blob, options, metadata };
+    let spec = JobSpec { settings: None, request_id, name, model: blob, options, metadata };
     coordinator.propose(Operation::Submit(NewJob::from_spec(spec)).into()).await.unwrap();
     let preparation = Preparation::Presolved { blob, lattice: None };
     coordinator.propose(Action::Prepare(JOB, preparation)).await.unwrap();

@@ -32,7 +32,14 @@ async fn read_ends_a_queued_job_whose_deadline_passed_without_a_tick() {
     for (request_id, deadline_unix_ms) in [("running", None), ("queued", Some(10_000))] {
         let options = JobOptions { deadline_unix_ms, ..JobOptions::default() };
         let (name, metadata) = Default::default();
-        let spec = JobSpec { request_id: request_id.into(), name, model, options, metadata };
+        let spec = JobSpec {
+            settings: None,
+            request_id: request_id.into(),
+            name,
+            model,
+            options,
+            metadata,
+        };
         coordinator.propose(Operation::Submit(NewJob::from_spec(spec)).into()).await.unwrap();
     }
     for (unix_ms, expected_status) in [(9_999, JobStatus::Queued), (14_000, JobStatus::TimeLimit)] {

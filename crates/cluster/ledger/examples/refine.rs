@@ -77,6 +77,7 @@ impl Workload {
     fn new(arguments: Arguments) -> Self {
         let (mut ledger, blob) = (Ledger::default(), BlobHash::hash_bytes(b"model"));
         let spec = JobSpec {
+            settings: None,
             request_id: String::new(),
             name: String::new(),
             model: blob,

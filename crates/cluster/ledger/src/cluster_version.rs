@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, JobRecord, Ledger, LedgerError};
+use crate::{Action, JobRecord, Ledger, LedgerError, Operation};
 
 /// The version of an empty ledger, and of one that is converted from storage formats 2 to 4.
 const FIRST_CLUSTER_VERSION: u32 = 4;
@@ -55,6 +55,10 @@ impl Action {
     /// The leader proposes a raise only once every node has offered its version.
     fn get_min_cluster_version(&self) -> u32 {
         match self {
+            Self::RecordMethods(..) => Rules::Version6.get_cluster_version(),
+            Self::Request(request) if matches!(&request.operation, Operation::Submit(job) if job.spec.settings.is_some()) => {
+                Rules::Version6.get_cluster_version()
+            }
             Self::UpgradeJob(..) | Self::RetireJob(_) | Self::RecordReplicaAddition(_) => {
                 Rules::Version5.get_cluster_version()
             }

@@ -104,6 +104,8 @@ pub enum Action {
     /// As `ReleaseJob`, and replaces the metadata of the job with one that describes that start, or its absence.
     ReleaseJobWithMetadata(JobId, Option<Box<CheckedStart>>, bytes::Bytes),
     AppendLog(JobId, Vec<LogLine>),
+    /// Adds to [`crate::Job::methods`].
+    RecordMethods(JobId, shunter_settings::MethodStatistics),
     AddPooledSolution(JobId, Incumbent),
     /// A worker has closed a leaf wrongly. The job keeps the better solution, fails and claims nothing.
     RefuteLeaf {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use shunter_settings::MethodStatistics;
 use shunter_tree::{Cutoff, CutoffRule};
 
 use crate::{
@@ -19,6 +20,7 @@ pub struct Job {
     pub search: Search,
     pub history: History,
     pub log: SolverLog,
+    pub methods: MethodStatistics,
     /// The best first.
     pub pool: Vec<Incumbent>,
     pub connected_thread_seconds: f64,
@@ -35,6 +37,7 @@ impl Job {
             search: Search::default(),
             history: History::default(),
             log: SolverLog::default(),
+            methods: MethodStatistics::default(),
             pool: Vec::new(),
             connected_thread_seconds: 0.0,
             submission_hash: None,

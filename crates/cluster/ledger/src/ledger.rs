@@ -172,6 +172,9 @@ impl Ledger {
                 }
                 job.release_job(start, unix_ms)
             }
+            Action::RecordMethods(id, methods) => {
+                self.get_job_mut(id, |_| true)?.methods.add_statistics(&methods)
+            }
             Action::AppendLog(id, lines) => self.get_job_mut(id, |_| true)?.log.append_lines(lines),
             Action::StartJob(id) => self.start_job(id)?,
             Action::BeginTerm(term_id) => self.commits.begin_term(term_id),

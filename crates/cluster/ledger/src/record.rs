@@ -37,6 +37,9 @@ pub struct JobSpec {
     pub name: String,
     pub model: BlobHash,
     pub options: JobOptions,
+    /// The result of [`shunter_settings::Overrides::encode_text`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settings: Option<String>,
     /// Opaque to the ledger.
     pub metadata: Bytes,
 }

@@ -31,6 +31,7 @@ impl RequestKey {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
+#[allow(clippy::large_enum_variant, reason = "an action boxes its request")]
 pub enum Operation {
     Submit(NewJob),
     Change {

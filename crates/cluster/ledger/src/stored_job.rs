@@ -6,6 +6,7 @@ use std::{
 };
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use shunter_settings::MethodStatistics;
 use shunter_tree::LeafId;
 
 use crate::{
@@ -20,6 +21,8 @@ struct StoredJob<'a> {
     history: Cow<'a, History>,
     #[serde(default)]
     log: Cow<'a, SolverLog>,
+    #[serde(default, skip_serializing_if = "MethodStatistics::is_empty")]
+    methods: Cow<'a, MethodStatistics>,
     #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
     pool: Cow<'a, [Incumbent]>,
     tree: Option<Cow<'a, OpenTree>>,
@@ -46,6 +49,7 @@ impl Serialize for Job {
             search,
             history,
             log,
+            methods,
             pool,
             connected_thread_seconds,
             submission_hash,
@@ -65,6 +69,7 @@ impl Serialize for Job {
             record: Cow::Borrowed(record),
             history: Cow::Borrowed(history),
             log: Cow::Borrowed(log),
+            methods: Cow::Borrowed(methods),
             pool: Cow::Borrowed(pool),
             tree: tree.as_ref().map(Cow::Borrowed),
             quarantined_leaves: Cow::Borrowed(quarantined_leaves),
@@ -99,6 +104,7 @@ impl<'de> Deserialize<'de> for Job {
             },
             history: stored.history.into_owned(),
             log: stored.log.into_owned(),
+            methods: stored.methods.into_owned(),
             pool: stored.pool.into_owned(),
             connected_thread_seconds: stored.connected_thread_seconds,
             submission_hash: stored.submission_hash,

@@ -67,6 +67,15 @@ pub enum ToCoordinator {
     JobLeft,
     /// A line of the job's log, and the objective or bound that follows it.
     Log(RunId, String, Option<f64>),
+    /// What the methods have cost and gained since the previous such message.
+    Methods(RunId, shunter_settings::MethodStatistics),
+}
+
+impl ToCoordinator {
+    /// Returns the protocol version that this message needs, unless every peer has it.
+    pub fn get_min_protocol_version(&self) -> Option<u32> {
+        matches!(self, Self::Methods(..)).then_some(6)
+    }
 }
 
 /// A checkpoint, and the changes in what the worker holds that come with it.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shunter_ledger::{BlobHash, JobId};
+use shunter_settings::{Overrides, Scope};
 use shunter_tree::{CutoffRule, Leaf, LeafId, Subtree};
 
 use crate::{RunId, SharingUpdate};
@@ -115,9 +116,17 @@ pub struct JobDescription {
     /// See [`shunter_ledger::JobRecord::has_plan_order`].
     #[serde(default)]
     pub has_plan_order: bool,
+    /// The result of [`shunter_settings::Overrides::encode_text`].
+    #[serde(default)]
+    pub settings: String,
 }
 
 impl JobDescription {
+    /// Returns a new scope with the settings of this job.
+    pub fn create_scope(&self) -> Scope {
+        Scope::new(Overrides::decode_text(&self.settings))
+    }
+
     pub fn limit_thread_count(&self, thread_count: usize) -> usize {
         self.thread_limit.map_or(thread_count, |limit| thread_count.min(limit as usize))
     }

@@ -32,6 +32,8 @@ pub fn find_state_mismatch(
             single_thread_run,
             thread_limit,
             is_audited,
+            // A worker of protocol version 5 omits them.
+            settings: assumed.job.settings.clone(),
             ..describe_job(job)
         } == assumed.job
     };

@@ -5,6 +5,7 @@ use std::sync::{Arc, atomic::AtomicBool};
 use bytes::Bytes;
 use shunter_ledger::{Conflict, StartOutcome};
 use shunter_protocol::{MemberStatus, Repetition, RepetitionResult, SingleThreadRun, Team};
+use shunter_settings::{MethodStatistics, Scope};
 use shunter_task::{Job, JobEvent};
 use shunter_tree::{Branch, CutoffRule, Decision, Frontier, ObjectiveLattice, Statistics};
 
@@ -66,6 +67,7 @@ pub struct SearchSetup {
     pub seed: u64,
     pub single_thread_run: Option<SingleThreadRun>,
     pub is_audited: bool,
+    pub scope: Scope,
     pub events: EventSender,
 }
 
@@ -79,6 +81,7 @@ pub trait SearchBackend: Clone + Send + Sync + 'static {
         model: Bytes,
         is_counting: bool,
         is_audited: bool,
+        scope: Scope,
         stop: Arc<AtomicBool>,
     ) -> impl Future<Output = Result<PreparedJob, String>> + Send;
 
@@ -125,6 +128,11 @@ pub trait Search: Send + 'static {
 
     /// Returns the work done since the previous call.
     fn take_statistics(&self) -> Statistics;
+
+    /// Returns what the methods have cost and gained since the previous call.
+    fn take_methods(&self) -> MethodStatistics {
+        MethodStatistics::default()
+    }
 
     /// See [`Statistics::has_unreduced_proof`]. It holds for all changes of the frontier so far.
     fn has_unreduced_proof(&self) -> bool {

@@ -60,9 +60,12 @@ pub(crate) async fn presolve_job(
     let prepare_job = async {
         let model = blobs.get_expanded_blob(job.model_blob).await?;
         tracing::debug!("starting the presolve");
-        backend
-            .prepare_job(model, job.cutoff_rule.is_counting, job.is_audited, stop.0.clone())
-            .await
+        let (is_counting, scope) = (job.cutoff_rule.is_counting, job.create_scope());
+        let result = backend
+            .prepare_job(model, is_counting, job.is_audited, scope.clone(), stop.0.clone())
+            .await;
+        blobs.send_message(ToCoordinator::Methods(run_id, scope.take_statistics()));
+        result
     };
     match prepare_job.await {
         Err(message) => Some(ToCoordinator::PresolveFailed { run_id, message }),
@@ -126,6 +129,7 @@ pub(crate) async fn start_search<B: SearchBackend>(
         // A worker that joined the cluster later may have lent its threads.
         single_thread_run: single_thread_run.filter(|_| thread_count == 1),
         is_audited,
+        scope: job.create_scope(),
         events,
     };
     let search = backend.start_search(setup).await;

@@ -39,6 +39,10 @@ pub(crate) struct Link {
 }
 
 impl Link {
+    pub fn get_protocol_version(&self) -> u32 {
+        self.connection.protocol_version
+    }
+
     pub fn enqueue_message(
         &mut self,
         message: &impl serde::Serialize,

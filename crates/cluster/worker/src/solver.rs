@@ -22,6 +22,7 @@ use shunter_search::{
     PoolConfig, PrepareOptions, Prepared, RegionResult, SearchPool, Settings, explain_conflict,
     prepare_reformulated, prepare_with_blocks,
 };
+use shunter_settings::{MethodStatistics, Scope};
 use shunter_task::Job;
 use shunter_transport::run_blocking;
 use shunter_tree::{Branch, Decision, Frontier, Statistics};
@@ -62,9 +63,10 @@ impl SearchBackend for SolverBackend {
         model: Bytes,
         is_counting: bool,
         is_audited: bool,
+        scope: Scope,
         stop: Arc<AtomicBool>,
     ) -> Result<PreparedJob, String> {
-        run_catching_panic(move || {
+        run_catching_panic(scope, move || {
             let model = Array::from_owner(model);
             let original = Problem::decode_blob(model.clone())?;
             let row_blocks = shunter_model::decode_row_blocks(model.clone())?;
@@ -100,7 +102,7 @@ impl SearchBackend for SolverBackend {
     }
 
     async fn start_search(&self, setup: SearchSetup) -> Result<SolverSearch, String> {
-        run_catching_panic(move || {
+        run_catching_panic(setup.scope.clone(), move || {
             let events = setup.events.clone();
             let on_event = move |event| _ = events.send(SearchEvent::Task(event));
             let model = Array::from_owner(setup.model);
@@ -204,6 +206,10 @@ impl Search for SolverSearch {
     fn take_statistics(&self) -> Statistics {
         self.adapt_to_memory();
         self.pool.take_statistics()
+    }
+
+    fn take_methods(&self) -> MethodStatistics {
+        self.pool.take_methods()
     }
 
     fn has_unreduced_proof(&self) -> bool {
@@ -350,9 +356,10 @@ fn convert_event(event: shunter_search::SearchEvent, model: &Array<u8>) -> Searc
 
 /// A defect in the solver fails one job, and must not take the worker with it.
 async fn run_catching_panic<T: Send + 'static>(
+    scope: Scope,
     work: impl FnOnce() -> Result<T, DecodeError> + Send + 'static,
 ) -> Result<T, String> {
-    match run_blocking(move || catch_unwind(AssertUnwindSafe(work))).await {
+    match run_blocking(move || scope.run_inside(|| catch_unwind(AssertUnwindSafe(work)))).await {
         Ok(result) => result.map_err(|error| error.to_string()),
         Err(payload) => Err((payload.downcast_ref::<String>().map(String::as_str))
             .or_else(|| payload.downcast_ref::<&str>().copied())

@@ -1,5 +1,7 @@
 //! The JSON types that describe jobs. Objective values are in the model's own sense.
 
+use std::collections::BTreeMap;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -63,6 +65,23 @@ pub struct JobOptions {
     /// The integer variables in which any two of them differ. Default: 1.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_distance: Option<u32>,
+    /// The values of solver settings by name. `shunter settings` lists them.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = Object)]
+    pub settings: BTreeMap<String, serde_json::Value>,
+}
+
+/// What one method of the solver has cost and gained in a job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct MethodStatus {
+    pub name: String,
+    pub call_count: u64,
+    /// Without the time of the other methods that it has called.
+    pub thread_seconds: f64,
+    /// Its reductions, cuts, improving solutions or raised bounds.
+    pub result_count: u64,
+    /// By how much it has moved the objective or the bound.
+    pub gain: f64,
 }
 
 /// A change to a job. An omitted field keeps its value.
@@ -295,6 +314,9 @@ pub struct JobStatus {
     /// Thread time in tree search over all connected thread time.
     pub busy_fraction: f64,
     pub thread_seconds: ThreadSeconds,
+    /// The longest first. Job lists omit it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub methods: Vec<MethodStatus>,
     #[schema(value_type = String, format = DateTime)]
     pub submitted_at: Timestamp,
     #[schema(value_type = Option<String>, format = DateTime)]

@@ -36,8 +36,8 @@ pub use format::{format_count, format_duration, format_gap, format_objective};
 pub use identity::format_job_identity;
 pub use job::{
     EarlierResult, JobHistory, JobList, JobOptions, JobSolution, JobState, JobStatus, JobUpdate,
-    ModelSummary, Outage, PagePosition, ProgressPoint, StartMatch, StartOutcome, StartReport,
-    UtilizationPoint,
+    MethodStatus, ModelSummary, Outage, PagePosition, ProgressPoint, StartMatch, StartOutcome,
+    StartReport, UtilizationPoint,
 };
 pub use levels::{LevelStatus, RESTART_WARNING};
 pub use plan::{

@@ -155,6 +155,7 @@ async fn submit_job(coordinator: &Coordinator, arguments: &Arguments) -> anyhow:
     };
     let model = coordinator.put_blob(tree.encode_model().into()).await?;
     let spec = JobSpec {
+        settings: None,
         request_id: "scale".into(),
         name: String::new(),
         model,

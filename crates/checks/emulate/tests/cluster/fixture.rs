@@ -154,6 +154,7 @@ impl Cluster {
         let model: BlobHash = leader.put_blob(tree.encode_model().into()).await.unwrap();
         let request_id = format!("{model} {options:?}");
         let spec = JobSpec {
+            settings: None,
             request_id,
             name: String::new(),
             model,

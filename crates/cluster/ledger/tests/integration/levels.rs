@@ -28,8 +28,14 @@ impl Fixture {
     /// Returns a job of two levels, whose first one has a tree and the objective 5.
     fn start_job(options: JobOptions) -> Self {
         let (request_id, name, metadata) = Default::default();
-        let spec =
-            JobSpec { request_id, name, model: hash_model(f64::INFINITY), options, metadata };
+        let spec = JobSpec {
+            settings: None,
+            request_id,
+            name,
+            model: hash_model(f64::INFINITY),
+            options,
+            metadata,
+        };
         let level_bounds = vec![0.0, f64::NEG_INFINITY];
         let mut fixture = Self(Ledger::default());
         fixture.apply_action(Operation::Submit(NewJob { level_bounds, ..NewJob::from_spec(spec) }));

@@ -22,6 +22,7 @@ fn apply_action(ledger: &mut Ledger, action: Action) {
 fn start_job() -> Ledger {
     let (mut ledger, blob) = (Ledger::default(), BlobHash::hash_bytes(b"model"));
     let spec = JobSpec {
+        settings: None,
         request_id: String::new(),
         name: String::new(),
         model: blob,

@@ -20,7 +20,8 @@ fn create_solution(plan: Plan, objective: f64) -> Incumbent {
 
 fn create_job(request_id: &str, options: JobOptions) -> NewJob {
     let (request_id, (name, metadata)) = (request_id.into(), Default::default());
-    let spec = JobSpec { request_id, name, model: hash_values(&[]), options, metadata };
+    let spec =
+        JobSpec { settings: None, request_id, name, model: hash_values(&[]), options, metadata };
     NewJob { level_bounds: vec![f64::NEG_INFINITY; 3], ..NewJob::from_spec(spec) }
 }
 

@@ -15,7 +15,7 @@ struct Fixture(Ledger);
 fn make_submit(request_id: &str, options: JobOptions, replaced_job: Option<JobId>) -> Action {
     let model = BlobHash::hash_bytes(b"model");
     let (request_id, name, metadata) = (request_id.into(), String::new(), Default::default());
-    let spec = JobSpec { request_id, name, model, options, metadata };
+    let spec = JobSpec { settings: None, request_id, name, model, options, metadata };
     Operation::Submit(NewJob { replaced_job, ..NewJob::from_spec(spec) }).into()
 }
 

@@ -4,6 +4,7 @@ use shunter_ledger::*;
 
 fn create_job(index: u64, deadline_unix_ms: Option<u64>) -> Operation {
     Operation::Submit(NewJob::from_spec(JobSpec {
+        settings: None,
         request_id: index.to_string(),
         name: String::new(),
         model: BlobHash::hash_bytes(b"model"),

@@ -15,7 +15,14 @@ struct Fixture {
 
 fn create_job(options: JobOptions, starts: Vec<CheckedStart>) -> Operation {
     let (model, request_id) = (BlobHash::hash_bytes(b"model"), "first".to_owned());
-    let spec = JobSpec { request_id, name: String::new(), model, options, metadata: "".into() };
+    let spec = JobSpec {
+        settings: None,
+        request_id,
+        name: String::new(),
+        model,
+        options,
+        metadata: "".into(),
+    };
     Operation::Submit(NewJob { starts, ..NewJob::from_spec(spec) })
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use shunter_ledger::{Action, GUIDE_LINE_PREFIX, Job, JobId, LogLine, Search};
+use shunter_settings::MethodStatistics;
 
 use crate::ConnectionId;
 
@@ -12,10 +13,15 @@ const MAX_TOPIC_COUNT: usize = 64;
 const MAX_LINE_BYTES: usize = 256;
 /// Progress is logged after this fraction of the running time, so a long job has few more lines.
 const PROGRESS_INTERVAL_FRACTION: f64 = 0.1;
+/// The statistics of the methods are stored after this fraction of the running time.
+const METHODS_INTERVAL_FRACTION: f64 = 0.01;
 const MIN_PROGRESS_INTERVAL_SECONDS: f64 = 1.0;
 
 #[derive(Default)]
 pub(crate) struct JobLog {
+    pub pending_methods: MethodStatistics,
+    /// The running time from which `pending_methods` are proposed.
+    methods_due_seconds: f64,
     pending_lines: Vec<LogLine>,
     /// The lines that `pending_lines` had no room for. They precede its last one.
     omitted_count: usize,
@@ -120,6 +126,15 @@ impl JobLog {
                 format!("progress: {node_count} nodes, {} open{suffix}", record.open_node_count);
             self.add_line(text, bound.is_finite().then_some(bound));
         }
+    }
+
+    /// The end of a job loses the statistics since the latest call with a result.
+    pub fn take_methods(&mut self, id: JobId) -> Option<Action> {
+        if self.pending_methods.is_empty() || self.running_seconds < self.methods_due_seconds {
+            return None;
+        }
+        self.methods_due_seconds = (1.0 + METHODS_INTERVAL_FRACTION) * self.running_seconds;
+        Some(Action::RecordMethods(id, std::mem::take(&mut self.pending_methods)))
     }
 
     pub fn take_action(&mut self, id: JobId) -> Option<Action> {

@@ -163,6 +163,7 @@ impl JobScheduler {
         self.log
             .take_action(self.members.job_id)
             .into_iter()
+            .chain(self.log.take_methods(self.members.job_id))
             .for_each(|action| target.propose_action(action));
     }
 
@@ -266,6 +267,7 @@ pub(crate) fn describe_job(job @ Job { record, .. }: &Job) -> JobDescription {
         single_thread_run: describe_single_thread_run(job),
         thread_limit: None,
         has_plan_order: record.has_plan_order(),
+        settings: record.spec.settings.clone().unwrap_or_default(),
         is_audited: record.spec.options.is_audited,
     }
 }

@@ -117,6 +117,11 @@ impl JobScheduler {
                     run.relay.update_worker(connection, context.now, context.outbox);
                 })
             }
+            ToCoordinator::Methods(_, methods)
+                if context.job.record.get_rules() >= shunter_ledger::Rules::Version6 =>
+            {
+                self.log.pending_methods.add_statistics(&methods)
+            }
             ToCoordinator::Log(_, text, value) => {
                 let get_rank = |id| {
                     self.members

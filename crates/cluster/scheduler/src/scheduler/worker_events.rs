@@ -102,6 +102,7 @@ impl Scheduler {
             | ToCoordinator::Checkpoint(id, ..)
             | ToCoordinator::Hints(id, _)
             | ToCoordinator::Log(id, ..)
+            | ToCoordinator::Methods(id, _)
             | ToCoordinator::OfferSolution { run_id: id, .. }
             | ToCoordinator::Sharing(id, _)
             | ToCoordinator::UnboundedRay(id)

@@ -102,7 +102,14 @@ impl Fixture {
         let (mut ledger, time) = (Ledger::default(), Time::default());
         let scheduler = Scheduler::new(SchedulerConfig::default(), &ledger, time);
         let (request_id, name, model) = (String::new(), String::new(), get_model_hash());
-        let spec = JobSpec { request_id, name, model, options, metadata: Default::default() };
+        let spec = JobSpec {
+            settings: None,
+            request_id,
+            name,
+            model,
+            options,
+            metadata: Default::default(),
+        };
         apply_action(&mut ledger, Operation::Submit(NewJob::from_spec(spec)).into());
         let root = LeafId::derive_root(&[]);
         let mut fixture = Self {

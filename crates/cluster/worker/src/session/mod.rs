@@ -28,6 +28,8 @@ use findings::Findings;
 pub(crate) use objective_check::ObjectiveCheck;
 use sharing::SharingState;
 
+/// The statistics of the methods are sent after the age of the search over this divisor.
+const METHODS_INTERVAL_DIVISOR: u32 = 20;
 /// Short solves get an early bound. The interval then doubles up to the leader's.
 const FIRST_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a requested checkpoint waits for threads that are inside a node.
@@ -80,6 +82,7 @@ pub(crate) struct Session<S> {
     unacknowledged: VecDeque<CheckpointReport>,
     /// Work that no checkpoint has reported yet.
     statistics: Statistics,
+    methods_due_at: Instant,
     checkpoint_interval: Duration,
     checkpoint_at: Instant,
     /// Whether the next change of the frontier is a flush that a checkpoint waits for.
@@ -133,6 +136,7 @@ impl<S: Search> Session<S> {
             is_challenger: false,
             leaves_to_split: Vec::new(),
             next_sequence: 0,
+            methods_due_at: now,
             gap_sequence: None,
             unacknowledged: VecDeque::new(),
             statistics,
@@ -385,11 +389,24 @@ impl<S: Search> Session<S> {
             for (text, value) in self.search.get_job().iter().flat_map(|job| job.log.take_lines()) {
                 self.messages.push_back(ToCoordinator::Log(self.job.run_id, text, value));
             }
+            self.send_methods(now);
             self.findings.send_reports(self.job.run_id, now, &mut self.messages);
             self.send_sharing_reports(now);
             if now >= self.inspect_at {
                 self.inspect_frontier(now);
             }
+        }
+    }
+
+    /// Precedes the checkpoints and the solutions, whose commits can end the job.
+    fn send_methods(&mut self, now: Instant) {
+        if now < self.methods_due_at {
+            return;
+        }
+        self.methods_due_at = now + (now - self.demand.started_at) / METHODS_INTERVAL_DIVISOR;
+        let methods = self.search.take_methods();
+        if !methods.is_empty() {
+            self.messages.push_back(ToCoordinator::Methods(self.job.run_id, methods));
         }
     }
 

@@ -368,7 +368,7 @@ impl<B: SearchBackend> Shell<B> {
             );
             self.job = None;
         }
-        self.send_message(&registration);
+        self.enqueue_message(&registration);
     }
 
     fn close_link(&mut self, error: &io::Error) {
@@ -383,7 +383,15 @@ impl<B: SearchBackend> Shell<B> {
         self.get_session().into_iter().for_each(Session::handle_disconnection);
     }
 
-    fn send_message(&mut self, message: &impl serde::Serialize) {
+    /// Drops a message that the leader's protocol version lacks.
+    fn send_message(&mut self, message: &ToCoordinator) {
+        let version = self.link.as_ref().map(Link::get_protocol_version);
+        if message.get_min_protocol_version() <= version {
+            self.enqueue_message(message);
+        }
+    }
+
+    fn enqueue_message(&mut self, message: &impl serde::Serialize) {
         if let Some(Err(error)) =
             self.link.as_mut().map(|link| link.enqueue_message(message, Instant::now()))
         {

@@ -14,6 +14,8 @@ use crate::http::memory::{Demand, LedgerSize, Reservation};
 pub(super) const REPLY_COPY_COUNT: usize = 4;
 /// A record is in the ledger, in the log, and in a snapshot that is being written or read.
 const RECORD_COPY_COUNT: usize = 3;
+/// The name and the totals of one method, in their map.
+const METHOD_BYTES: usize = 128;
 const STATUS_BYTES: usize = 2048;
 /// The longest log, history or list of events.
 const PROGRESS_BYTES: usize = 2 << 20;
@@ -63,6 +65,7 @@ fn estimate_record_bytes(job: &Job) -> usize {
         + job.record.spec.metadata.len()
         + job.history.points.len() * size_of::<HistoryPoint>()
         + lines.sum::<usize>()
+        + job.methods.0.len() * METHOD_BYTES
         + solutions.map(|solution| solution.difference.len()).sum::<usize>()
 }
 

@@ -6,6 +6,7 @@ use serde_json::Value;
 use shunter_client::{ApiError, JobOptions, JobUpdate};
 use shunter_ledger::{self as ledger, JobChange, LimitChange, PoolOptions};
 use shunter_model::Sense;
+use shunter_settings::Overrides;
 
 use super::status::convert_time;
 
@@ -36,6 +37,7 @@ pub fn convert_options(options: &JobOptions, sense: Sense) -> ledger::JobOptions
         start_job: _,
         replace: _,
         after: _,
+        settings: _,
         // These are part of its model.
         format: _,
         relax_rows: _,
@@ -55,6 +57,14 @@ pub fn convert_options(options: &JobOptions, sense: Sense) -> ledger::JobOptions
         priority,
         max_thread_count: max_threads,
     }
+}
+
+/// Returns the settings of `options` in the form that the ledger stores.
+pub fn encode_settings(options: &JobOptions) -> Result<String, ApiError> {
+    let format_value = |value: &Value| value.as_str().map_or_else(|| value.to_string(), Into::into);
+    let values = Vec::from_iter(options.settings.values().map(format_value));
+    let entries = options.settings.keys().zip(&values).map(|(name, value)| (&**name, &**value));
+    Ok(Overrides::parse_entries(entries).map_err(ApiError::bad_input)?.encode_text())
 }
 
 /// Returns the `submitted` options with the changes that `current` has.

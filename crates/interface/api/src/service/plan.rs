@@ -37,9 +37,10 @@ fn summarize_plan(model: &JobModel, values: &[f64], has_reference: bool) -> Plan
 }
 
 impl Service {
-    /// As [`Self::complete_status`], with the field `plan`.
+    /// As [`Self::complete_status`], with the fields `plan` and `methods`.
     pub(super) async fn build_status(&self, record: &JobRecord) -> Result<JobStatus, ApiError> {
         let mut job = self.complete_status(record, &self.coordinator.get_summary())?;
+        job.methods = self.list_methods(record.id);
         let has_reference = job.options.change_penalty.is_some();
         let has_penalties = has_reference || !job.options.relax_rows.is_empty();
         let Some(solution) = record.get_best_solution().filter(|_| has_penalties) else {

@@ -1,9 +1,11 @@
 //! The solver's log of a job, between a line on its model and one on its result.
 
 use shunter_client::{
-    ApiError, JobLog, JobStatus, LogLine, ModelSummary, format_count, format_gap, format_objective,
+    ApiError, JobLog, JobStatus, LogLine, MethodStatus, ModelSummary, format_count, format_gap,
+    format_objective,
 };
 use shunter_ledger::{self as ledger, FIRST_LINE_COUNT, GUIDE_LINE_PREFIX, Job};
+use shunter_settings::MethodTotals;
 
 use super::{
     Service, describe_job, parse_job_id,
@@ -47,6 +49,19 @@ fn describe_result(job: &JobStatus) -> LogLine {
 }
 
 impl Service {
+    /// Reads this replica's ledger, which the caller's read of the job has brought up to date.
+    pub(super) fn list_methods(&self, id: ledger::JobId) -> Vec<MethodStatus> {
+        let read_methods =
+            |ledger: &ledger::Ledger| Some(ledger.get_job(id).ok()?.methods.0.clone());
+        let totals = self.coordinator.read_local(read_methods).into_iter().flatten();
+        let mut methods = Vec::from_iter(totals.map(|(name, totals)| {
+            let MethodTotals { call_count, thread_seconds, result_count, gain } = totals;
+            MethodStatus { name, call_count, thread_seconds, result_count, gain }
+        }));
+        methods.sort_by(|first, second| second.thread_seconds.total_cmp(&first.thread_seconds));
+        methods
+    }
+
     pub async fn get_log(&self, job_id: &str) -> Result<JobLog, ApiError> {
         let select = |job: &Job| job.log.clone();
         let (record, log) = self.read_record_with(parse_job_id(job_id)?, select).await?;

@@ -158,6 +158,7 @@ pub fn describe_job(record: &JobRecord) -> Result<JobStatus, ApiError> {
             0.0
         },
         thread_seconds,
+        methods: Vec::new(),
         submitted_at: convert_time(record.submitted_unix_ms),
         finished_at: record.finished_unix_ms.map(convert_time),
         is_resumable: !is_active && record.is_resumable(),

@@ -79,6 +79,7 @@ pub(super) fn validate_options(options: &JobOptions) -> Result<(), ApiError> {
         [options.time_limit, options.stall_time],
         options.max_threads,
     )?;
+    super::options::encode_settings(options)?;
     options.name.iter().try_for_each(|name| validate_label("name", name))?;
     options.request_id.iter().try_for_each(|request_id| validate_request_id(request_id))?;
     let mut pattern_lengths = options.relax_rows.iter().map(String::len);

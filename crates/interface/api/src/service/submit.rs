@@ -340,6 +340,9 @@ pub(super) fn build_spec(model: BlobHash, metadata: &JobMetadata) -> Result<JobS
         name: options.name.clone().unwrap_or_default(),
         model,
         options: convert_options(options, sense),
+        // A later version may have deleted a setting of a stored job.
+        settings: (!options.settings.is_empty())
+            .then(|| super::options::encode_settings(options).unwrap_or_default()),
         metadata: serde_json::to_vec(metadata).map_err(ApiError::failed)?.into(),
     })
 }

@@ -57,7 +57,14 @@ async fn start_stays_pending_in_a_stopped_job_only_if_its_check_timed_out() {
         [(1, CHECK_TIMEOUT_MESSAGE, StartOutcome::Pending), (2, "", StartOutcome::Ignored)]
     {
         let (name, options, metadata) = Default::default();
-        let spec = JobSpec { request_id: id.to_string(), name, model: blob, options, metadata };
+        let spec = JobSpec {
+            settings: None,
+            request_id: id.to_string(),
+            name,
+            model: blob,
+            options,
+            metadata,
+        };
         let starts = vec![CheckedStart::create_pending(blob, message.to_owned())];
         let job = NewJob { starts, ..NewJob::from_spec(spec) };
         for operation in [Operation::Submit(job), Operation::Cancel(JobId(id))] {
@@ -137,7 +144,7 @@ fn refuted_leaf_withdraws_the_bounds_of_all_levels() {
         "levels": [level, level],
     });
     let ((request_id, name, options), metadata) = (Default::default(), metadata.to_string().into());
-    let spec = JobSpec { request_id, name, model: blob, options, metadata };
+    let spec = JobSpec { settings: None, request_id, name, model: blob, options, metadata };
     let create_solution = |objective| Incumbent { objective, ..Incumbent::default() };
     let setup = LevelSetup {
         model: BlobHash([1; 32]),

@@ -245,7 +245,14 @@ mod tests {
         let delay = coordinator.delay_version_raise();
         let model = coordinator.put_blob("content".into()).await.unwrap();
         let (request_id, name, options, metadata) = Default::default();
-        let job = NewJob::from_spec(JobSpec { request_id, name, model, options, metadata });
+        let job = NewJob::from_spec(JobSpec {
+            settings: None,
+            request_id,
+            name,
+            model,
+            options,
+            metadata,
+        });
         coordinator.propose(Operation::Submit(job).into()).await.unwrap();
         let service = Service::new(coordinator, members);
         let guard = service.conversion_lock.try_lock().unwrap();

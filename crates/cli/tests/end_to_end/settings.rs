@@ -1,0 +1,74 @@
+//! `--set`, `shunter settings` and the table of methods.
+
+use std::collections::BTreeSet;
+
+use serde_json::Value;
+
+use crate::{
+    cluster::Cluster,
+    models::{Knapsack, SMALL_MODEL},
+    process::{Sandbox, assert_contains},
+};
+
+fn list_names(entries: &Value) -> Vec<&str> {
+    entries.as_array().unwrap().iter().map(|entry| entry["name"].as_str().unwrap()).collect()
+}
+
+#[test]
+fn each_setting_is_listed_once_and_has_a_group() {
+    let listing = Sandbox::new().run_json("settings");
+    let names = list_names(&listing["settings"]);
+    assert_eq!(BTreeSet::from_iter(&names).len(), names.len(), "{names:?}");
+    let is_valid = |character: char| matches!(character, 'a'..='z' | '0'..='9' | '_' | '.');
+    assert!(names.iter().all(|name| name.contains('.') && name.chars().all(is_valid)), "{names:?}");
+    for name in ["presolve.probing", "separator.gomory", "heuristic.rins", "task.improve"] {
+        assert!(names.contains(&name), "{name} is missing");
+    }
+}
+
+#[test]
+fn an_unknown_name_or_an_invalid_value_is_refused() {
+    let sandbox = Sandbox::new();
+    sandbox.write_file("small.lp", SMALL_MODEL);
+    for (setting, expected) in [
+        ("heuristics.rins=off", "the nearest are heuristic.rins"),
+        ("heuristic.rins=2", "expected on or off"),
+        ("heuristic.rins", "expected NAME=VALUE"),
+    ] {
+        let arguments = format!("solve small.lp --set {setting}");
+        assert_contains(&sandbox.expect_error(&arguments, 2, "bad_input"), expected);
+    }
+}
+
+#[test]
+fn settings_reach_the_presolve_and_the_search_of_a_cluster() {
+    let cluster = Cluster::start(1, 2);
+    cluster.run_json("generate crew --duties 100 --seed 1 --output crew.mps");
+    let mut objectives = Vec::new();
+    for (settings, expected) in [("", true), ("--set *=off", false)] {
+        let job = cluster.run_json(&format!("submit crew.mps {settings}"));
+        let job = cluster.run_json(&format!("wait {}", job["job_id"].as_str().unwrap()));
+        let names = list_names(&job["methods"]);
+        for group in ["presolve.", "heuristic."] {
+            assert_eq!(names.iter().any(|name| name.starts_with(group)), expected, "{names:?}");
+        }
+        assert!(names.contains(&"tree.root"), "{names:?}");
+        assert_eq!(job["status"], "optimal");
+        objectives.push(job["objective"].clone());
+    }
+    assert_eq!(objectives[0], objectives[1]);
+}
+
+#[test]
+fn a_solve_ends_with_the_table_and_a_resumed_one_keeps_its_settings() {
+    let (sandbox, knapsack) = (Sandbox::new(), Knapsack::generate(40));
+    sandbox.write_file("knapsack.lp", &knapsack.format_lp());
+    let outcome = sandbox.run_command("solve knapsack.lp --data-dir data --set tree.restarts=off");
+    assert_contains(&outcome.stderr, "THREAD-SECONDS");
+    let outcome =
+        sandbox.run_command("solve knapsack.lp --data-dir data --set tree.restarts=on --json");
+    let job = outcome.expect_json(0);
+    assert_eq!(job["objective"], knapsack.solve_exactly().0);
+    assert_eq!(job["options"]["settings"]["tree.restarts"], "off");
+    assert_contains(&outcome.stderr, "--set has no effect");
+}
