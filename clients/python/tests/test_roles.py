@@ -6,17 +6,20 @@ import shutil
 import signal
 import ssl
 from contextlib import closing
+from datetime import date
 from http.client import HTTPSConnection
 
 import pytest
+from conftest import Cluster
+from test_sharing import wait_for_threads
 
 import shunter
 
 PUBLIC_PATHS = ("/healthz", "/readyz")
 
 
-def create_user_client(cluster, user, role):
-    token = cluster.client.create_token(user, role)
+def create_user_client(cluster, user, role, **limits):
+    token = cluster.client.create_token(user, role, **limits)
     directory = cluster.file.parent.with_name(token["token_id"])
     (directory / "credentials").mkdir(parents=True)
     for name in ("cluster.toml", "credentials/ca.pem"):
@@ -106,3 +109,52 @@ def test_submitter_changes_only_own_jobs_and_events_name_the_users(cluster, endl
         ("anna", "replaced", "by job 2"),
         ("admin", "deleted", None),
     ]
+
+
+def test_token_limits_priority_and_the_threads_of_all_its_jobs(tmp_path, endless_model):
+    with Cluster(tmp_path / "cluster", worker_count=3) as cluster:
+        anna = create_user_client(cluster, "anna", "submitter", max_priority=1, max_threads=2)
+        anna.submit_job(endless_model, priority=1)
+        wait_for_threads(anna, [2])
+        for write in [
+            lambda: anna.submit_job(endless_model, priority=2),
+            lambda: anna.update_job("1", priority=2),
+        ]:
+            with pytest.raises(shunter.ShunterError, match=r"priority is 2.*at most 1") as error:
+                write()
+            assert error.value.code == "forbidden"
+        for _ in range(2):
+            anna.submit_job(endless_model, priority=1)
+        wait_for_threads(anna, [1, 1, 0])
+        assert "2 threads that the token allows" in anna.get_status("3").waiting_reason
+        assert anna.get_cluster()["requested_thread_count"] == 2
+        cluster.client.submit_job(endless_model, priority=-1)
+        wait_for_threads(anna, [1, 1, 0, 1])
+        cluster.client.update_job("3", priority=5)
+        anna.update_job("3", priority=5, gap=0.001)
+        wait_for_threads(anna, [1, 0, 1, 1])
+
+
+@pytest.mark.parametrize(("role", "max_threads"), [("admin", 4), ("submitter", 0)])
+def test_limits_that_cannot_work_are_refused(shared_cluster, role, max_threads):
+    with pytest.raises(shunter.ShunterError) as error:
+        shared_cluster.client.create_token("anna", role, max_threads=max_threads)
+    assert error.value.code == "bad_input"
+
+
+def test_usage_of_a_user_survives_deletion_and_failover(cluster, endless_model):
+    anna = create_user_client(cluster, "anna", "submitter")
+    for client, seconds in [(anna, 0.5), (anna, 1), (cluster.client, 0.1)]:
+        client.wait_for_job(client.submit_job(endless_model, time_limit=seconds).job_id)
+    usage = anna.get_usage(user="anna")
+    job_hours = {job["job_id"]: job["core_hours"] for job in usage["jobs"]}
+    thread_seconds = sum(anna.get_status("2").fields["thread_seconds"].values())
+    assert job_hours.keys() == {"1", "2"} and thread_seconds >= 1
+    assert job_hours["2"] * 3600 == pytest.approx(thread_seconds, rel=0.25)
+    expected = [{"user": "anna", "core_hours": pytest.approx(sum(job_hours.values()))}]
+    assert usage["users"] == expected
+    anna.delete_job("2")
+    cluster.signal_nodes([cluster.find_leader_index()], signal.SIGKILL)
+    assert anna.get_usage(user="anna", since=date(2020, 1, 1))["users"] == expected
+    assert {job["job_id"] for job in anna.get_usage()["jobs"]} == {"1", "3"}
+    assert anna.get_usage(since=date(2999, 1, 1)) == {"users": [], "jobs": []}

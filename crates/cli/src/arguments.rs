@@ -125,6 +125,20 @@ pub enum ClusterCommand {
         #[command(flatten)]
         cluster: ClusterFile,
     },
+    /// Show the core-hours of each user, and of the largest jobs
+    Usage {
+        /// Only this user
+        #[arg(long, value_name = "NAME")]
+        user: Option<String>,
+        /// The first day that counts, in UTC
+        #[arg(long, value_name = "YYYY-MM-DD")]
+        since: Option<jiff::civil::Date>,
+        /// The jobs to list [default: 20]
+        #[arg(long, value_name = "N")]
+        limit: Option<usize>,
+        #[command(flatten)]
+        cluster: ClusterFile,
+    },
     /// Create, list or revoke the tokens of users
     #[command(subcommand)]
     Token(TokenCommand),
@@ -152,6 +166,12 @@ pub enum TokenCommand {
         /// viewer (reads), submitter (also submits, and changes the user's own jobs) or admin
         #[arg(long, value_parser = parse_role)]
         role: Role,
+        /// The highest priority that a submitter may give a job
+        #[arg(long, value_name = "N", allow_negative_numbers = true)]
+        max_priority: Option<i32>,
+        /// The most threads for all jobs of a submitter together
+        #[arg(long, value_name = "N")]
+        max_threads: Option<u32>,
         #[command(flatten)]
         cluster: ClusterFile,
     },

@@ -15,7 +15,7 @@ use crate::{
     arguments::{ClusterCommand, JobArguments, ResultArguments, SolveArguments, UpdateArguments},
     file_commands::{check_result_paths, read_upload, write_file},
     output::{Output, describe_cluster, print_notice, print_warnings, quote_path},
-    tables::{describe_comparison, describe_events, describe_job_list},
+    tables::{describe_comparison, describe_events, describe_job_list, describe_usage},
     watch::JobWatcher,
 };
 
@@ -66,6 +66,11 @@ pub async fn run_command(command: ClusterCommand, output: Output) -> CommandResu
             let comparison =
                 create_client(&cluster.path)?.compare_jobs(&base, &jobs, limit).await?;
             output.print_result(&comparison, &describe_comparison(&comparison))
+        }
+        ClusterCommand::Usage { user, since, limit, cluster } => {
+            let query = shunter_client::UsageQuery { user, since, limit };
+            let usage = create_client(&cluster.path)?.get_usage(&query).await?;
+            output.print_result(&usage, &describe_usage(&usage))
         }
         ClusterCommand::Token(command) => crate::tokens::run_command(command, output).await,
         ClusterCommand::Solution { target, solution: path } => {

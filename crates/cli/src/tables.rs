@@ -116,3 +116,20 @@ fn describe_changes(base_id: &str, compared: &ComparedJob) -> String {
     };
     format_table([header].into_iter().chain(rows)) + hint
 }
+
+pub fn describe_usage(usage: &shunter_client::Usage) -> String {
+    let users =
+        usage.users.iter().map(|user| [user.user.clone(), format!("{:.3}", user.core_hours)]);
+    let jobs = usage.jobs.iter().map(|job| {
+        let (name, hours) =
+            (job.name.clone().unwrap_or_default(), format!("{:.3}", job.core_hours));
+        [job.job_id.clone(), job.user.clone(), job.status.to_string(), hours, name]
+    });
+    let user_header = ["USER", "CORE-HOURS"].map(String::from);
+    let job_header = ["JOB", "USER", "STATUS", "CORE-HOURS", "NAME"].map(String::from);
+    format!(
+        "{}\n{}",
+        format_table([user_header].into_iter().chain(users)),
+        format_table([job_header].into_iter().chain(jobs))
+    )
+}

@@ -1,7 +1,7 @@
 //! The commands for the tokens of users.
 
 use serde_json::json;
-use shunter_client::TokenList;
+use shunter_client::{TokenLimits, TokenList};
 
 use crate::{
     CommandResult,
@@ -12,8 +12,9 @@ use crate::{
 
 pub async fn run_command(command: TokenCommand, output: Output) -> CommandResult {
     match command {
-        TokenCommand::Create { user, role, cluster } => {
-            let status = create_client(&cluster.path)?.create_token(user, role).await?;
+        TokenCommand::Create { user, role, max_priority, max_threads, cluster } => {
+            let limits = TokenLimits { max_priority, max_threads };
+            let status = create_client(&cluster.path)?.create_token(user, role, limits).await?;
             output.print_progress(&format!(
                 "Created token {}. Its user saves it as credentials/api.token, with copies of cluster.toml and credentials/ca.pem.",
                 status.token_id
@@ -35,12 +36,24 @@ pub async fn run_command(command: TokenCommand, output: Output) -> CommandResult
 }
 
 fn describe_tokens(list: &TokenList) -> String {
-    let header = ["TOKEN ID", "USER", "ROLE", "CREATED", "REVOKED"].map(String::from);
+    let header = ["TOKEN ID", "USER", "ROLE", "CREATED", "REVOKED", "MAX PRIORITY", "MAX THREADS"]
+        .map(String::from);
     let rows = list.tokens.iter().map(|token| {
         let [created, revoked] = [Some(token.created_at), token.revoked_at]
             .map(|time| time.map_or("-".to_owned(), |time| format!("{time:.0}")));
         let revoked = if token.is_expired { "by a restore".to_owned() } else { revoked };
-        [token.token_id.clone(), token.user.clone(), token.role.to_string(), created, revoked]
+        let [priority, threads] =
+            [token.limits.max_priority.map(i64::from), token.limits.max_threads.map(i64::from)]
+                .map(|limit| limit.map_or("-".to_owned(), |limit| limit.to_string()));
+        [
+            token.token_id.clone(),
+            token.user.clone(),
+            token.role.to_string(),
+            created,
+            revoked,
+            priority,
+            threads,
+        ]
     });
     format_table([header].into_iter().chain(rows))
 }

@@ -10,6 +10,7 @@ import secrets
 import sys
 import uuid
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from datetime import date
 from pathlib import Path
 from typing import Any, Self, TypeVar, Unpack
 from urllib.parse import quote, urlencode
@@ -205,9 +206,30 @@ class Client:
         """Return the replicas, the workers by machine and the running job."""
         return self._request_json(Request("GET", "/v1/cluster"))
 
-    def create_token(self, user: str, role: Role) -> dict[str, Any]:
+    def get_usage(
+        self, *, user: str | None = None, since: date | None = None, limit: int | None = None
+    ) -> dict[str, Any]:
+        """Return the core-hours of the `users` from the day `since` on, and the largest `jobs`."""
+        fields = {"user": user, "since": since and f"{since:%Y-%m-%d}", "limit": limit}
+        query = urlencode({name: value for name, value in fields.items() if value is not None})
+        return self._request_json(Request("GET", f"/v1/usage?{query}"))
+
+    def create_token(
+        self,
+        user: str,
+        role: Role,
+        *,
+        max_priority: int | None = None,
+        max_threads: int | None = None,
+    ) -> dict[str, Any]:
         """Return a new `token`, which cannot be read again, with its `token_id`."""
-        body = {"user": user, "role": role, "token": f"shunter_{secrets.token_hex(32)}"}
+        body: dict[str, Any] = {
+            "user": user,
+            "role": role,
+            "token": f"shunter_{secrets.token_hex(32)}",
+        }
+        if (max_priority, max_threads) != (None, None):
+            body["limits"] = {"max_priority": max_priority, "max_threads": max_threads}
         return self._request_json(Request("POST", "/v1/tokens", [encode_json(body)]))
 
     def list_tokens(self) -> list[dict[str, Any]]:

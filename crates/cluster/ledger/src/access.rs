@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobHash, Ledger, LedgerError, Operation};
+use crate::{Action, BlobHash, EventKind, JobId, Ledger, LedgerError, Operation};
 
 /// The user of the cluster's own token, which the coordinators read from a file.
 pub const CLUSTER_USER: &str = "admin";
@@ -36,6 +36,29 @@ pub struct Token {
     pub created_unix_ms: u64,
     /// A revoked token stays, so that a delayed attempt of its creation cannot restore it.
     pub revoked_unix_ms: Option<u64>,
+    #[serde(default, skip_serializing_if = "TokenLimits::is_empty")]
+    pub limits: TokenLimits,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TokenLimits {
+    pub max_priority: Option<i32>,
+    /// Becomes the [`crate::JobRelations::thread_quota`] of each job that the token submits or changes.
+    pub max_thread_count: Option<u32>,
+}
+
+impl TokenLimits {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl Action {
+    pub(crate) fn uses_token_limits(&self) -> bool {
+        matches!(self, Self::Request(request)
+            if matches!(request.operation, Operation::CreateToken { limits, .. } if !limits.is_empty()))
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -50,18 +73,10 @@ impl Tokens {
         self.0.iter().map(|(&hash, token)| (hash, token))
     }
 
-    pub(crate) fn create_token(
-        &mut self,
-        hash: BlobHash,
-        user: String,
-        role: Role,
-        history_id: u64,
-        unix_ms: u64,
-    ) -> Result<(), LedgerError> {
+    pub(crate) fn create_token(&mut self, hash: BlobHash, token: Token) -> Result<(), LedgerError> {
         match self.0.get(&hash) {
             Some(known)
-                if (&known.user, known.role, known.history_id, known.revoked_unix_ms)
-                    == (&user, role, history_id, None) =>
+                if *known == Token { created_unix_ms: known.created_unix_ms, ..token.clone() } =>
             {
                 Ok(())
             }
@@ -70,16 +85,7 @@ impl Tokens {
                 Err(LedgerError::TooManyTokens(MAX_TOKEN_COUNT))
             }
             None => {
-                self.0.insert(
-                    hash,
-                    Token {
-                        user,
-                        role,
-                        history_id,
-                        created_unix_ms: unix_ms,
-                        revoked_unix_ms: None,
-                    },
-                );
+                self.0.insert(hash, token);
                 Ok(())
             }
         }
@@ -109,7 +115,7 @@ impl Ledger {
         operation: &Operation,
     ) -> Result<String, LedgerError> {
         let Author::UserToken(hash) = author else { return Ok(CLUSTER_USER.to_owned()) };
-        let Token { user, role, .. } =
+        let Token { user, role, limits, .. } =
             self.tokens.find_valid_token(hash).ok_or(LedgerError::InvalidToken)?;
         let (required_role, changed_id) = match operation {
             Operation::CreateToken { .. } | Operation::RevokeToken(_) => (Role::Admin, None),
@@ -127,7 +133,48 @@ impl Ledger {
             {
                 Err(LedgerError::NotOwner { job: record.id, user: user.clone() })
             }
-            _ => Ok(user.clone()),
+            _ => self.check_priority(limits, operation).map(|()| user.clone()),
+        }
+    }
+
+    /// A job keeps a higher priority that an admin has given it, and so does its successor.
+    fn check_priority(
+        &self,
+        limits: &TokenLimits,
+        operation: &Operation,
+    ) -> Result<(), LedgerError> {
+        let (priority, previous_id) = match operation {
+            Operation::Submit(job) => (Some(job.spec.options.priority), job.resumed_job),
+            Operation::Change { job, change, .. } => (change.priority, Some(*job)),
+            _ => return Ok(()),
+        };
+        let previous_job = previous_id.and_then(|id| self.jobs.get(&id));
+        let previous_priority = previous_job.map(|job| job.record.spec.options.priority);
+        match priority.zip(limits.max_priority) {
+            Some((priority, max_priority))
+                if priority > max_priority && Some(priority) != previous_priority =>
+            {
+                Err(LedgerError::PriorityTooHigh { priority, max_priority })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Lowers the quota of job `id` to the limit of `author`, who has caused an event of `kind` in it.
+    pub(crate) fn apply_thread_quota(
+        &mut self,
+        author: Option<Author>,
+        id: JobId,
+        kind: &EventKind,
+    ) {
+        if let (Some(Author::UserToken(hash)), EventKind::Submitted | EventKind::Changed { .. }) =
+            (author, kind)
+            && let Some(limit) =
+                self.tokens.0.get(&hash).and_then(|token| token.limits.max_thread_count)
+            && let Some(job) = self.jobs.get_mut(&id)
+        {
+            let quota = job.record.relations.thread_quota.get_or_insert(limit);
+            *quota = limit.min(*quota);
         }
     }
 }

@@ -272,6 +272,8 @@ pub enum LedgerError {
     InsufficientRole,
     #[error("job {job} was not submitted by {user}; only its owner or an admin can change it")]
     NotOwner { job: JobId, user: String },
+    #[error("priority is {priority}; the API token allows at most {max_priority}")]
+    PriorityTooHigh { priority: i32, max_priority: i32 },
     #[error("this token has been created before; use a new random one")]
     TokenExists,
     #[error("the cluster has reached its limit of {0} tokens")]

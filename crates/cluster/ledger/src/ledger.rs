@@ -44,6 +44,8 @@ pub struct Ledger {
     /// 0 until it is first raised.
     #[serde(default)]
     pub(crate) cluster_version: u32,
+    #[serde(default, skip_serializing_if = "crate::Usage::is_empty")]
+    pub usage: crate::Usage,
 }
 
 impl Ledger {
@@ -85,14 +87,16 @@ impl Ledger {
             self.commits.begin_term(term_id);
         }
         for clock in command.clocks {
-            if let Ok(job) = self.get_running_job_mut(clock.job_id) {
-                job.advance_clock(clock);
-            }
+            self.advance_job_clock(clock, command.unix_ms);
         }
+        let previous_rules = self.get_rules();
         let reply = match command.run_id.filter(|&run_id| self.has_switched_level(run_id)) {
             Some(run_id) => Err(LedgerError::LevelSwitched(run_id.job_id)),
             None => self.apply_action(command.action, command.unix_ms),
         };
+        if previous_rules < Rules::Version6 && self.get_rules() >= Rules::Version6 {
+            self.charge_earlier_jobs(command.unix_ms);
+        }
         self.advance_queue(command.unix_ms);
         self.commits.count_command();
         reply
@@ -222,6 +226,7 @@ impl Ledger {
             let events = self.predict_events(user.as_deref().unwrap_or(CLUSTER_USER), &operation);
             let reply = self.apply_operation(operation, user.clone(), unix_ms)?;
             for ((id, kind), user) in events.into_iter().zip(user.into_iter().cycle()) {
+                self.apply_thread_quota(author, id, &kind);
                 self.events.record_event(id, JobEvent { unix_ms, user, kind });
             }
             Ok(reply)
@@ -261,10 +266,18 @@ impl Ledger {
                 }
                 Reply::Submitted(id)
             }),
-            Operation::CreateToken { hash, user, role, history_id } => self
-                .tokens
-                .create_token(hash, user, role, history_id, unix_ms)
-                .map(|()| Reply::Done),
+            Operation::CreateToken { hash, user, role, history_id, limits } => {
+                let (created_unix_ms, revoked_unix_ms) = (unix_ms, None);
+                let token = crate::Token {
+                    user,
+                    role,
+                    history_id,
+                    created_unix_ms,
+                    revoked_unix_ms,
+                    limits,
+                };
+                self.tokens.create_token(hash, token).map(|()| Reply::Done)
+            }
             Operation::RevokeToken(hash) => {
                 self.tokens.revoke_token(hash, unix_ms);
                 Ok(Reply::Done)
@@ -443,7 +456,7 @@ impl Ledger {
         Ok(())
     }
 
-    fn get_running_job_mut(&mut self, id: JobId) -> Result<&mut Job, LedgerError> {
+    pub(crate) fn get_running_job_mut(&mut self, id: JobId) -> Result<&mut Job, LedgerError> {
         self.get_job_mut(id, |status| status == JobStatus::Running)
     }
 

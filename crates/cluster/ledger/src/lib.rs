@@ -40,8 +40,9 @@ mod stall;
 mod starts;
 mod stored_job;
 mod upgrade;
+mod usage;
 
-pub use access::{Author, CLUSTER_USER, Role, Token, Tokens};
+pub use access::{Author, CLUSTER_USER, Role, Token, TokenLimits, Tokens};
 pub use audit_log::{AuditArchive, AuditLog};
 pub use cluster_version::Rules;
 pub use command::{
@@ -70,3 +71,4 @@ pub use solution_pool::PoolOptions;
 pub use solver_log::{FIRST_LINE_COUNT, GUIDE_LINE_PREFIX, LogLine, SolverLog};
 pub use starts::CheckedStart;
 pub use upgrade::{JobUpgrade, SearchRestart};
+pub use usage::{DAY_MS, Usage};

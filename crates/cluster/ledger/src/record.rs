@@ -115,6 +115,9 @@ pub struct JobRelations {
     /// The latest job that repeats the search of this retired one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub successor: Option<JobId>,
+    /// The job gets threads only while those of its owner that have a quota use at most this many.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub thread_quota: Option<u32>,
 }
 
 /// The job whose solution the leader reads again before [`crate::Action::ReleaseJob`].

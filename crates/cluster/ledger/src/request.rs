@@ -54,6 +54,8 @@ pub enum Operation {
         user: String,
         role: Role,
         history_id: u64,
+        #[serde(default, skip_serializing_if = "crate::TokenLimits::is_empty")]
+        limits: crate::TokenLimits,
     },
     RevokeToken(BlobHash),
 }

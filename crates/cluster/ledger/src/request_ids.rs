@@ -6,7 +6,7 @@ use crate::{CLUSTER_USER, Job, JobId, JobRecord, Ledger, NewJob, Rules};
 
 impl JobRecord {
     /// A job of an earlier storage format has no owner, and was submitted with the cluster's token.
-    pub(crate) fn get_user(&self) -> &str {
+    pub fn get_user(&self) -> &str {
         self.relations.owner.as_deref().unwrap_or(CLUSTER_USER)
     }
 }

@@ -12,6 +12,15 @@ pub(crate) struct JobDemand {
     /// Further threads go to this job only if no other job can use them.
     pub useful_thread_count: u64,
     pub max_thread_count: u64,
+    pub quota: Option<Quota>,
+}
+
+/// Limits the threads of all jobs with a quota of the same user.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Quota {
+    /// Below the number of jobs.
+    pub user_index: usize,
+    pub thread_count: u64,
 }
 
 /// The threads of one worker that search for one job. Its other threads are idle.
@@ -61,6 +70,7 @@ pub(crate) fn allocate_workers(
     let mut candidates = Vec::from_iter(0..workers.len());
     candidates.sort_by_key(|&index| (holders[index], Reverse(workers[index].move_cost), index));
     let (mut shares, mut totals) = (vec![None; workers.len()], vec![0; jobs.len()]);
+    let mut user_totals = vec![0; jobs.len()];
     for (claim_index, claim) in claims.iter().enumerate() {
         let (job_index, job) = (claim.job_index, &jobs[claim.job_index]);
         let can_take = |&&index: &&usize| {
@@ -77,12 +87,17 @@ pub(crate) fn allocate_workers(
             is_released && is_eligible(job_index, index)
         };
         for &index in members[job_index].iter().chain(candidates.iter().rev().filter(can_take)) {
-            if totals[job_index] >= claim.thread_count {
+            let quota_count = job.quota.map_or(u64::MAX, |quota| {
+                quota.thread_count.saturating_sub(user_totals[quota.user_index])
+            });
+            if totals[job_index] >= claim.thread_count || quota_count == 0 {
                 break;
             }
             shares[index].get_or_insert_with(|| {
                 let thread_count = (job.max_thread_count - totals[job_index])
+                    .min(quota_count)
                     .min(workers[index].thread_count.into());
+                job.quota.inspect(|quota| user_totals[quota.user_index] += thread_count);
                 totals[job_index] += thread_count;
                 Share { job_index, thread_count: thread_count as u32 }
             });

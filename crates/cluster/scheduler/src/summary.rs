@@ -31,7 +31,7 @@ impl ClusterSummary {
     }
 
     pub fn find_job(&self, id: JobId) -> Option<&LiveJob> {
-        self.jobs.iter().find(|job| job.job_id == id)
+        Some(&self.jobs[self.jobs.binary_search_by_key(&id, |job| job.job_id).ok()?])
     }
 }
 
@@ -76,6 +76,8 @@ pub struct LiveJob {
     pub thread_count: u64,
     /// The threads that have recently gained something, once that is measured.
     pub useful_thread_count: Option<u64>,
+    /// The threads that it would take from later jobs.
+    pub claimed_thread_count: u64,
     pub waiting_reason: Option<String>,
     pub elapsed_seconds: f64,
     /// Bundles of leaves that wait for a worker.

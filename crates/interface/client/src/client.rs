@@ -177,12 +177,25 @@ impl Client {
         Ok(comparison)
     }
 
-    pub async fn create_token(&self, user: String, role: Role) -> Result<TokenStatus, ApiError> {
-        let token = NewToken { user, role, token: Some(generate_token()) };
+    pub async fn create_token(
+        &self,
+        user: String,
+        role: Role,
+        limits: crate::TokenLimits,
+    ) -> Result<TokenStatus, ApiError> {
+        let token = NewToken { user, role, limits, token: Some(generate_token()) };
         let attach_body = |request: RequestBuilder| request.json(&token);
         decode_reply(
             &self.router.deliver_request(Method::POST, "/v1/tokens", attach_body).await?,
             "/v1/tokens",
+        )
+    }
+
+    pub async fn get_usage(&self, query: &crate::UsageQuery) -> Result<crate::Usage, ApiError> {
+        let attach_query = |request: RequestBuilder| request.query(query);
+        decode_reply(
+            &self.router.deliver_request(Method::GET, "/v1/usage", attach_query).await?,
+            "/v1/usage",
         )
     }
 

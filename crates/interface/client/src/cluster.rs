@@ -88,6 +88,9 @@ pub struct ClusterStatus {
     pub worker_count: usize,
     pub thread_count: usize,
     pub busy_thread_count: usize,
+    /// The threads that the active jobs could use, for an autoscaler.
+    #[serde(default)]
+    pub requested_thread_count: u64,
     /// Open leaves that no worker holds.
     pub pool_leaf_count: usize,
     /// The first of `running_job_ids`.

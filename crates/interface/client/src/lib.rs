@@ -22,6 +22,7 @@ mod levels;
 mod plan;
 mod timeouts;
 mod tokens;
+mod usage;
 
 pub use client::{Client, Upload};
 pub use cluster::{
@@ -46,7 +47,11 @@ pub use plan::{
 };
 pub use timeouts::{BODY_STALL_TIMEOUT, MAX_POLL_TIMEOUT, MAX_SHORT_BODY_BYTES, send_with_timeout};
 pub use tokens::{
-    CurrentToken, NewToken, Role, TokenList, TokenStatus, USER_TOKEN_PREFIX, generate_token,
+    CurrentToken, NewToken, Role, TokenLimits, TokenList, TokenStatus, USER_TOKEN_PREFIX,
+    generate_token,
+};
+pub use usage::{
+    DEFAULT_USAGE_JOB_COUNT, JobUsage, MAX_USAGE_JOB_COUNT, Usage, UsageQuery, UserUsage,
 };
 
 /// The limit on the body of a submit: over ten times the MPS file of a full-size weekly model.

@@ -29,12 +29,30 @@ impl std::fmt::Display for Role {
     }
 }
 
+/// What the jobs of a submitter's token may take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TokenLimits {
+    /// A submit or an update with a higher priority is refused.
+    pub max_priority: Option<i32>,
+    /// For all jobs of the user together that a token with this limit has submitted or changed.
+    pub max_threads: Option<u32>,
+}
+
+impl TokenLimits {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
 /// A token to create.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewToken {
     pub user: String,
     pub role: Role,
+    #[serde(default, skip_serializing_if = "TokenLimits::is_empty")]
+    pub limits: TokenLimits,
     /// `shunter_` and 64 random hexadecimal digits. It makes a repeated request create one token.
     /// Default: the coordinator draws it.
     pub token: Option<String>,
@@ -45,6 +63,8 @@ pub struct TokenStatus {
     pub token_id: String,
     pub user: String,
     pub role: Role,
+    #[serde(default)]
+    pub limits: TokenLimits,
     #[schema(value_type = String, format = DateTime)]
     pub created_at: Timestamp,
     #[schema(value_type = Option<String>, format = DateTime)]

@@ -4,7 +4,6 @@ use shunter_ledger::*;
 use shunter_tree::{ObjectiveLattice, Refinement, Subtree};
 
 const JOB: JobId = JobId(1);
-const DAY_MS: u64 = 24 * 3600 * 1000;
 
 #[derive(Default)]
 struct Fixture {
@@ -344,4 +343,27 @@ fn replacement_applies_only_with_the_last_objective_of_the_replaced_job() {
     for objective in [Some(150.0), Some(200.0)] {
         assert_eq!(fixture.apply(create_replacement(objective)), Ok(Reply::Submitted(JobId(2))));
     }
+}
+
+#[test]
+fn usage_includes_the_time_before_version_6_and_outlasts_the_job() {
+    let mut fixture = Fixture::start_job(JobOptions::default(), Vec::new());
+    let apply_at = |fixture: &mut Fixture, day: u64, connected_thread_seconds, action| {
+        let clocks = vec![JobClock { job_id: JOB, running_seconds: 0.0, connected_thread_seconds }];
+        let command =
+            Command { unix_ms: day * DAY_MS, term_id: None, run_id: None, clocks, action };
+        fixture.ledger.apply(command).unwrap();
+    };
+    apply_at(&mut fixture, 1, 10.0, Action::Tick);
+    assert!(fixture.ledger.usage.is_empty());
+    apply_at(&mut fixture, 2, 30.0, Action::AdoptRules(Rules::Version6));
+    apply_at(&mut fixture, 3, 70.0, Action::Tick);
+    // A delayed command has an earlier reading.
+    apply_at(&mut fixture, 3, 50.0, Operation::Cancel(JOB).into());
+    fixture.apply(Operation::Delete(JOB)).unwrap();
+    let get_totals = |day: u64| Vec::from_iter(fixture.ledger.usage.iter_totals(day * DAY_MS));
+    assert_eq!(
+        [0, 3, 4].map(get_totals),
+        [70.0, 40.0, 0.0].map(|seconds| [(CLUSTER_USER, seconds)])
+    );
 }

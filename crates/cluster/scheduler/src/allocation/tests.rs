@@ -7,6 +7,7 @@ const LARGE_JOB: JobDemand = JobDemand {
     has_deadline: false,
     useful_thread_count: u64::MAX,
     max_thread_count: u64::MAX,
+    quota: None,
 };
 const SMALL_JOB: JobDemand = JobDemand { useful_thread_count: 1, ..LARGE_JOB };
 
@@ -52,6 +53,14 @@ fn each_of_1000_jobs_gets_one_of_1000_workers() {
 }
 
 #[test]
+fn jobs_of_one_user_share_a_quota() {
+    let limited = JobDemand { quota: Some(Quota { user_index: 0, thread_count: 10 }), ..LARGE_JOB };
+    let workers = create_workers(&[None; 6], false);
+    assert_eq!(allocate_threads(&[limited, limited, LARGE_JOB], &workers), [6, 4, 12]);
+    assert_eq!(allocate_threads(&[limited; 4], &workers), [4, 4, 2, 0]);
+}
+
+#[test]
 fn deadline_reserves_a_worker_only_within_its_priority() {
     let due_job = JobDemand { has_deadline: true, ..LARGE_JOB };
     let workers = create_workers(&[Some(0); 2], true);
@@ -92,11 +101,14 @@ proptest! {
 
     #[test]
     fn allocation_meets_the_limits_wastes_no_worker_and_is_stable(
-        job_fields in vec((0..3, any::<bool>(), 1..20u64, 1..30u64), 1..6),
+        job_fields in vec((0..3, any::<bool>(), 1..20u64, 1..30u64, 0..4usize), 1..6),
+        quotas in [1..20u64, 1..20u64],
         worker_fields in vec((1..6u32, 0..8usize, any::<bool>(), 0..3u32, 0..20usize), 0..10),
     ) {
-        let mut jobs = Vec::from_iter(job_fields.into_iter().map(|(priority, has_deadline, useful, limit)| {
-            JobDemand { priority, has_deadline, useful_thread_count: useful, max_thread_count: limit }
+        let user_count = quotas.len().min(job_fields.len());
+        let mut jobs = Vec::from_iter(job_fields.into_iter().map(|(priority, has_deadline, useful, limit, user_index)| {
+            let quota = quotas[..user_count].get(user_index).map(|&thread_count| Quota { user_index, thread_count });
+            JobDemand { priority, has_deadline, useful_thread_count: useful, max_thread_count: limit, quota }
         }));
         jobs.sort_by_key(|job| Reverse(job.priority));
         let mut workers = Vec::from_iter(worker_fields.iter().map(|&(thread_count, job_index, is_recent, move_cost, _)| {
@@ -108,12 +120,21 @@ proptest! {
         loop {
             let shares = allocate_workers(&jobs, &workers, is_eligible);
             let totals = sum_threads(jobs.len(), &shares);
+            let is_stable = workers.iter().map(|worker| worker.share).eq(shares.iter().copied());
+            // A worker that exceeds a quota first has to leave its job.
+            let may_be_free = !is_stable && jobs.iter().any(|job| job.quota.is_some());
             for (job_index, (job, &total)) in jobs.iter().zip(&totals).enumerate() {
                 prop_assert!(total <= job.max_thread_count);
                 let has_free_worker = (0..workers.len()).any(|index| shares[index].is_none() && is_eligible(job_index, index));
-                prop_assert!(total == job.max_thread_count || !has_free_worker);
+                let spare_quota = job.quota.map(|quota| {
+                    let is_same_user = |other: &JobDemand| other.quota.is_some_and(|other| other.user_index == quota.user_index);
+                    let user_total: u64 = jobs.iter().zip(&totals).filter(|(other, _)| is_same_user(other)).map(|(_, total)| total).sum();
+                    quota.thread_count as i64 - user_total as i64
+                });
+                prop_assert!(spare_quota.is_none_or(|count| count >= 0));
+                prop_assert!(total == job.max_thread_count || spare_quota == Some(0) || !has_free_worker || may_be_free);
             }
-            if workers.iter().map(|worker| worker.share).eq(shares.iter().copied()) {
+            if is_stable {
                 break;
             }
             round_count += 1;

@@ -102,6 +102,7 @@ impl JobScheduler {
             worker_count: self.members.worker_count(),
             thread_count: self.members.thread_count(),
             useful_thread_count: self.demand.get_measured_thread_count(),
+            claimed_thread_count: self.estimate_useful_threads(),
             waiting_reason: (self.view_workers(workers).find_common_shortage())
                 .map(|shortage| shortage.to_string())
                 .or(waiting_reason.map(String::from))

@@ -8,7 +8,7 @@ use shunter_protocol::ToWorker;
 use super::Scheduler;
 use crate::{
     ConnectionId, Departure,
-    allocation::{JobDemand, Share, WorkerSupply, allocate_workers},
+    allocation::{JobDemand, Quota, Share, WorkerSupply, allocate_workers},
     job::JobScheduler,
     workers::{Worker, WorkerState},
 };
@@ -23,16 +23,24 @@ const FAILOVER_DELAY: Duration = Duration::from_secs(1);
 const SPARE_CANDIDATE_COUNT: usize = 64;
 
 /// Returns the first jobs of `records`, and the first ones with a deadline. No other job can get a worker.
+/// Neither can those beyond one for each thread of their user's quota.
 fn select_candidates<'a>(
     records: impl Iterator<Item = &'a JobRecord>,
     worker_count: usize,
 ) -> Vec<&'a JobRecord> {
     let max_count = worker_count + SPARE_CANDIDATE_COUNT;
-    let mut deadline_count = 0;
+    let (mut deadline_count, mut user_counts) = (0, BTreeMap::<_, usize>::new());
+    let has_deadline = |record: &JobRecord| record.spec.options.deadline_unix_ms.is_some();
+    let records = records.filter(|record| {
+        record.relations.thread_quota.is_none_or(|quota| {
+            let count = user_counts.entry((record.get_user(), has_deadline(record))).or_default();
+            *count += 1;
+            *count <= quota as usize
+        })
+    });
     let candidates = records.enumerate().filter(|(index, record)| {
-        let has_deadline = record.spec.options.deadline_unix_ms.is_some();
-        deadline_count += usize::from(has_deadline);
-        *index < max_count || (has_deadline && deadline_count <= max_count)
+        deadline_count += usize::from(has_deadline(record));
+        *index < max_count || (has_deadline(record) && deadline_count <= max_count)
     });
     candidates.map(|(_, record)| record).collect()
 }
@@ -74,7 +82,13 @@ impl Scheduler {
                 // The workers that have yet to register may already fill the job's thread limit.
                 (WorkerState::Released | WorkerState::Idle, Some((record, thread_count)))
                     if record.is_running()
-                        && (can_preempt || record.spec.options.max_thread_count.is_none()) =>
+                        && (can_preempt
+                            || record
+                                .spec
+                                .options
+                                .max_thread_count
+                                .or(record.relations.thread_quota)
+                                .is_none()) =>
                 {
                     self.assign_worker(connection, record.id, thread_count, ledger);
                 }
@@ -90,7 +104,14 @@ impl Scheduler {
     /// Returns the new share of each worker that does not keep one, in the order of `records`.
     fn list_changed_shares(&self, records: &[&JobRecord]) -> Vec<(ConnectionId, Option<Share>)> {
         let indices = BTreeMap::from_iter(records.iter().map(|record| record.id).zip(0..));
-        let demands = Vec::from_iter(records.iter().map(|record| self.describe_demand(record)));
+        let mut user_indices = BTreeMap::new();
+        let demands = Vec::from_iter(records.iter().enumerate().map(|(index, record)| {
+            let quota = record.relations.thread_quota.map(|count| Quota {
+                user_index: *user_indices.entry(record.get_user()).or_insert(index),
+                thread_count: count.into(),
+            });
+            self.describe_demand(record, quota)
+        }));
         let workers = Vec::from_iter(self.workers.iter_workers());
         let supplies =
             Vec::from_iter(workers.iter().map(|&worker| self.describe_supply(worker, &indices)));
@@ -101,7 +122,11 @@ impl Scheduler {
         let is_eligible =
             |job_index: usize, index: usize| match (views[job_index], workers[index].1) {
                 // A worker retries the only job after each exclusion or shortage.
-                (_, worker) if records.len() == 1 && demands[0].max_thread_count == u64::MAX => {
+                (_, worker)
+                    if records.len() == 1
+                        && demands[0].max_thread_count == u64::MAX
+                        && demands[0].quota.is_none() =>
+                {
                     !worker.reliability.is_excluded
                 }
                 (Some((view, true)), worker) => view.is_healthy(worker),
@@ -117,10 +142,11 @@ impl Scheduler {
         changes
     }
 
-    fn describe_demand(&self, record: &JobRecord) -> JobDemand {
+    fn describe_demand(&self, record: &JobRecord, quota: Option<Quota>) -> JobDemand {
         let options = &record.spec.options;
         JobDemand {
             priority: options.priority,
+            quota,
             has_deadline: options.deadline_unix_ms.is_some(),
             useful_thread_count: self
                 .jobs

@@ -7,7 +7,7 @@ use axum::{
     response::{Html, IntoResponse, Response},
 };
 use serde::Deserialize;
-use shunter_client::{ApiError, ClusterStatus, NewReplica};
+use shunter_client::{ApiError, ClusterStatus, NewReplica, Usage, UsageQuery};
 use utoipa::IntoParams;
 
 use super::{
@@ -47,6 +47,15 @@ pub async fn get_cluster(
         Some(true) => service.poll_cluster().await?,
         _ => service.get_cluster().await?,
     }))
+}
+
+/// Get the core-hours of each user, and of the largest jobs.
+#[utoipa::path(get, path = "/v1/usage", params(UsageQuery), responses((status = OK, body = Usage)))]
+pub async fn get_usage(
+    Extension(service): Extension<Service>,
+    QueryString(query): QueryString<UsageQuery>,
+) -> JsonResult<Usage> {
+    Ok(Json(service.get_usage(query).await?))
 }
 
 /// Add a running coordinator as a voter. The reply comes when it has caught up.

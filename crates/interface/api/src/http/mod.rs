@@ -94,6 +94,7 @@ fn build_api_routes(
         .routes(routes!(tokens::revoke_token))
         .routes(routes!(tokens::get_current_token))
         .routes(routes!(cluster::get_cluster))
+        .routes(routes!(cluster::get_usage))
         .routes(routes!(cluster::add_replica))
         .routes(routes!(cluster::remove_replica))
         .routes(routes!(cluster::get_dashboard))

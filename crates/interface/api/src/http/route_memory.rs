@@ -40,7 +40,7 @@ fn find_memory_use(method: &Method, path: &str) -> Option<MemoryUse> {
         ["v1", "jobs", _, "resume" | "comparison" | "duals" | "pool" | "report"] => Incremental,
         ["v1", "jobs" | "dashboard"] => Incremental,
         ["v1", "tokens" | "replicas"] if method == Method::POST => Incremental,
-        ["v1", "tokens" | "token" | "cluster" | "leader" | "bootstrap"] => Constant,
+        ["v1", "tokens" | "token" | "cluster" | "usage" | "leader" | "bootstrap"] => Constant,
         ["v1", "tokens" | "replicas", _] | ["metrics" | "healthz" | "readyz"] => Constant,
         _ => return None,
     })

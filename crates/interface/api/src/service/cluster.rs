@@ -92,9 +92,16 @@ impl Service {
         let read_queue = self.coordinator.read(|ledger| {
             let ids =
                 Vec::from_iter(ledger.iter_running_jobs().map(|job| job.record.id.to_string()));
-            (ledger.iter_queue().len() - ids.len(), ids, ledger.get_cluster_version())
+            let requested_count =
+                super::usage::count_requested_threads(ledger, &self.coordinator.get_summary());
+            (
+                ledger.iter_queue().len() - ids.len(),
+                ids,
+                ledger.get_cluster_version(),
+                requested_count,
+            )
         });
-        let (queued_job_count, running_job_ids, cluster_version) =
+        let (queued_job_count, running_job_ids, cluster_version, requested_thread_count) =
             read_queue.await.map_err(convert_error)?;
         let (health, summary) =
             (self.coordinator.get_replica().get_health(), self.coordinator.get_summary());
@@ -139,6 +146,7 @@ impl Service {
             worker_count: summary.worker_count,
             thread_count: summary.thread_count as usize,
             busy_thread_count: summary.busy_thread_count as usize,
+            requested_thread_count,
             pool_leaf_count: summary.count_pooled_bundles(),
             running_job_id: running_job_ids.first().cloned(),
             running_job_ids,

@@ -50,9 +50,9 @@ fn convert_ledger_error(error: LedgerError) -> ApiError {
             ApiError::new(ErrorCode::Conflict, message)
         }
         LedgerError::InvalidToken => ApiError::new(ErrorCode::Unauthorized, error),
-        LedgerError::InsufficientRole | LedgerError::NotOwner { .. } => {
-            ApiError::new(ErrorCode::Forbidden, error)
-        }
+        LedgerError::InsufficientRole
+        | LedgerError::NotOwner { .. }
+        | LedgerError::PriorityTooHigh { .. } => ApiError::new(ErrorCode::Forbidden, error),
         LedgerError::TimeLimitExpired { .. } => ApiError::bad_input(error),
         LedgerError::Refused { code, message } => {
             ApiError::new(serde_plain::from_str(&code).unwrap_or(ErrorCode::Failed), message)

@@ -30,20 +30,28 @@ impl Service {
         let sent_bytes = ConstCounter::new(self.coordinator.get_sent_blob_bytes());
         registry.register("sent_blob_bytes", "Models and other blobs sent to workers", sent_bytes);
         if replica.watch_leadership().borrow().is_leader {
-            register_scheduler(&mut registry, &self.coordinator.get_summary());
-            let (records, job_count) = replica.with_state(|LedgerMachine(ledger)| {
-                (
-                    Vec::from_iter(ledger.iter_running_jobs().map(|job| job.record.clone())),
-                    ledger.iter_queue().len(),
-                )
-            });
+            let summary = self.coordinator.get_summary();
+            register_scheduler(&mut registry, &summary);
+            let (records, job_count, requested_count) =
+                replica.with_state(|LedgerMachine(ledger)| {
+                    (
+                        Vec::from_iter(ledger.iter_running_jobs().map(|job| job.record.clone())),
+                        ledger.iter_queue().len(),
+                        super::usage::count_requested_threads(ledger, &summary),
+                    )
+                });
             register_gauges(
                 &mut registry,
-                [("active_jobs", "Running and queued jobs", job_count as f64)],
+                [
+                    ("active_jobs", "Running and queued jobs", job_count as f64),
+                    (
+                        "requested_threads",
+                        "Threads that the active jobs could use",
+                        requested_count as f64,
+                    ),
+                ],
             );
-            let jobs = records
-                .iter()
-                .map(|record| self.complete_status(record, &self.coordinator.get_summary()));
+            let jobs = records.iter().map(|record| self.complete_status(record, &summary));
             register_jobs(&mut registry, &jobs.collect::<Result<Vec<_>, _>>()?);
         }
         let mut text = String::new();

@@ -45,6 +45,7 @@ pub(crate) mod tests;
 mod tokens;
 mod upgrade_verdicts;
 mod upgraded_jobs;
+mod usage;
 mod variable_keys;
 mod verdict;
 

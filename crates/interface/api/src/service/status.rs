@@ -193,6 +193,22 @@ pub fn explain_lack_of_workers(
     if let Some(id) = record.relations.predecessor {
         return Some(format!("queued until job {id} ends"));
     }
+    if let Some(quota) = record.relations.thread_quota {
+        let shares_quota = |live: &&LiveJob| {
+            ledger.get_job(live.job_id).is_ok_and(|job| {
+                job.record.relations.thread_quota.is_some()
+                    && job.record.get_user() == record.get_user()
+            })
+        };
+        let thread_count: u64 =
+            summary.jobs.iter().filter(shares_quota).map(|live| live.thread_count).sum();
+        if thread_count >= quota.into() {
+            return Some(format!(
+                "the other jobs of {} have the {quota} threads that the token allows",
+                record.get_user()
+            ));
+        }
+    }
     let others =
         summary.jobs.iter().filter(|other| other.job_id != record.id && other.thread_count > 0);
     let largest_id = others.rev().max_by_key(|other| other.thread_count).map(|other| other.job_id);

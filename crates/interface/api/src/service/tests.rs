@@ -295,8 +295,12 @@ async fn forbidden_replacement_does_not_take_the_solution_lock() {
     };
     let id =
         service.submit_job(create_submission(JobOptions::default()), None).await.unwrap().job_id;
-    let token =
-        NewToken { user: "other".to_owned(), role: shunter_client::Role::Submitter, token: None };
+    let token = NewToken {
+        user: "other".to_owned(),
+        role: shunter_client::Role::Submitter,
+        limits: Default::default(),
+        token: None,
+    };
     let token = service.create_token(token).await.unwrap().token.unwrap();
     let other =
         service.clone().with_author(Author::UserToken(BlobHash::hash_bytes(token.as_bytes())));

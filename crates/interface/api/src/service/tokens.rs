@@ -1,7 +1,7 @@
 //! Creates, lists and revokes the tokens of users.
 
 use shunter_client::{
-    ApiError, CurrentToken, NewToken, Role, TokenList, TokenStatus, USER_TOKEN_PREFIX,
+    ApiError, CurrentToken, NewToken, Role, TokenLimits, TokenList, TokenStatus, USER_TOKEN_PREFIX,
     generate_token,
 };
 use shunter_ledger::{
@@ -30,6 +30,10 @@ fn describe_token((hash, token): (BlobHash, &Token), history_id: u64) -> TokenSt
             ledger::Role::Submitter => Role::Submitter,
             ledger::Role::Admin => Role::Admin,
         },
+        limits: TokenLimits {
+            max_priority: token.limits.max_priority,
+            max_threads: token.limits.max_thread_count,
+        },
         created_at: convert_time(token.created_unix_ms),
         revoked_at: token.revoked_unix_ms.map(convert_time),
         is_expired: token.history_id != history_id,
@@ -57,6 +61,22 @@ fn validate_token(user: &str, token: &str) -> Result<(), ApiError> {
     Ok(())
 }
 
+fn convert_limits(limits: TokenLimits, role: Role) -> Result<ledger::TokenLimits, ApiError> {
+    // An admin could create a token without them.
+    if role != Role::Submitter && !limits.is_empty() {
+        return Err(ApiError::bad_input(format!(
+            "role is {role}; only a submitter can have limits"
+        )));
+    }
+    if limits.max_threads == Some(0) {
+        return Err(ApiError::bad_input("max_threads is 0; expected at least 1"));
+    }
+    Ok(ledger::TokenLimits {
+        max_priority: limits.max_priority,
+        max_thread_count: limits.max_threads,
+    })
+}
+
 impl Service {
     /// Returns a service whose writes the ledger authorizes for `author`.
     pub(crate) fn with_author(self, author: Author) -> Self {
@@ -65,10 +85,11 @@ impl Service {
 
     pub async fn create_token(
         &self,
-        NewToken { user, role, token }: NewToken,
+        NewToken { user, role, limits, token }: NewToken,
     ) -> Result<TokenStatus, ApiError> {
         let token = token.unwrap_or_else(generate_token);
         validate_token(&user, &token)?;
+        let limits = convert_limits(limits, role)?;
         let role = match role {
             Role::Viewer => ledger::Role::Viewer,
             Role::Submitter => ledger::Role::Submitter,
@@ -76,8 +97,13 @@ impl Service {
         };
         let hash = BlobHash::hash_bytes(token.as_bytes());
         self.confirm_leader().await?;
-        let operation =
-            Operation::CreateToken { hash, user, role, history_id: self.get_token_history_id() };
+        let operation = Operation::CreateToken {
+            hash,
+            user,
+            role,
+            history_id: self.get_token_history_id(),
+            limits,
+        };
         drop(self.commit_request(None, Ok(operation)).await?);
         let status = self.read_token(hash).await.map_err(convert_error_after_commit)?;
         Ok(TokenStatus { token: Some(token), ..status })
