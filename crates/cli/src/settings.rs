@@ -33,11 +33,11 @@ pub fn list_settings(output: Output) -> CommandResult {
     )
 }
 
-/// Omits the methods without a result that took under a thousandth of the time.
+/// Omits the methods without a result that took under 10 ms, or under a thousandth of the time.
 pub fn format_methods(methods: &[MethodStatus]) -> String {
     let total_seconds: f64 = methods.iter().map(|method| method.thread_seconds).sum();
     let is_listed = |method: &&MethodStatus| {
-        method.result_count > 0 || method.thread_seconds >= 1e-3 * total_seconds
+        method.result_count > 0 || method.thread_seconds >= 1e-3 * total_seconds.max(10.0)
     };
     let rows = methods.iter().filter(is_listed).map(|method| {
         [

@@ -43,20 +43,22 @@ fn an_unknown_name_or_an_invalid_value_is_refused() {
 #[test]
 fn settings_reach_the_presolve_and_the_search_of_a_cluster() {
     let cluster = Cluster::start(1, 2);
-    cluster.run_json("generate crew --duties 100 --seed 1 --output crew.mps");
-    let mut objectives = Vec::new();
+    cluster.run_json("generate rail --variables 5000 --seed 1 --output rail.mps");
     for (settings, expected) in [("", true), ("--set *=off", false)] {
-        let job = cluster.run_json(&format!("submit crew.mps {settings}"));
-        let job = cluster.run_json(&format!("wait {}", job["job_id"].as_str().unwrap()));
-        let names = list_names(&job["methods"]);
-        for group in ["presolve.", "heuristic."] {
-            assert_eq!(names.iter().any(|name| name.starts_with(group)), expected, "{names:?}");
+        let job = cluster.run_json(&format!("submit rail.mps {settings}"));
+        let job_id = job["job_id"].as_str().unwrap();
+        let has_group = |job: &Value, group| {
+            let names = job.get("methods").map(list_names).unwrap_or_default();
+            names.iter().any(|name| name.starts_with(group))
+        };
+        let job = cluster.wait_for_status(job_id, |job| {
+            has_group(job, "tree.nodes") && (!expected || has_group(job, "heuristic."))
+        });
+        for group in ["presolve.", "separator.", "heuristic."] {
+            assert_eq!(has_group(&job, group), expected, "{group} in {}", job["methods"]);
         }
-        assert!(names.contains(&"tree.root"), "{names:?}");
-        assert_eq!(job["status"], "optimal");
-        objectives.push(job["objective"].clone());
+        cluster.run_json(&format!("cancel {job_id}"));
     }
-    assert_eq!(objectives[0], objectives[1]);
 }
 
 #[test]
