@@ -1,15 +1,17 @@
 //! The commands that work on files alone, and the file access of the others.
 
-use std::{collections::HashMap, path::Path};
+use std::{collections::HashMap, path::Path, sync::atomic::AtomicBool};
 
 use serde_json::json;
 use shunter_client::{ApiError, MAX_UPLOAD_BYTES, Upload};
 use shunter_decompose::{Partition, detect_partition};
 use shunter_model::{
-    AllowanceSummary, Logic, Model, ParsedModel, apply_allowances, read_model_with_warnings,
-    write_file_atomically, write_mps_with_logic,
+    AllowanceSummary, Logic, Model, ParsedModel, Problem, apply_allowances,
+    read_model_with_warnings, write_file_atomically, write_mps_with_logic,
 };
+use shunter_parallel::ThreadPool;
 use shunter_reformulate::{Options, check_integer_magnitudes, reformulate_model};
+use shunter_structure::{StepReport, reformulate_problem};
 
 use crate::{
     CommandResult,
@@ -110,10 +112,19 @@ fn inspect_model(file: &ModelFile, decomposition: Option<&Path>, output: Output)
     result["allowances"] = json!(allowances);
     text += &format!("\nAllowances {allowances}");
     let options = Options { levels, ..Options::default() };
-    reformulate_model(Model { problem, ..model }, &canonical_logic, &options)
-        .and_then(|model| check_integer_magnitudes(&model.linear))
+    let model = reformulate_model(Model { problem, ..model }, &canonical_logic, &options)
         .map_err(ApiError::bad_input)?;
+    check_integer_magnitudes(&model.linear).map_err(ApiError::bad_input)?;
+    let reports = list_step_reports(&model.linear.problem.round_integer_rows());
+    text.extend(reports.iter().map(|report| format!("\nStructure  {report}")));
+    result["reformulations"] = json!(reports);
     output.print_result(&result, &text)
+}
+
+fn list_step_reports(problem: &Problem) -> Vec<StepReport> {
+    let result = ThreadPool::for_nonzero_count(problem.nonzero_count())
+        .run_work(|| reformulate_problem(problem, &Default::default(), &AtomicBool::new(false)));
+    result.map_or_else(Vec::new, |result| result.reformulation.get_reports().to_vec())
 }
 
 pub fn read_upload(path: &Path) -> Result<Upload, ApiError> {

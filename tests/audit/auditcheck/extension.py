@@ -21,30 +21,34 @@ def list_checks(before: Model, after: Model, proof: JsonObject) -> Iterator[Chec
     require_equal_columns(before, after)
     # The rows as they are before any substitution, which changes none of their points.
     rows, after_rows = before.list_rows(), after.list_rows()
-    definitions: dict[int, Row] = {}
+    definitions: dict[int, int] = {}
     rewritten_rows: dict[int, dict[int, Fraction]] = {}
     solver = ImplicationSolver(after)
     for operation in proof["operations"]:
         first_row, column_count = len(rows), len(before.names) + len(definitions)
         if operation["kind"] == "substitution":
             row, column = operation["row"], operation["column"]
-            is_known = 0 <= row < len(before.row_names) and column in definitions
+            # A definition may use only earlier ones, or two of them could cancel.
+            is_known = column in definitions and (
+                0 <= row < len(before.row_names) or definitions[column] < row < len(rows)
+            )
             require(is_known, f"the substitution of column {column} in row {row} is undefined")
             if row not in rewritten_rows:
                 rewritten_rows[row] = convert_entries(rows[row])
             entries, multiple = rewritten_rows[row], Fraction(str(operation["multiple"]))
-            for index, value in convert_entries(definitions[column]).items():
+            for index, value in convert_entries(rows[definitions[column]]).items():
                 entries[index] = entries.get(index, Fraction(0)) - multiple * value
             continue
         is_definition = operation["kind"] == "defined_column"
         require(is_definition or operation["kind"] == "implied_rows", f"{operation} is unknown")
         row_count = 1 if is_definition else operation["row_count"]
         require(0 < row_count <= len(after_rows) - first_row, f"row {first_row} is missing")
-        rows += after_rows[first_row : first_row + row_count]
         if is_definition:
+            rows.append(Row(0.0, 0.0, {**dict(operation["terms"]), column_count: -1.0}))
             check_definition(after, column_count, rows[-1])
-            definitions[column_count] = rows[-1]
+            definitions[column_count] = first_row
             continue
+        rows += after_rows[first_row : first_row + row_count]
         premises = operation["premises"]
         message = f"a premise of row {first_row} does not precede it"
         require(all(0 <= premise < first_row for premise in premises), message)
@@ -82,9 +86,11 @@ def check_definition(model: Model, column: int, row: Row) -> None:
     """Each point of the earlier columns has to give `column` a value in its domain, at no cost."""
     terms = convert_entries(row)
     is_definition = (
-        terms.pop(column, None) == -1
-        and row.lower == row.upper == model.costs[column] == 0
-        and all(j < column and model.is_integer[j] and a.denominator == 1 for j, a in terms.items())
+        terms.pop(column) == -1
+        and model.costs[column : column + 1] == [0]
+        and all(
+            0 <= j < column and model.is_integer[j] and a.denominator == 1 for j, a in terms.items()
+        )
     )
     require(is_definition, f"column {column} is not a free integral sum of earlier integer columns")
     for sign, bound in (-1, model.box.lower[column]), (1, model.box.upper[column]):

@@ -1,6 +1,6 @@
 """Runs the trials that a seed selects for a model."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from random import Random
 from tempfile import TemporaryDirectory
@@ -9,7 +9,8 @@ from differential.commands import Reply
 from differential.large_padding import add_large_padding
 from differential.trials import Mismatch, Trial, run_trial
 from differential.variants import list_variants
-from generators.kinds import FIRST_LARGE_VALUE_SEED
+from generators.kinds import FIRST_LARGE_VALUE_SEED, FIRST_STRUCTURE_SEED
+from generators.structures import SMALL_MODEL_SETTINGS
 from oracle.model import Model, Values
 from oracle.solve import solve_model
 
@@ -33,6 +34,8 @@ def check_model(model: Model, seed: int) -> tuple[int, list[Failure]]:
     plain_result = solve_model(plain.model, plain.options)
 
     def check_trial(variant: str, trial: Trial) -> tuple[Reply, Values]:
+        if seed >= FIRST_STRUCTURE_SEED:
+            trial = replace(trial, settings=SMALL_MODEL_SETTINGS)
         is_neutral = trial.options == plain.options
         expected = plain_result if is_neutral else solve_model(trial.model, trial.options)
         with TemporaryDirectory() as directory:
@@ -45,7 +48,11 @@ def check_model(model: Model, seed: int) -> tuple[int, list[Failure]]:
     job, solution = check_trial("plain", plain)
     variants = [] if failures else list_variants(seed, plain, job, solution)
     is_padded = Random(f"padding {seed}").random() < LARGE_PADDING_PROBABILITY
-    if variants and seed >= FIRST_LARGE_VALUE_SEED and is_padded:
+    if variants and seed >= FIRST_STRUCTURE_SEED:
+        variant, trial = Random(f"audit {seed}").choice([("plain", plain), *variants])
+        variants.append((f"audited_{variant}", replace(trial, is_audited=True, padding=Model())))
+        variants.append(("pool", replace(plain, pool_size=3)))
+    elif variants and seed >= FIRST_LARGE_VALUE_SEED and is_padded:
         variants.append(("large_padding", add_large_padding(plain)))
     for variant, trial in variants:
         check_trial(variant, trial)

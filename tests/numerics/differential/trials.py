@@ -1,6 +1,10 @@
 """One solve of the binary, and the promises that its result has to keep."""
 
 import math
+import re
+import shutil
+import subprocess
+import sys
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -17,6 +21,7 @@ from oracle.search import Result
 from oracle.solve import Options, build_penalized_model, is_decided_by_check
 
 CPU_SECONDS = 10
+AUDIT_CHECKER = Path(__file__).resolve().parents[2] / "audit/check_audit.py"
 
 
 class Mismatch(Exception):
@@ -39,6 +44,10 @@ class Trial:
     neutral_cutoff: float | None = None
     # Columns without a cost, and rows that exclude no point of `model`.
     padding: Model = field(default_factory=Model)
+    settings: tuple[str, ...] = ()
+    pool_size: int | None = None
+    # Whether the independent checker has to confirm the job's export.
+    is_audited: bool = False
 
     def write_files(self, directory: Path) -> list[str]:
         """Returns the arguments of the solve, whose working directory is `directory`."""
@@ -56,6 +65,9 @@ class Trial:
         arguments += format_option("cutoff", options.cutoff)
         arguments += format_option("cutoff", self.neutral_cutoff)
         arguments += [f"--relax-rows={pattern}" for pattern in options.relaxed_rows]
+        arguments += [f"--pool-size={self.pool_size}"] * bool(self.pool_size)
+        arguments += [f"--set={setting}" for setting in self.settings]
+        arguments += ["--audit", "--data-dir=job"] * self.is_audited
         return arguments + ["--count"] * options.is_counting
 
 
@@ -147,11 +159,25 @@ def check_solution(directory: Path, trial: Trial, expected: Result, job: Reply) 
     return values
 
 
+def check_audit(directory: Path) -> dict[str, int]:
+    """Returns the counts of the checker for the export of the job in `directory`."""
+    run_shunter(directory, "audit", 1, "--data-dir=job", "--output=audit.jsonl")
+    shutil.rmtree(directory / "job")
+    command = [sys.executable, str(AUDIT_CHECKER), "audit.jsonl", "--time-limit=100"]
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+    counts = {name: int(count) for name, count in re.findall(r"(.+): (\d+)", result.stdout)}
+    if result.returncode or "reformulations undecided" in counts:
+        raise Mismatch("the audit does not confirm the job", result.stdout + result.stderr)
+    return counts
+
+
 def run_trial(directory: Path, trial: Trial, expected: Result) -> tuple[Reply, Values]:
     """Returns the job and its solution, or raises `Mismatch`."""
     arguments = [*trial.write_files(directory), "--solution=result.sol"]
     (directory / "result.sol").unlink(missing_ok=True)
     job = run_shunter(directory, *arguments, cpu_seconds=CPU_SECONDS)
     check_answer(trial, expected, job)
+    if trial.is_audited:
+        job["audit_counts"] = check_audit(directory)
     has_optimum = expected.status == "optimal"
     return job, check_solution(directory, trial, expected, job) if has_optimum else {}

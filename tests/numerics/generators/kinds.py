@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from generators import accounting, large_values, planning, planted, rounded
+from generators import accounting, large_values, planning, planted, rounded, structures
 from generators.builder import Builder
 from oracle.model import Model
 from oracle.mps import parse_mps
@@ -47,10 +47,18 @@ EXTENDED_BUILD_FUNCTIONS = [
     *[large_values.build_epoch_slots] * 9,
     *[large_values.build_epoch_means] * 2,
 ]
+# The seeds from this one on select only models that the solver reformulates, and near misses.
+FIRST_STRUCTURE_SEED = 5_000_000
+STRUCTURE_BUILD_FUNCTIONS: list[Callable[[Builder], None]] = [
+    structures.build_consist_connections,
+    structures.build_licensed_consists,
+    structures.build_line_plan,
+]
 
 
 def select_build_function(seed: int) -> Callable[[Builder], None]:
     functions = BUILD_FUNCTIONS if seed < FIRST_LARGE_VALUE_SEED else EXTENDED_BUILD_FUNCTIONS
+    functions = functions if seed < FIRST_STRUCTURE_SEED else STRUCTURE_BUILD_FUNCTIONS
     return functions[seed % len(functions)]
 
 
@@ -61,6 +69,10 @@ def get_kind(seed: int) -> str:
 def generate_model(seed: int) -> Model:
     builder = Builder(seed)
     select_build_function(seed)(builder)
+    if seed >= FIRST_STRUCTURE_SEED:
+        if builder.random.random() < 0.5:
+            structures.perturb_model(builder)
+        structures.shuffle_model(builder)
     builder.model.sign = builder.random.choice([1, 1, -1])
     builder.model.constant = builder.round_number(builder.random.choice([0, 0, 0, 7, -1234.56]))
     return builder.model

@@ -27,7 +27,6 @@ pub enum Defect {
     CommitClaimedBound,
     CloseOpenLeaves,
     IgnoreLaterLevels,
-    RaiseHullSide,
 }
 
 /// Returns whether this process runs with `defect`.

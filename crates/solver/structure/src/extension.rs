@@ -53,8 +53,8 @@ impl Definitions {
 enum Operation {
     /// The next `row_count` rows hold at each point of `premises`, the column bounds and integrality.
     ImpliedRows { row_count: usize, premises: Vec<u32> },
-    /// The next row defines the next column.
-    DefinedColumn,
+    /// The next row is `terms - column = 0` for the next column, until a substitution rewrites it.
+    DefinedColumn { terms: Vec<(u32, i64)> },
     /// `multiple` times the definition of `column` was subtracted from `row`.
     Substitution { row: u32, column: u32, multiple: f64 },
 }
@@ -70,7 +70,7 @@ pub(crate) struct Extension<'a> {
     context: &'a Context<'a>,
     appended_rows: Vec<Row>,
     defined_columns: Vec<DefinedColumn>,
-    /// The entries of the input rows after their substitutions.
+    /// The entries of rows after their substitutions.
     rewritten_rows: BTreeMap<u32, BTreeMap<u32, f64>>,
     /// Empty unless the context is audited.
     operations: Vec<Operation>,
@@ -113,7 +113,7 @@ impl<'a> Extension<'a> {
         let row_offset = self.appended_rows.len();
         self.defined_columns.push(DefinedColumn { lower, upper, row_offset });
         self.appended_rows.push(Row { lower: 0.0, upper: 0.0, entries });
-        self.record_operation(Operation::DefinedColumn);
+        self.record_operation(Operation::DefinedColumn { terms: terms.to_vec() });
         column
     }
 
@@ -138,14 +138,23 @@ impl<'a> Extension<'a> {
         }
     }
 
-    /// Replaces `multiple` times the terms of the defined `column` in the input row `row` by that column.
-    /// Returns false and changes nothing if a coefficient would be inexact.
+    /// Replaces `multiple` times the terms of the defined `column` in `row` by that column. `row` is an input row,
+    /// or defines a later column. Returns false and changes nothing if a coefficient would be inexact.
     pub fn substitute_definition(&mut self, row: u32, column: u32, multiple: f64) -> bool {
         let problem = &self.context.problem;
         let definition = &self.defined_columns[column as usize - problem.column_count()];
-        let entries = self.rewritten_rows.entry(row).or_insert_with(|| {
-            let entries = problem.get_row(row as usize);
-            entries.indices.iter().copied().zip(entries.values.iter().copied()).collect()
+        let row_offset = (row as usize).checked_sub(problem.row_count());
+        assert!(
+            row_offset.is_none_or(|offset| offset > definition.row_offset),
+            "row={row} precedes column={column}"
+        );
+        let entries = self.rewritten_rows.entry(row).or_insert_with(|| match row_offset {
+            Some(offset) => self.appended_rows[offset].entries.iter().copied().collect(),
+            None => problem
+                .get_row(row as usize)
+                .iter()
+                .map(|(column, value)| (column as u32, value))
+                .collect(),
         });
         let subtract_term = |&(column, value): &(u32, f64)| {
             let term = match value.abs() == 1.0 {
@@ -209,7 +218,10 @@ impl<'a> Extension<'a> {
             let unchanged = (rewritten.is_none() && appended.is_none()).then(|| input.get_row(row));
             let rewritten =
                 rewritten.into_iter().flatten().map(|(&column, &value)| (column, value));
-            let appended = appended.into_iter().flat_map(|row| row.entries.iter().copied());
+            let appended = appended
+                .filter(|_| !rewritten_rows.contains_key(&(row as u32)))
+                .into_iter()
+                .flat_map(|row| row.entries.iter().copied());
             let changed = rewritten.chain(appended).map(|(column, value)| (column as usize, value));
             unchanged.into_iter().flat_map(|entries| entries.iter()).chain(changed)
         };

@@ -11,9 +11,9 @@
 
 mod choices;
 mod column_map;
-#[expect(dead_code, reason = "no step defines columns yet")]
 mod extension;
 mod hulls;
+mod line_counts;
 mod record;
 mod steps;
 

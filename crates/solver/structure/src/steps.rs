@@ -20,11 +20,18 @@ pub(crate) struct Step {
 }
 
 /// Steps that replace columns come first, so that no later step removes a kept column.
-pub(crate) const STEPS: &[Step] = &[Step {
-    switch: &crate::hulls::SWITCH,
-    keeps_count: true,
-    reformulate: crate::hulls::reformulate,
-}];
+pub(crate) const STEPS: &[Step] = &[
+    Step {
+        switch: &crate::line_counts::SWITCH,
+        keeps_count: true,
+        reformulate: crate::line_counts::reformulate,
+    },
+    Step {
+        switch: &crate::hulls::SWITCH,
+        keeps_count: true,
+        reformulate: crate::hulls::reformulate,
+    },
+];
 
 /// The input of a step. It caches the detections that several steps use.
 pub(crate) struct Context<'a> {

@@ -12,6 +12,13 @@ use crate::{
     steps::Context,
 };
 
+shunter_settings::define_switch!(
+    ENABLING_SUMS,
+    "structure.enabling_sums",
+    true,
+    "Hulls also of blocks whose columns need a sum of other columns, such as licensed duties"
+);
+
 /// A longer row is a resource that many blocks share.
 const MAX_ROW_LENGTH: usize = 256;
 /// A longer column belongs to no single block.
@@ -56,6 +63,7 @@ struct Supply {
 struct Detector<'a> {
     problem: &'a Problem,
     choices: &'a Choices,
+    has_enabling_sums: bool,
     /// Whether each row is short, and has only nonnegative columns.
     is_usable: Vec<bool>,
 }
@@ -68,7 +76,9 @@ pub(super) fn detect_blocks(context: &Context) -> Vec<Block> {
         columns.len() <= MAX_ROW_LENGTH
             && columns.iter().all(|&column| problem.column_lower[column as usize] >= 0.0)
     });
-    let detector = Detector { problem, choices: context.get_choices(), is_usable };
+    let has_enabling_sums = ENABLING_SUMS.is_on();
+    let detector =
+        Detector { problem, choices: context.get_choices(), has_enabling_sums, is_usable };
     filter_map_indices(problem.row_count(), |row| {
         let columns = detector.find_covering_columns(row).filter(|_| !context.should_stop())?;
         detector.create_block(row, &columns)
@@ -171,7 +181,8 @@ impl<'a> Detector<'a> {
                 && inequality.get_coefficient(column) != -weight
                 && !is_binary(self.problem, column)
         };
-        let is_sum = columns.iter().any(is_enabled)
+        let is_sum = self.has_enabling_sums
+            && columns.iter().any(is_enabled)
             && terms
                 .clone()
                 .all(|(column, value)| value == weight && self.problem.is_integer[column]);

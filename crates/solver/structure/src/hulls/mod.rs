@@ -12,7 +12,6 @@ mod inequality;
 use std::hash::Hash;
 
 use rustc_hash::FxHashMap;
-use shunter_defects::Defect;
 use shunter_parallel::{map_indices, map_items};
 
 use self::{
@@ -36,6 +35,8 @@ const MAX_BLOCK_WORK: usize = 200_000;
 const MAX_POINT_COUNT: usize = 120;
 /// The appended rows have at most this many times the nonzeros of the problem.
 const MAX_GROWTH_FACTOR: usize = 4;
+/// With a smaller growth of the nonzeros, blocks are so rare that the first cut rounds find their facets.
+const MIN_GROWTH_FRACTION: f64 = 0.1;
 
 /// The result of a function for each of some keys, computed once for equal keys.
 struct DistinctResults<R> {
@@ -106,17 +107,14 @@ pub(crate) fn reformulate(context: &Context) -> Option<StepResult> {
         let points = points.as_deref().filter(|_| !context.should_stop());
         points.map(compute_dominant_facets).unwrap_or_default()
     });
-    tracing::debug!(
-        blocks = blocks.len(),
-        hulls = hulls.len(),
-        distinct = points.results.len(),
-        facets = facets.results.len(),
-        "hulls"
-    );
     let row_lists = map_indices(hulls.len(), |index| {
         let facets = facets.get_result(points.indices[index]).iter();
         Vec::from_iter(facets.map(|facet| create_row(&hulls[index], facet)))
     });
+    let nonzero_count: usize = row_lists.iter().flatten().map(|row| row.entries.len()).sum();
+    if (nonzero_count as f64) < MIN_GROWTH_FRACTION * context.problem.nonzero_count() as f64 {
+        return None;
+    }
     let mut remaining_nonzero_count = MAX_GROWTH_FACTOR * context.problem.nonzero_count();
     let (mut extension, mut block_count, mut alternative_count) = (Extension::new(context), 0, 0);
     for (hull, rows) in hulls.into_iter().zip(row_lists) {
@@ -190,7 +188,7 @@ fn intersect_demands(demands: &[Demand]) -> Option<Vec<Point>> {
 }
 
 fn create_row(hull: &Hull, facet: &Facet) -> Row {
-    let side = facet.side + i64::from(shunter_defects::is_enabled(Defect::RaiseHullSide));
+    let side = facet.side;
     let mut entries = Vec::new();
     for (sum, &value) in hull.coordinates.iter().zip(&facet.coefficients).filter(|term| *term.1 > 0)
     {

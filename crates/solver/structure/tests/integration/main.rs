@@ -1,2 +1,3 @@
 mod common;
 mod hulls;
+mod line_counts;

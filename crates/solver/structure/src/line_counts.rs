@@ -1,0 +1,171 @@
+//! Line counts: replaces long rows with few distinct coefficients by short rows on integer count columns.
+//!
+//! In a line plan, the rows of a track section list all lines that use it, and only a few frequencies and
+//! capacities occur. With a count for each of these classes, a cut or a branch covers all lines of a class at once.
+//! Adjacent sections share most lines, so each count is defined by its difference from the most similar one.
+
+use rustc_hash::FxHashMap;
+use shunter_model::Problem;
+
+use crate::{
+    extension::Extension,
+    steps::{Context, StepResult},
+};
+
+shunter_settings::define_switch!(
+    pub(crate) SWITCH,
+    "structure.line_counts",
+    true,
+    "Integer counts for the columns that have equal coefficients in long rows"
+);
+
+shunter_settings::define_number!(
+    MIN_SECTION_LENGTH: usize,
+    "structure.min_section_length",
+    50,
+    4..=1_000_000,
+    "The fewest integer columns of a row that gets counts. Cuts handle a shorter one directly"
+);
+
+/// A section has this many columns for each class, on average.
+const MIN_MEAN_CLASS_SIZE: usize = 4;
+/// Sections with several classes have at least this part of the nonzeros. Elsewhere they are side constraints.
+const MIN_NONZERO_FRACTION: f64 = 0.2;
+/// The search for a similar count reads only this many of the latest counts of each column.
+const MAX_CANDIDATE_COUNT: usize = 32;
+
+/// The rows that have the same free integer columns.
+struct Section {
+    rows: Vec<u32>,
+    /// The ascending columns of each class, which have equal coefficients in each of `rows`.
+    classes: Vec<Vec<u32>>,
+}
+
+impl Section {
+    fn count_columns(&self) -> usize {
+        self.classes.iter().map(Vec::len).sum()
+    }
+}
+
+struct Count<'a> {
+    column: u32,
+    members: &'a [u32],
+}
+
+pub(crate) fn reformulate(context: &Context) -> Option<StepResult> {
+    let problem = &context.problem;
+    let mut sections = detect_sections(context);
+    let mixed_sections = sections.iter().filter(|section| section.classes.len() > 1);
+    let nonzero_count: usize =
+        mixed_sections.map(|section| section.rows.len() * section.count_columns()).sum();
+    if nonzero_count == 0
+        || (nonzero_count as f64) < MIN_NONZERO_FRACTION * problem.nonzero_count() as f64
+    {
+        return None;
+    }
+    sections.sort_by_key(Section::count_columns);
+    let (mut extension, mut counts) = (Extension::new(context), Vec::<Count>::new());
+    let mut counts_by_column = vec![Vec::new(); problem.column_count()];
+    for section in sections.iter().take_while(|_| !context.should_stop()) {
+        for members in &section.classes {
+            let parent = find_similar_count(members, &counts, &counts_by_column);
+            let column = define_count(&mut extension, members, parent);
+            for &row in &section.rows {
+                extension.substitute_definition(
+                    row,
+                    column,
+                    get_coefficient(problem, row, members[0]),
+                );
+            }
+            members.iter().for_each(|&member| counts_by_column[member as usize].push(counts.len()));
+            counts.push(Count { column, members });
+        }
+    }
+    let result =
+        extension.finish(format!("{} counts in {} sections", counts.len(), sections.len()));
+    result.filter(|result| 3 * result.problem.nonzero_count() <= 2 * problem.nonzero_count())
+}
+
+fn get_coefficient(problem: &Problem, row: u32, column: u32) -> f64 {
+    let entries = problem.get_row(row as usize);
+    entries.values[entries.indices.binary_search(&column).expect("the row has the column")]
+}
+
+fn detect_sections(context: &Context) -> Vec<Section> {
+    let (problem, choices) = (&context.problem, context.get_choices());
+    let min_length = MIN_SECTION_LENGTH.get_value();
+    let is_member = |column: usize| {
+        problem.is_integer[column] && problem.column_lower[column] < problem.column_upper[column]
+    };
+    let find_members = |row: usize| {
+        let entries = problem.get_row(row);
+        (entries.len() >= min_length && choices.get_kind(row).is_none()).then_some(())?;
+        let terms = entries.iter().filter(|term| is_member(term.0));
+        let is_positive = terms.clone().next()?.1 > 0.0;
+        let has_one_sign = terms.clone().all(|term| (term.1 > 0.0) == is_positive);
+        has_one_sign.then(|| (Vec::from_iter(terms.map(|term| term.0 as u32)), row as u32))
+    };
+    let mut rows_by_members = FxHashMap::<Vec<u32>, Vec<u32>>::default();
+    for (members, row) in shunter_parallel::filter_map_indices(problem.row_count(), find_members) {
+        rows_by_members.entry(members).or_default().push(row);
+    }
+    let mut groups =
+        Vec::from_iter(rows_by_members.into_iter().filter(|group| group.0.len() >= min_length));
+    groups.sort_unstable_by_key(|group| group.1[0]);
+    let sections = shunter_parallel::map_items(groups, |(members, rows)| {
+        let mut classes = vec![members.clone()];
+        for &row in &rows {
+            let get_key = |&column: &u32| get_coefficient(problem, row, column).to_bits();
+            classes.iter_mut().for_each(|class| class.sort_by_cached_key(get_key));
+            let parts = classes.iter().flat_map(|class| {
+                class.chunk_by(|first, second| get_key(first) == get_key(second))
+            });
+            classes = parts.map(<[u32]>::to_vec).collect();
+            (classes.len() * MIN_MEAN_CLASS_SIZE <= members.len()).then_some(())?;
+        }
+        Some(Section { rows, classes })
+    });
+    sections.into_iter().flatten().collect()
+}
+
+/// Returns the count with the fewest columns of difference to `members`, if that shortens the definition.
+fn find_similar_count<'a>(
+    members: &[u32],
+    counts: &'a [Count],
+    counts_by_column: &[Vec<usize>],
+) -> Option<&'a Count<'a>> {
+    let mut overlaps = FxHashMap::<usize, usize>::default();
+    for &member in members {
+        for &index in counts_by_column[member as usize].iter().rev().take(MAX_CANDIDATE_COUNT) {
+            *overlaps.entry(index).or_default() += 1;
+        }
+    }
+    let measure_distance = |(index, overlap): (usize, usize)| {
+        (members.len() + counts[index].members.len() - 2 * overlap, index)
+    };
+    let (distance, index) = overlaps.into_iter().map(measure_distance).min()?;
+    (distance + 3 < members.len()).then(|| &counts[index])
+}
+
+/// Returns the column for the sum of `members`. With a `parent`, two more columns count the added and the
+/// dropped members.
+fn define_count(extension: &mut Extension, members: &[u32], parent: Option<&Count>) -> u32 {
+    let mut define_sum = |columns: &[u32]| {
+        extension.append_defined_column(&Vec::from_iter(columns.iter().map(|&column| (column, 1))))
+    };
+    let Some(parent) = parent else { return define_sum(members) };
+    if parent.members == members {
+        return parent.column;
+    }
+    let mut terms = vec![(parent.column, 1.0)];
+    for (first, second, sign) in [(members, parent.members, 1.0), (parent.members, members, -1.0)] {
+        let difference =
+            first.iter().copied().filter(|column| second.binary_search(column).is_err());
+        let difference = Vec::from_iter(difference);
+        terms.extend((difference.len() > 1).then(|| (define_sum(&difference), sign)));
+    }
+    let column = define_sum(members);
+    let row = extension.get_next_row() - 1;
+    terms.into_iter().for_each(|(term, sign)| _ = extension.substitute_definition(row, term, sign));
+    column
+}
