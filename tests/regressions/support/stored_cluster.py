@@ -1,4 +1,4 @@
-"""A cluster of one replica, whose directory an earlier version wrote."""
+"""A cluster whose directories an earlier version wrote."""
 
 import shutil
 import subprocess
@@ -9,13 +9,14 @@ from support.cluster import Cluster
 
 
 class StoredCluster(Cluster):
-    """Extracts `archive_path`, which has `cluster.toml`. That fixes the port, so use a network namespace."""
+    """Extracts `archive_path`, which has `cluster.toml`. That fixes the ports, so use a network namespace."""
 
     def __init__(self, directory, archive_path):
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         with tarfile.open(archive_path) as archive:
             archive.extractall(directory)
-        super().__init__(directory, replica_count=1)
+        replicas = tomllib.loads((directory / "cluster.toml").read_text())["replicas"]
+        super().__init__(directory, replica_count=len(replicas))
         shutil.copy(directory / "cluster.toml", self.config_path)
-        address = tomllib.loads(self.config_path.read_text())["replicas"][0]["address"]
-        self.ports[1] = int(address.split(":")[1])
+        for replica in replicas:
+            self.ports[replica["id"]] = int(replica["address"].split(":")[1])

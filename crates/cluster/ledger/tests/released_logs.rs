@@ -1,8 +1,9 @@
-//! Logs that release 0.3.0 wrote must replay to the states that it had. Never regenerate the fixture.
+//! Logs that a release wrote must replay to the states that it had. Never regenerate a fixture.
 //!
-//! They have jobs in a guide, in a later level and after a return to an earlier one, starts, pools,
+//! Those of 0.3.0 have jobs in a guide, in a later level and after a return to an earlier one, starts, pools,
 //! predecessors, tokens, request ids, audits and refuted leaves. Most show a bug of that release, so a
 //! changed rule that ignores `Rules` fails here, as it would split a cluster during a rolling upgrade.
+//! Those of 0.4.0 have levels, counts, pools, audits, root states of each kind and a restarted tree.
 
 use bytes::Bytes;
 use serde::Deserialize;
@@ -18,16 +19,22 @@ struct ReleasedLog {
 }
 
 fn read_logs() -> Vec<ReleasedLog> {
-    let archive = include_bytes!("data/logs-0.3.0.msgpack.zst");
-    let logs: Vec<_> = decode_message(&zstd::decode_all(&archive[..]).unwrap()).unwrap();
-    assert!(logs.len() > 50);
+    let archives: [&[u8]; 2] = [
+        include_bytes!("data/logs-0.3.0.msgpack.zst"),
+        include_bytes!("data/logs-0.4.0.msgpack.zst"),
+    ];
+    let decode_logs = |archive| -> Vec<ReleasedLog> {
+        decode_message(&zstd::decode_all(archive).unwrap()).unwrap()
+    };
+    let logs = Vec::from_iter(archives.into_iter().flat_map(decode_logs));
+    assert!(logs.len() > 55);
     logs
 }
 
 fn assert_replay_matches(mut ledger: Ledger, entries: &[(Bytes, BlobHash)]) -> Ledger {
     for (stored_command, expected_hash) in entries {
         let command: Command = decode_stored(stored_command).unwrap();
-        // A replica of that release can read what a later leader writes at cluster version 4.
+        // A replica of that release can read what a later leader writes at its cluster version.
         assert!(encode_stored(&command).unwrap() == *stored_command, "{command:?}");
         ledger.check_cluster_version(&command.action).unwrap();
         let reply = encode_stored(&ledger.apply(command.clone())).unwrap();
