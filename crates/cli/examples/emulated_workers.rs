@@ -14,7 +14,10 @@ use clap::Parser;
 use shunter_emulate::{EmulatedBackend, EmulatedSearch, SyntheticTree, TreeParameters};
 use shunter_model::{Array, Model, write_mps_file};
 use shunter_transport::{ClusterConfig, Endpoint, Role};
-use shunter_worker::{PreparedJob, SearchBackend, SearchSetup, WorkerConfig, run_worker};
+use shunter_worker::{
+    PreparedJob, PresolvedModel, ReformulationSetup, SearchBackend, SearchSetup, WorkerConfig,
+    run_worker,
+};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -46,11 +49,19 @@ impl SearchBackend for FixedTreeBackend {
         &self,
         _: Bytes,
         is_counting: bool,
-        is_audited: bool,
         scope: shunter_settings::Scope,
         stop: Arc<AtomicBool>,
     ) -> Result<PreparedJob, String> {
-        self.backend.prepare_job(self.model.clone(), is_counting, is_audited, scope, stop).await
+        self.backend.prepare_job(self.model.clone(), is_counting, scope, stop).await
+    }
+
+    async fn reformulate_model(
+        &self,
+        _: Bytes,
+        setup: ReformulationSetup,
+        stop: Arc<AtomicBool>,
+    ) -> Result<Option<PresolvedModel>, String> {
+        self.backend.reformulate_model(self.model.clone(), setup, stop).await
     }
 
     async fn start_search(&self, setup: SearchSetup) -> Result<EmulatedSearch, String> {

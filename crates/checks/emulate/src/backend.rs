@@ -10,19 +10,20 @@ use parking_lot::Mutex;
 use shunter_ledger::StartOutcome;
 use shunter_model::decode_solution;
 use shunter_protocol::{MemberStatus, Team};
-use shunter_task::Job;
-use shunter_tree::{Branch, Decision, Frontier, ObjectiveLattice, Statistics};
+use shunter_task::{Job, TaskKind};
+use shunter_tree::{Branch, Cutoff, Decision, Frontier, ObjectiveLattice, Statistics};
 use shunter_worker::{
-    CertificateEvaluator, PreparedJob, Search, SearchBackend, SearchEvent, SearchSetup,
+    CertificateEvaluator, ModelBuilder, PreparedJob, PresolvedModel, ReformulationSetup, Search,
+    SearchBackend, SearchEvent, SearchSetup,
 };
 use tokio::{
     sync::Notify,
-    time::{Instant, timeout_at},
+    time::{Instant, sleep, timeout_at},
 };
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Fault, Monitor, Region, SyntheticTree,
+    Fault, Monitor, Region, SyntheticTree, TreeParameters,
     tasks::{BoundFault, EmulatedTasks, RestartObserver},
     threads::Threads,
     traffic::{Arrival, ArrivalObserver},
@@ -54,6 +55,8 @@ pub struct EmulatedSearch {
     monitor: Arc<Monitor>,
     on_arrival: ArrivalObserver,
     vector_objective: std::cell::Cell<Option<f64>>,
+    /// Of the presolved model, until it has been presolved again.
+    generation: std::cell::Cell<Option<usize>>,
 }
 
 impl EmulatedBackend {
@@ -90,7 +93,6 @@ impl SearchBackend for EmulatedBackend {
         &self,
         model: Bytes,
         _: bool,
-        _: bool,
         _scope: shunter_settings::Scope,
         stop: Arc<AtomicBool>,
     ) -> Result<PreparedJob, String> {
@@ -102,14 +104,24 @@ impl SearchBackend for EmulatedBackend {
             }
             _ => {}
         }
-        let blob =
-            parameters.seed.to_le_bytes().into_iter().cycle().take(parameters.presolved_bytes);
-        let lattice = Some(ObjectiveLattice { step: 1.0, offset: 0.0 });
-        Ok(PreparedJob::Presolved { blob: blob.collect(), lattice })
+        Ok(PreparedJob::Presolved(create_presolved_model(parameters, 0)))
+    }
+
+    async fn reformulate_model(
+        &self,
+        model: Bytes,
+        _: ReformulationSetup,
+        _: Arc<AtomicBool>,
+    ) -> Result<Option<PresolvedModel>, String> {
+        let parameters = &self.load_tree(model)?.parameters;
+        let Some(time) = parameters.reformulation_time else { return Ok(None) };
+        sleep(time.div_f64(self.speed)).await;
+        Ok(Some(create_presolved_model(parameters, 1)))
     }
 
     async fn start_search(&self, setup: SearchSetup) -> Result<EmulatedSearch, String> {
         let tree = self.load_tree(setup.model.clone())?;
+        let generation = setup.presolved.len() - tree.parameters.presolved_bytes;
         let has_tasks = tree.parameters.has_tasks && !setup.cutoff_rule.is_counting;
         let tasks = has_tasks.then(|| {
             Arc::new(EmulatedTasks::new(
@@ -138,7 +150,17 @@ impl SearchBackend for EmulatedBackend {
             monitor: self.monitor.clone(),
             on_arrival: self.on_arrival.clone(),
             vector_objective: None.into(),
+            generation: Some(generation).into(),
         })
+    }
+}
+
+/// The blob is longer by `generation`, which is 1 for the reformulation, and rises by 2 with each further presolve.
+fn create_presolved_model(parameters: &TreeParameters, generation: usize) -> PresolvedModel {
+    let bytes = parameters.seed.to_le_bytes().into_iter().cycle();
+    PresolvedModel {
+        blob: bytes.take(parameters.presolved_bytes + generation).collect(),
+        lattice: Some(ObjectiveLattice { step: 1.0, offset: 0.0 }),
     }
 }
 
@@ -226,6 +248,17 @@ impl Search for EmulatedSearch {
 
     fn take_statistics(&self) -> Statistics {
         self.update_threads(|threads| std::mem::take(&mut threads.statistics))
+    }
+
+    fn take_due_presolve(&self, cutoff: Cutoff, _: usize) -> Option<ModelBuilder> {
+        let threads = self.threads.lock();
+        let parameters = &threads.tree.parameters;
+        let is_due = self.get_job()?.get_assignment().is_combiner[TaskKind::Tree]
+            && self.generation.get()? / 2 < parameters.max_presolve_count
+            && threads.fixings.is_presolve_due(cutoff.threshold);
+        let generation = is_due.then(|| self.generation.take())??;
+        let model = create_presolved_model(parameters, generation + 2);
+        Some(Box::new(|_| Some(model)))
     }
 
     /// The size of the pseudocosts of a small model, so that the relay carries a real load.

@@ -7,6 +7,7 @@ use shunter_task::Job;
 use crate::{Region, SyntheticTree, threads::Threads};
 
 const SHARD_COUNT: u64 = u64::BITS as u64;
+const MIN_PRESOLVED_SHARD_COUNT: u32 = 4;
 
 /// Stands for cuts and fixings: no point of these shards has an objective up to `threshold`.
 #[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
@@ -23,6 +24,11 @@ impl Fixings {
         self.shard_mask != 0
             && (region.start / size..region.end.div_ceil(size))
                 .all(|shard| self.shard_mask >> shard & 1 == 1)
+    }
+
+    /// Returns whether a further presolve for the points up to `threshold` would remove a part of the model.
+    pub fn is_presolve_due(self, threshold: f64) -> bool {
+        self.shard_mask.count_ones() >= MIN_PRESOLVED_SHARD_COUNT && threshold <= self.threshold
     }
 
     /// Ignores fixings whose threshold no committed solution justifies.

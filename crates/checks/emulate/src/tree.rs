@@ -50,6 +50,10 @@ pub struct TreeParameters {
     pub gated_fraction: f64,
     /// The size of the presolved blob.
     pub presolved_bytes: usize,
+    /// If present, the model has a reformulation, which takes this long. It has the same tree.
+    pub reformulation_time: Option<Duration>,
+    /// With tasks: how often their fixings can lead to a further presolve.
+    pub max_presolve_count: usize,
     /// Whether the workers also emulate the tasks of a large model.
     pub has_tasks: bool,
     /// With tasks, the workers also exchange the messages of a full-size model, at this multiple of their sizes.
@@ -72,6 +76,8 @@ impl TreeParameters {
             root_time: Duration::ZERO,
             gated_fraction: 0.0,
             presolved_bytes: 64,
+            reformulation_time: None,
+            max_presolve_count: 0,
             has_tasks: false,
             traffic_scale: None,
             extra_column_count: 0,

@@ -23,6 +23,9 @@ impl Instance {
             root_time: Duration::from_millis(context.draw_log_uniform(1..2000)),
             presolved_bytes: context.draw_log_uniform(8..100_000) as usize,
             has_tasks: context.draw_bool(0.6),
+            reformulation_time: (context.draw_bool(0.5))
+                .then(|| Duration::from_millis(context.draw_log_uniform(1..10_000))),
+            max_presolve_count: context.draw_number(0..3) as usize,
             ..TreeParameters::new(context.draw_seed(), point_count)
         };
         if context.draw_bool(0.1) {

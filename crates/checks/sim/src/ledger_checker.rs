@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shunter_ledger::{
-    Action, Command, Job, JobId, JobOptions, JobRecord, JobStatus, Ledger, RefinementBatch,
-    RefinementOutcome, Reply, RootState, Search, WorkerId,
+    Action, BlobHash, Command, Job, JobId, JobOptions, JobRecord, JobStatus, Ledger, ModelOrigin,
+    RefinementBatch, RefinementOutcome, Reply, RootState, Search, WorkerId,
 };
 use shunter_tree::{Decision, LeafId, Refinement, SubtreeNode};
 
@@ -41,6 +41,10 @@ struct JobChecker {
     open_leaves: Option<BTreeMap<LeafId, Vec<Decision>>>,
     root: RootState,
     restarts: RestartChecker,
+    root_ids: BTreeSet<LeafId>,
+    presolved_blob: Option<BlobHash>,
+    /// The first run on `presolved_blob`.
+    model_epoch: u64,
     applied_batches: BTreeSet<(WorkerId, u64)>,
     objective: f64,
     bound: f64,
@@ -57,6 +61,9 @@ impl LedgerChecker {
             open_leaves: None,
             root: RootState::default(),
             restarts: RestartChecker::default(),
+            root_ids: BTreeSet::new(),
+            presolved_blob: None,
+            model_epoch: 0,
             applied_batches: BTreeSet::new(),
             objective: f64::INFINITY,
             bound: f64::NEG_INFINITY,
@@ -101,6 +108,7 @@ impl LedgerChecker {
                     let mut results = batches.iter().zip(outcomes);
                     results.try_for_each(|(batch, outcome)| checker.check_batch(batch, outcome))?;
                 }
+                checker.check_model(&command, job)?;
                 checker.check_record(&job.record)?;
                 if checker.restarts.check_restart(&command.action, job)? {
                     checker.open_leaves = None;
@@ -213,6 +221,45 @@ impl JobChecker {
         require!(
             record.statistics.node_count <= self.reported_node_count,
             "P4: nodes are counted twice"
+        );
+        Ok(())
+    }
+
+    /// Another model needs a justified cutoff, and takes nothing that refers to the earlier one.
+    fn check_model(
+        &mut self,
+        command: &Command,
+        job @ Job { record, search, .. }: &Job,
+    ) -> Verdict {
+        let previous_blob = std::mem::replace(&mut self.presolved_blob, record.presolved_blob);
+        let is_new_root = job.get_root_id().is_some_and(|id| self.root_ids.insert(id));
+        if previous_blob.is_none_or(|blob| record.presolved_blob == Some(blob)) {
+            let has_new_root_state = search.tree.is_some()
+                && (search.root.parts, search.root.confirmed_bound)
+                    != (self.root.parts, self.root.confirmed_bound);
+            require!(
+                !has_new_root_state
+                    || command.run_id.is_some_and(|id| id.epoch >= self.model_epoch),
+                "P1: a root state or a certificate of a replaced model is taken"
+            );
+            return Ok(());
+        }
+        let Action::ReplaceModel(_, replacement) = command.action else {
+            return Err("the presolved model changed without a command".to_owned());
+        };
+        require!(!self.options.is_counting, "P4: a counting job begins again on another model");
+        require!(is_new_root, "P4: another model has the leaf ids of an earlier tree");
+        if let ModelOrigin::Presolve { presolved_blob, cutoff } = replacement.origin {
+            require!(previous_blob == Some(presolved_blob), "an outdated model is presolved again");
+            require!(
+                cutoff >= self.get_justified_cutoff(),
+                "P1: no committed solution justifies the cutoff {cutoff} of a model"
+            );
+        }
+        (self.root, self.model_epoch) = (RootState::default(), record.epoch);
+        require!(
+            (search.root.parts, search.root.confirmed_bound) == (self.root.parts, None),
+            "P1: the root state outlives its model"
         );
         Ok(())
     }

@@ -1,5 +1,5 @@
-//! Checks that each restart of a tree is one that the documents allow. A restart is the only way in
-//! which open leaves may leave the ledger without a proof.
+//! Checks that each restart of a tree is one that the documents allow. A restart, or another model,
+//! is the only way in which open leaves may leave the ledger without a proof.
 
 use shunter_ledger::{Action, Job, JobStatus, Search};
 
@@ -31,10 +31,11 @@ impl RestartChecker {
     /// Returns whether `action`, which led to the state `job`, restarted the tree.
     pub fn check_restart(&mut self, action: &Action, job: &Job) -> Result<bool, String> {
         let has_restarted = job.search.root.tree_epoch != self.tree_epoch;
-        if has_restarted {
+        let is_replacement = matches!(action, Action::ReplaceModel(id, _) if *id == job.record.id);
+        if has_restarted && !is_replacement {
             self.check_cause(action, job).map_err(|cause| format!("the tree restarted {cause}"))?;
-            self.tree_epoch = job.search.root.tree_epoch;
         }
+        self.tree_epoch = job.search.root.tree_epoch;
         if job.record.status != JobStatus::Running {
             self.record_interruption(job);
         }

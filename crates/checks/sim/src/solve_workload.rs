@@ -14,7 +14,7 @@ use shunter_emulate::{BoundFault, EmulatedBackend};
 use shunter_encoding::decode_stored;
 use shunter_ledger::{
     Action, ChangeKind, Command, JobChange, JobOptions, JobRecord, JobSpec, JobStatus, Ledger,
-    NewJob, Operation, Reply,
+    ModelOrigin, NewJob, Operation, Reply,
 };
 use shunter_transport::Role;
 use shunter_worker::{WorkerConfig, run_worker};
@@ -194,6 +194,12 @@ impl SolveWorkload {
                 Action::RaiseBound(..) => context.count_event("root bound proposed"),
                 Action::RecordRollback(ref rollback) => {
                     context.report_violation(format!("a false pause: {}", rollback.evidence))
+                }
+                Action::ReplaceModel(_, replacement) => {
+                    context.count_event(match replacement.origin {
+                        ModelOrigin::Reformulation { .. } => "reformulation proposed",
+                        ModelOrigin::Presolve { .. } => "further presolve proposed",
+                    })
                 }
                 Action::RestartTree { .. } => context.count_event("restart proposed"),
                 _ => {}

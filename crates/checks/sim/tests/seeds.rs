@@ -28,6 +28,8 @@ fn solve_scenario_has_no_violation() {
         "status with racing time",
         "probed fixings proposed",
         "restart proposed",
+        "reformulation proposed",
+        "further presolve proposed",
         "status with a failing worker",
         "root bound proposed",
         "status with a refuted author",

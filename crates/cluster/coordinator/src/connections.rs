@@ -8,14 +8,15 @@ use std::{
 };
 
 use futures::future::OptionFuture;
-use shunter_ledger::{Action, BlobHash, Ledger, Preparation, Reply, RootPart, RunId};
+use shunter_ledger::{
+    Action, BlobHash, Ledger, ModelReplacement, Preparation, Reply, RootPart, RunId,
+};
 use shunter_protocol::{
     Admission, AssumedState, BlobSource, LeaderIdentity, Pacing, Registration, Request,
     ToCoordinator, ToWorker,
 };
 use shunter_scheduler::{Departure, find_state_mismatch};
 use shunter_transport::{Connection, Input};
-use shunter_tree::ObjectiveLattice;
 use tokio::{
     sync::mpsc,
     task::JoinSet,
@@ -88,6 +89,7 @@ async fn serve_connection(coordinator: Coordinator, mut connection: Connection) 
         Request::CommitRoot { boot_id, .. }
         | Request::StoreCertificate { boot_id, .. }
         | Request::SubmitPresolve { boot_id, .. }
+        | Request::ReplaceModel { boot_id, .. }
             if boot_id != coordinator.shared.boot_id =>
         {
             Err(io::Error::other("another process has admitted the sender of this blob"))
@@ -116,12 +118,15 @@ async fn serve_connection(coordinator: Coordinator, mut connection: Connection) 
             connection.writer.send(&is_taken).await
         }
         Request::SubmitPresolve { run_id, lattice, .. } => {
-            let served_blobs = &coordinator.shared.served_blobs;
-            let (_, blob, permit) = served_blobs.receive_blob(&mut connection.reader).await?;
-            let blob = coordinator.put_blob(blob).await.map_err(io::Error::other)?;
-            drop(permit);
-            commit_presolve(&coordinator, run_id, lattice, blob).await.map_err(io::Error::other)?;
-            connection.writer.send(&()).await
+            let create_action =
+                |blob| Action::Prepare(run_id.job_id, Preparation::Presolved { blob, lattice });
+            commit_presolved_model(&coordinator, connection, run_id, create_action).await
+        }
+        Request::ReplaceModel { run_id, lattice, origin, .. } => {
+            let create_action = |blob| {
+                Action::ReplaceModel(run_id.job_id, ModelReplacement { blob, lattice, origin })
+            };
+            commit_presolved_model(&coordinator, connection, run_id, create_action).await
         }
     }
 }
@@ -166,29 +171,30 @@ async fn wait_for_leader(
     }
 }
 
-async fn commit_presolve(
+/// Receives a blob, commits the action that refers to it, and replies.
+async fn commit_presolved_model(
     coordinator: &Coordinator,
+    mut connection: Connection,
     run_id: RunId,
-    lattice: Option<ObjectiveLattice>,
-    blob: BlobHash,
-) -> Result<(), CoordinatorError> {
+    create_action: impl FnOnce(BlobHash) -> Action,
+) -> io::Result<()> {
+    let served_blobs = &coordinator.shared.served_blobs;
+    let (_, blob, permit) = served_blobs.receive_blob(&mut connection.reader).await?;
+    let blob = coordinator.put_blob(blob).await.map_err(io::Error::other)?;
+    drop(permit);
     let bytes = coordinator.get_blob_size(blob);
     coordinator.try_trivial_solution(run_id.job_id, None).await;
-    match coordinator
-        .propose_in_run(
-            Some(run_id),
-            Action::Prepare(run_id.job_id, Preparation::Presolved { blob, lattice }),
-        )
-        .await
-    {
-        Ok(_) => {
-            tracing::info!(job = run_id.job_id.0, %blob, bytes, "committed the presolved model");
-            Ok(())
+    let action = create_action(blob);
+    let is_replacement = matches!(action, Action::ReplaceModel(..));
+    match coordinator.propose_in_run(Some(run_id), action).await {
+        Ok(reply) => {
+            tracing::info!(job = run_id.job_id.0, %blob, bytes, is_replacement, ?reply, "committed the presolved model")
         }
         // The job has ended, which the worker hears on its control connection.
-        Err(CoordinatorError::Ledger(_)) => Ok(()),
-        Err(error) => Err(error),
+        Err(CoordinatorError::Ledger(_)) => {}
+        Err(error) => return Err(io::Error::other(error)),
     }
+    connection.writer.send(&()).await
 }
 
 /// Turns the bytes of a worker into heartbeats, at no more than their usual rate.

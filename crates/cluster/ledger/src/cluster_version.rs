@@ -55,7 +55,9 @@ impl Action {
     /// The leader proposes a raise only once every node has offered its version.
     fn get_min_cluster_version(&self) -> u32 {
         match self {
-            Self::RecordMethods(..) => Rules::Version6.get_cluster_version(),
+            Self::RecordMethods(..) | Self::ReplaceModel(..) => {
+                Rules::Version6.get_cluster_version()
+            }
             Self::Request(request) if matches!(&request.operation, Operation::Submit(job) if job.spec.settings.is_some()) => {
                 Rules::Version6.get_cluster_version()
             }

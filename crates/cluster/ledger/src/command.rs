@@ -18,7 +18,7 @@ pub struct Command {
     /// Of the running jobs that the command concerns.
     pub clocks: Vec<JobClock>,
     /// The run whose search `action` refers to. The command is refused if the job has switched its
-    /// objective level since.
+    /// objective level since. A root state or a certificate is ignored if the presolved model has changed.
     #[serde(default)]
     pub run_id: Option<RunId>,
     /// The random id of the leader's term, until a command with it has applied. A separate entry could be
@@ -67,6 +67,8 @@ pub enum Action {
         job: JobId,
         tree_epoch: u64,
     },
+    /// Begins a new run on an equivalent model. It also takes the place of `Prepare`.
+    ReplaceModel(JobId, crate::ModelReplacement),
     /// A client's write.
     Request(Box<Request>),
     /// Applies only to the audit log of the tree of `tree_epoch`.
@@ -293,6 +295,7 @@ impl Command {
         match &self.action {
             Action::Request(request) => request.operation.list_blobs(),
             Action::Prepare(_, Preparation::Presolved { blob, .. }) => vec![*blob],
+            Action::ReplaceModel(_, replacement) => vec![replacement.blob],
             Action::CommitSolution(_, incumbent) => incumbent.list_blobs(),
             Action::CommitSolutionWithCompletions(_, solution, completions) => {
                 let plans = completions.iter().map(|entry| &entry.1).chain([solution]);

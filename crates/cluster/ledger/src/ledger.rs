@@ -72,6 +72,16 @@ impl Ledger {
         self.get_job(run_id.job_id).is_ok_and(|job| run_id.epoch < job.record.levels.first_epoch)
     }
 
+    /// A solution or a refutation holds for any model of its level, and a leaf id names its own.
+    fn is_for_replaced_model(&self, action: &Action, run_id: Option<RunId>) -> bool {
+        let is_outdated = |RunId { job_id, epoch }| {
+            let model = self.get_job(job_id).ok().and_then(|job| job.record.replaced_model);
+            model.is_some_and(|model| epoch < model.first_epoch)
+        };
+        matches!(action, Action::CommitRoot(..) | Action::RaiseBound(..))
+            && run_id.is_some_and(is_outdated)
+    }
+
     /// Iterates in order of submission.
     pub fn iter_jobs(&self) -> impl DoubleEndedIterator<Item = &Job> {
         self.jobs.values()
@@ -92,6 +102,9 @@ impl Ledger {
         let previous_rules = self.get_rules();
         let reply = match command.run_id.filter(|&run_id| self.has_switched_level(run_id)) {
             Some(run_id) => Err(LedgerError::LevelSwitched(run_id.job_id)),
+            None if self.is_for_replaced_model(&command.action, command.run_id) => {
+                Ok(Reply::Ignored)
+            }
             None => self.apply_action(command.action, command.unix_ms),
         };
         if previous_rules < Rules::Version6 && self.get_rules() >= Rules::Version6 {
@@ -131,6 +144,9 @@ impl Ledger {
             }
             Action::RestartTree { job, tree_epoch } => {
                 return Ok(self.get_running_job_mut(job)?.restart_tree(tree_epoch));
+            }
+            Action::ReplaceModel(id, replacement) => {
+                return Ok(self.get_running_job_mut(id)?.replace_model(replacement));
             }
             Action::JudgeConvertedJob(id, verdict) => {
                 if let Ok(Job { record, .. }) = self.get_job_mut(id, |_| true) {

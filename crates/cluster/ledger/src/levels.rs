@@ -241,7 +241,7 @@ impl JobRecord {
             if self.levels.guide.is_none() {
                 (level.incumbent, level.bound) = (self.incumbent.clone(), self.bound);
             }
-            level.running_seconds = self.compute_level_seconds();
+            level.running_seconds = self.get_level_seconds();
         }
         states
     }
@@ -304,9 +304,11 @@ impl JobRecord {
                 && !self.levels.is_search_conclusive()
     }
 
-    fn compute_level_seconds(&self) -> f64 {
+    /// Returns the running time of the current level, which is that of a job without levels.
+    pub fn get_level_seconds(&self) -> f64 {
         let Levels { states, current_index, switch_seconds, .. } = &self.levels;
-        states[*current_index].running_seconds + (self.running_seconds - switch_seconds)
+        let earlier_seconds = states.get(*current_index).map_or(0.0, |level| level.running_seconds);
+        earlier_seconds + (self.running_seconds - switch_seconds)
     }
 }
 

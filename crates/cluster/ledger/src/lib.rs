@@ -8,6 +8,7 @@
 //! - The incumbent never gets worse. The bound never decreases, except when a job of an earlier
 //!   version is retired or restarted.
 //! - A root state is replaced only by a successor whose bound is no lower.
+//! - Another tree or another presolved model keeps the incumbent and the bound, and changes every leaf id.
 //! - A request with a key takes effect at most once, and all its attempts get one result.
 //! - With several objective levels, all this holds for each level (see `levels`).
 //! - Only the ledger ends a job. The first job of the queue runs, and so does each that the leader starts.
@@ -24,6 +25,7 @@ mod ids;
 mod job;
 mod ledger;
 mod levels;
+mod model_replacement;
 mod open_tree;
 mod queue;
 mod record;
@@ -57,6 +59,7 @@ pub use ids::{BlobHash, JobId, RunId, WorkerId};
 pub use job::Job;
 pub use ledger::Ledger;
 pub use levels::{Level, LevelSetup, LevelSwitch, Levels, compare_level_values};
+pub use model_replacement::{ModelOrigin, ModelReplacement, ModelRestriction, ReplacedModel};
 pub use open_tree::OpenTree;
 pub use record::{
     Incumbent, JobOptions, JobRecord, JobRelations, JobSpec, JobStatus, Start, StartOutcome,

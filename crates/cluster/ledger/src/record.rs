@@ -143,7 +143,7 @@ pub struct JobRecord {
     pub message: Option<String>,
     /// See [`crate::Conflict::rows`].
     pub conflict_rows: Vec<usize>,
-    /// Rises whenever the job starts running, or its gap or level changes. Workers then start afresh.
+    /// Rises whenever the job starts running, or its gap, level or searched model changes. Workers then start afresh.
     pub epoch: u64,
     pub presolved_blob: Option<BlobHash>,
     pub lattice: Option<ObjectiveLattice>,
@@ -166,6 +166,9 @@ pub struct JobRecord {
     pub last_gain: Option<crate::stall::Gain>,
     #[serde(default, skip_serializing_if = "Rules::is_default")]
     pub rules: Rules,
+    /// `None` while `presolved_blob` is the result of the first presolve.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_model: Option<crate::ReplacedModel>,
 }
 
 impl JobRecord {
@@ -197,6 +200,7 @@ impl JobRecord {
             relations: JobRelations::default(),
             last_gain: None,
             rules: Rules::default(),
+            replaced_model: None,
         }
     }
 
@@ -249,7 +253,9 @@ impl JobRecord {
         let solution_blobs = self.incumbent.iter().flat_map(Incumbent::list_blobs);
         let start_blobs = self.starts.iter().map(|start| start.blob);
         let model_blobs = [self.spec.model].into_iter().chain(self.presolved_blob);
+        let restriction = self.replaced_model.and_then(|model| model.restriction);
         model_blobs
+            .chain(restriction.map(|restriction| restriction.unrestricted_blob))
             .chain(solution_blobs)
             .chain(start_blobs)
             .chain(self.levels.iter_blobs())

@@ -42,6 +42,8 @@ pub(crate) enum SearchCause {
     Restart,
     /// A smaller gap needs leaves that were pruned, so all that has assumed a cutoff is discarded.
     SmallerGap,
+    /// The root state and the certificate refer to the earlier columns. The new model assumes `cutoff`.
+    Model { cutoff: f64 },
 }
 
 impl Default for Search {
@@ -72,6 +74,7 @@ impl Search {
                 successor = Self { root, lowest_cutoff, next_sequences, ..successor };
             }
             SearchCause::SmallerGap => successor.root.confirmed_bound = root.confirmed_bound,
+            SearchCause::Model { cutoff } => successor.lowest_cutoff = lowest_cutoff.min(cutoff),
         }
         successor.root.tree_epoch = tree_epoch;
         successor

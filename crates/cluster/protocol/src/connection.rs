@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shunter_assignment::{ByKind, TaskKind};
-use shunter_ledger::{BlobHash, Conflict, WorkerId};
+use shunter_ledger::{BlobHash, Conflict, ModelOrigin, WorkerId};
 use shunter_tree::{LeafId, ObjectiveLattice};
 
 use crate::{CheckpointReport, JobDescription, LinkScope, Pacing, PeerId, RunId};
@@ -22,6 +22,13 @@ pub enum Request {
     FetchBlob(BlobHash),
     /// Followed by the presolved problem as a blob. The reply is `()`, once it is committed.
     SubmitPresolve { boot_id: u64, run_id: RunId, lattice: Option<ObjectiveLattice> },
+    /// As `SubmitPresolve`, for a model that replaces the searched one.
+    ReplaceModel {
+        boot_id: u64,
+        run_id: RunId,
+        lattice: Option<ObjectiveLattice>,
+        origin: ModelOrigin,
+    },
     /// Followed by a root state as a blob. The reply tells whether it is now the current one.
     CommitRoot { boot_id: u64, run_id: RunId, kind: TaskKind, version: u64, bound: f64 },
     /// Followed by the certificate of a bound as a blob. The reply is `()`. The leader then serves the blob

@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shunter_assignment::{Assignment, ByKind, Report, TaskKind};
-use shunter_ledger::{BlobHash, RootPart};
+use shunter_ledger::{BlobHash, RootPart, Rules};
 use shunter_tree::Decision;
 
 use crate::{PeerId, Topology};
@@ -172,6 +172,9 @@ pub struct Team {
     #[serde(with = "shunter_assignment::by_kind")]
     pub root_parts: ByKind<Option<RootPart>>,
     pub is_audited: bool,
+    /// Those of the job. A leader of protocol version 5 omits them.
+    #[serde(default)]
+    pub rules: Rules,
 }
 
 /// Opaque data between the task sources of `kind`.

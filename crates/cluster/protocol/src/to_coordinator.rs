@@ -48,6 +48,8 @@ pub enum ToCoordinator {
         run_id: RunId,
         conflict: Conflict,
     },
+    /// The reformulation of this model is committed, or there is none.
+    ReformulationEnded(BlobHash),
     /// The worker has lost its search state, as in a crash. The leader closes the connection.
     SearchFailed {
         run_id: RunId,

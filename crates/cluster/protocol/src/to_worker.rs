@@ -20,6 +20,9 @@ pub enum ToWorker {
     Presolve {
         is_minimal: bool,
     },
+    /// The worker reformulates the model beside its other work, and answers with
+    /// [`crate::ToCoordinator::ReformulationEnded`]. Sent from cluster version 6 on.
+    Reformulate,
     /// With a `racing_variant`, the worker branches by that variant and commits only the bound of the
     /// leaf, until it closes the leaf or receives [`Self::WinRace`].
     Assign {
@@ -116,6 +119,8 @@ pub struct JobDescription {
     /// See [`shunter_ledger::JobRecord::has_plan_order`].
     #[serde(default)]
     pub has_plan_order: bool,
+    #[serde(default)]
+    pub is_reformulated: bool,
     /// The result of [`shunter_settings::Overrides::encode_text`].
     #[serde(default)]
     pub settings: String,

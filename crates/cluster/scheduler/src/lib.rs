@@ -26,6 +26,7 @@ mod outbox;
 mod pacing;
 mod presolve;
 mod rate_limiter;
+mod reformulation;
 mod relay;
 mod run;
 mod scheduler;

@@ -7,7 +7,7 @@ use shunter_ledger::{Conflict, StartOutcome};
 use shunter_protocol::{MemberStatus, Repetition, RepetitionResult, SingleThreadRun, Team};
 use shunter_settings::{MethodStatistics, Scope};
 use shunter_task::{Job, JobEvent};
-use shunter_tree::{Branch, CutoffRule, Decision, Frontier, ObjectiveLattice, Statistics};
+use shunter_tree::{Branch, Cutoff, CutoffRule, Decision, Frontier, ObjectiveLattice, Statistics};
 
 pub type EventSender = tokio::sync::mpsc::UnboundedSender<SearchEvent>;
 /// Returns the bound that a certificate proves. It can take a pass over the model.
@@ -16,6 +16,8 @@ pub type CertificateEvaluator = Box<dyn FnOnce(&[u8]) -> f64 + Send>;
 pub type GuestEvaluator = Arc<dyn Fn(&[u8], &AtomicBool) -> f64 + Send + Sync>;
 /// Searches a closed leaf again. It returns soon after the flag is set.
 pub type LeafRepeater = Box<dyn FnOnce(&Repetition, &AtomicBool) -> RepetitionResult + Send>;
+/// Presolves the searched model again. It returns soon after the flag is set.
+pub type ModelBuilder = Box<dyn FnOnce(&AtomicBool) -> Option<PresolvedModel> + Send>;
 
 #[derive(Clone, Debug)]
 pub enum SearchEvent {
@@ -52,9 +54,24 @@ pub enum SearchEvent {
 }
 
 #[derive(Clone, Debug)]
+pub struct PresolvedModel {
+    pub blob: Bytes,
+    pub lattice: Option<ObjectiveLattice>,
+}
+
+#[derive(Clone, Debug)]
 pub enum PreparedJob {
-    Presolved { blob: Bytes, lattice: Option<ObjectiveLattice> },
+    Presolved(PresolvedModel),
     Infeasible(Conflict),
+}
+
+#[derive(Clone, Debug)]
+pub struct ReformulationSetup {
+    pub is_counting: bool,
+    pub is_audited: bool,
+    pub thread_count: usize,
+    pub memory_limit_bytes: Option<u64>,
+    pub scope: Scope,
 }
 
 #[derive(Clone, Debug)]
@@ -80,10 +97,17 @@ pub trait SearchBackend: Clone + Send + Sync + 'static {
         &self,
         model: Bytes,
         is_counting: bool,
-        is_audited: bool,
         scope: Scope,
         stop: Arc<AtomicBool>,
     ) -> impl Future<Output = Result<PreparedJob, String>> + Send;
+
+    /// Returns an equivalent of `model` that is easier to solve, if there is one. It returns soon after `stop` is set.
+    fn reformulate_model(
+        &self,
+        model: Bytes,
+        setup: ReformulationSetup,
+        stop: Arc<AtomicBool>,
+    ) -> impl Future<Output = Result<Option<PresolvedModel>, String>> + Send;
 
     fn start_search(
         &self,
@@ -144,6 +168,15 @@ pub trait Search: Send + 'static {
 
     /// Parks the threads beyond `thread_count` for the rest of the search.
     fn limit_threads(&self, _thread_count: usize) {}
+
+    /// Parks `thread_count` threads, until a later call, for work beside the search. One thread always runs.
+    fn reserve_threads(&self, _thread_count: usize) {}
+
+    /// Returns the work for `thread_count` threads, if this search knows that many columns are fixed in all points
+    /// that the committed `cutoff` admits.
+    fn take_due_presolve(&self, _cutoff: Cutoff, _thread_count: usize) -> Option<ModelBuilder> {
+        None
+    }
 
     fn export_hints(&self) -> Option<Vec<u8>>;
 

@@ -11,19 +11,18 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::try_join;
-use shunter_ledger::{BlobHash, RunId};
+use shunter_ledger::{BlobHash, ModelOrigin, RunId};
 use shunter_protocol::{
     JobDescription, PackedBlob, Repetition, RepetitionResult, Request, SharingReport,
     ToCoordinator, send_blob,
 };
 use shunter_transport::run_blocking;
-use shunter_tree::ObjectiveLattice;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    EventSender, LeafRepeater, PreparedJob, Search, SearchBackend, SearchSetup,
-    blob_store::BlobStore, lending::Resources, shell::ResourceRequest,
-    stopping::watch_stopped_work,
+    EventSender, LeafRepeater, ModelBuilder, PreparedJob, PresolvedModel, ReformulationSetup,
+    Search, SearchBackend, SearchSetup, blob_store::BlobStore, lending::Resources,
+    shell::ResourceRequest, stopping::watch_stopped_work,
 };
 
 const SUBMIT_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -61,9 +60,7 @@ pub(crate) async fn presolve_job(
         let model = blobs.get_expanded_blob(job.model_blob).await?;
         tracing::debug!("starting the presolve");
         let (is_counting, scope) = (job.cutoff_rule.is_counting, job.create_scope());
-        let result = backend
-            .prepare_job(model, is_counting, job.is_audited, scope.clone(), stop.0.clone())
-            .await;
+        let result = backend.prepare_job(model, is_counting, scope.clone(), stop.0.clone()).await;
         blobs.send_message(ToCoordinator::Methods(run_id, scope.take_statistics()));
         result
     };
@@ -72,28 +69,78 @@ pub(crate) async fn presolve_job(
         Ok(PreparedJob::Infeasible(conflict)) => {
             Some(ToCoordinator::PresolveInfeasible { run_id, conflict })
         }
-        Ok(PreparedJob::Presolved { blob, lattice }) => {
-            tracing::debug!(bytes = blob.len(), "finished the presolve");
-            let (hash, blob) = run_blocking(move || (BlobHash::hash_bytes(&blob), blob)).await;
-            blobs.insert_blob(hash, blob.clone()).await;
-            let blob = PackedBlob::from_plain(hash, blob);
-            while let Err(error) = submit_presolve(&blobs, run_id, lattice, &blob).await {
-                tracing::info!(%error, "cannot submit the presolved model; retrying");
-                sleep(SUBMIT_RETRY_DELAY).await;
-            }
+        Ok(PreparedJob::Presolved(model)) => {
+            submit_model(&blobs, run_id, model, None).await;
             None
         }
     }
 }
 
-async fn submit_presolve(
+/// Reformulates the job's model, and commits the result if there is one. The search needs none, so no error is reported.
+pub(crate) async fn reformulate_job(
+    backend: impl SearchBackend,
+    blobs: BlobStore,
+    job: JobDescription,
+    setup: ReformulationSetup,
+) {
+    let (stop, scope) = (StopOnDrop(Arc::default()), setup.scope.clone());
+    let reformulate = async {
+        let model = blobs.get_expanded_blob(job.model_blob).await?;
+        backend.reformulate_model(model, setup, stop.0.clone()).await
+    };
+    let result = reformulate.await;
+    blobs.send_message(ToCoordinator::Methods(job.run_id, scope.take_statistics()));
+    match result {
+        Ok(Some(model)) => {
+            let origin = ModelOrigin::Reformulation { model: job.model_blob };
+            submit_model(&blobs, job.run_id, model, Some(origin)).await
+        }
+        Ok(None) => {}
+        Err(message) => tracing::warn!(message, "the reformulation failed; the search goes on"),
+    }
+}
+
+pub(crate) async fn presolve_again(
+    builder: ModelBuilder,
+    blobs: BlobStore,
+    run_id: RunId,
+    origin: ModelOrigin,
+) {
+    let stop = StopOnDrop(Arc::default());
+    let flag = stop.0.clone();
+    if let Some(model) = run_blocking(move || builder(&flag)).await {
+        submit_model(&blobs, run_id, model, Some(origin)).await;
+    }
+}
+
+/// Returns once the ledger has taken or refused `model`. Without an `origin`, it is the first presolve.
+async fn submit_model(
     blobs: &BlobStore,
     run_id: RunId,
-    lattice: Option<ObjectiveLattice>,
+    PresolvedModel { blob, lattice }: PresolvedModel,
+    origin: Option<ModelOrigin>,
+) {
+    tracing::info!(job = run_id.job_id.0, bytes = blob.len(), ?origin, "finished the presolve");
+    let (hash, blob) = run_blocking(move || (BlobHash::hash_bytes(&blob), blob)).await;
+    blobs.insert_blob(hash, blob.clone()).await;
+    let blob = PackedBlob::from_plain(hash, blob);
+    let create_request = |boot_id| match origin {
+        Some(origin) => Request::ReplaceModel { boot_id, run_id, lattice, origin },
+        None => Request::SubmitPresolve { boot_id, run_id, lattice },
+    };
+    while let Err(error) = send_model(blobs, create_request, &blob).await {
+        tracing::info!(%error, "cannot submit the presolved model; retrying");
+        sleep(SUBMIT_RETRY_DELAY).await;
+    }
+}
+
+async fn send_model(
+    blobs: &BlobStore,
+    create_request: impl Fn(u64) -> Request,
     blob: &PackedBlob,
 ) -> io::Result<()> {
     let (mut connection, boot_id) = blobs.connect_to_leader().await?;
-    connection.writer.enqueue(&Request::SubmitPresolve { boot_id, run_id, lattice })?;
+    connection.writer.enqueue(&create_request(boot_id))?;
     send_blob(&mut connection.writer, blob).await?;
     tokio::select! {
         biased;

@@ -30,8 +30,8 @@ mod stopping;
 mod timed_cache;
 
 pub use backend::{
-    CertificateEvaluator, EventSender, GuestEvaluator, LeafRepeater, PreparedJob, Search,
-    SearchBackend, SearchEvent, SearchSetup,
+    CertificateEvaluator, EventSender, GuestEvaluator, LeafRepeater, ModelBuilder, PreparedJob,
+    PresolvedModel, ReformulationSetup, Search, SearchBackend, SearchEvent, SearchSetup,
 };
 pub use config::{WorkerConfig, WorkerError};
 pub use memory::RunAttempt;

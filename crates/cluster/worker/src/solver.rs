@@ -28,14 +28,17 @@ use shunter_transport::run_blocking;
 use shunter_tree::{Branch, Decision, Frontier, Statistics};
 
 use crate::{
-    CertificateEvaluator, EventSender, GuestEvaluator, LeafRepeater, PreparedJob, Search,
-    SearchBackend, SearchEvent, SearchSetup, memory::measure_memory, stopping::watch_stopped_work,
+    CertificateEvaluator, EventSender, GuestEvaluator, LeafRepeater, PreparedJob, PresolvedModel,
+    ReformulationSetup, Search, SearchBackend, SearchEvent, SearchSetup, memory::measure_memory,
+    stopping::watch_stopped_work,
 };
 
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// A repeated leaf has its own presolve, cuts and tree.
-const REPETITION_BYTES_PER_NONZERO: u64 = 400;
+/// A repeated leaf and a model that replaces the searched one each have a presolve of their own.
+const COPY_BYTES_PER_NONZERO: u64 = 400;
 const MIN_REPETITION_BYTES: u64 = 128 << 20;
+/// The blocks of a reformulation take far more work for each nonzero than the loops of presolve.
+const MIN_NONZERO_COUNT_PER_THREAD: usize = 5000;
 
 #[derive(Clone, Copy, Debug, Default)]
 #[non_exhaustive]
@@ -62,7 +65,6 @@ impl SearchBackend for SolverBackend {
         &self,
         model: Bytes,
         is_counting: bool,
-        is_audited: bool,
         scope: Scope,
         stop: Arc<AtomicBool>,
     ) -> Result<PreparedJob, String> {
@@ -70,33 +72,40 @@ impl SearchBackend for SolverBackend {
             let model = Array::from_owner(model);
             let original = Problem::decode_blob(model.clone())?;
             let row_blocks = shunter_model::decode_row_blocks(model.clone())?;
-            let options = shunter_structure::Options { is_counting, is_audited };
             let prepared = ThreadPool::for_nonzero_count(original.nonzero_count()).run_work(|| {
-                // The modeller's decomposition refers to the original rows.
-                let reformulate = || prepare_reformulated(&original, &options, &stop);
-                row_blocks.is_empty().then(reformulate).flatten().unwrap_or_else(|| {
-                    prepare_with_blocks(
-                        &original,
-                        &row_blocks,
-                        &PrepareOptions { is_counting },
-                        &stop,
-                    )
-                })
+                prepare_with_blocks(&original, &row_blocks, &PrepareOptions { is_counting }, &stop)
             });
-            prepared
-                .list_step_reports()
-                .iter()
-                .for_each(|report| tracing::info!("structure: {report}"));
             Ok(match prepared.find_conflicting_rows(&stop) {
                 Some(rows) => {
                     let (message, rows) = explain_conflict("presolve", model, &rows);
                     PreparedJob::Infeasible(Conflict { message, rows })
                 }
-                None => PreparedJob::Presolved {
-                    blob: Bytes::from_owner(shunter_model::compress_blob(prepared.encode())),
-                    lattice: prepared.get_lattice(),
-                },
+                None => PreparedJob::Presolved(encode_prepared(&prepared)),
             })
+        })
+        .await
+    }
+
+    async fn reformulate_model(
+        &self,
+        model: Bytes,
+        setup: ReformulationSetup,
+        stop: Arc<AtomicBool>,
+    ) -> Result<Option<PresolvedModel>, String> {
+        run_catching_panic(setup.scope.clone(), move || {
+            let model = Array::from_owner(model);
+            let original = Problem::decode_blob(model.clone())?;
+            // The modeller's decomposition refers to the original rows.
+            if !shunter_model::decode_row_blocks(model)?.is_empty()
+                || !has_memory_for_copy(&original, 0, setup.memory_limit_bytes)
+            {
+                return Ok(None);
+            }
+            let ReformulationSetup { is_counting, is_audited, thread_count, .. } = setup;
+            let options = shunter_structure::Options { is_counting, is_audited };
+            Ok(create_thread_pool(&original, thread_count).run_work(|| {
+                prepare_reformulated(&original, &options, &stop).as_ref().map(encode_prepared)
+            }))
         })
         .await
     }
@@ -142,6 +151,24 @@ impl SearchBackend for SolverBackend {
     }
 }
 
+fn create_thread_pool(problem: &Problem, max_thread_count: usize) -> ThreadPool {
+    let useful_count = problem.nonzero_count() / MIN_NONZERO_COUNT_PER_THREAD;
+    ThreadPool::with_thread_count(useful_count.min(max_thread_count))
+}
+
+/// Returns whether this process can take `fixed_bytes`, and work on a copy of `problem`.
+fn has_memory_for_copy(problem: &Problem, fixed_bytes: u64, limit_bytes: Option<u64>) -> bool {
+    let required_bytes = fixed_bytes + COPY_BYTES_PER_NONZERO * problem.nonzero_count() as u64;
+    measure_memory(limit_bytes).is_none_or(|usage| usage.get_spare_bytes() >= required_bytes)
+}
+
+fn encode_prepared(prepared: &Prepared) -> PresolvedModel {
+    PresolvedModel {
+        blob: Bytes::from_owner(shunter_model::compress_blob(prepared.encode())),
+        lattice: prepared.get_lattice(),
+    }
+}
+
 fn decode_prepared(model: Array<u8>, presolved: Bytes) -> Result<Prepared, DecodeError> {
     Prepared::decode(Array::from_owner(presolved))?.with_penalties(model)
 }
@@ -163,7 +190,10 @@ fn log_presolved_size(config: &PoolConfig) {
     let [rows, columns, nonzeros] =
         [problem.row_count(), problem.column_count(), problem.nonzero_count()];
     let text = format!("presolve: {rows} rows, {columns} columns and {nonzeros} nonzeros remain");
-    config.job.iter().for_each(|job| job.log.add_line(text.clone(), None));
+    let reports = config.prepared.list_step_reports().iter();
+    for text in reports.map(|report| format!("structure: {report}")).chain([text]) {
+        config.job.iter().for_each(|job| job.log.add_line(text.clone(), None));
+    }
 }
 
 impl Search for SolverSearch {
@@ -229,6 +259,10 @@ impl Search for SolverSearch {
         self.pool.limit_threads(thread_count);
     }
 
+    fn reserve_threads(&self, thread_count: usize) {
+        self.pool.reserve_threads(thread_count);
+    }
+
     fn export_hints(&self) -> Option<Vec<u8>> {
         self.pool.export_hints()
     }
@@ -266,11 +300,11 @@ impl Search for SolverSearch {
 
     fn create_leaf_repeater(&self) -> Option<LeafRepeater> {
         let (prepared, original) = (self.config.prepared.clone(), self.config.original.clone());
-        let required_bytes = MIN_REPETITION_BYTES
-            + REPETITION_BYTES_PER_NONZERO * prepared.get_problem().nonzero_count() as u64;
-        if measure_memory(self.memory_limit_bytes)
-            .is_some_and(|usage| usage.get_spare_bytes() < required_bytes)
-        {
+        if !has_memory_for_copy(
+            prepared.get_problem(),
+            MIN_REPETITION_BYTES,
+            self.memory_limit_bytes,
+        ) {
             return None;
         }
         Some(Box::new(move |Repetition { path, cutoff, time_limit }, stop| {

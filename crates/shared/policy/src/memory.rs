@@ -28,6 +28,8 @@ impl MemoryUsage {
 
 /// See the module documentation.
 pub struct MemoryController {
+    /// They are parked for work beside the search, which takes their cores.
+    pub reserved_thread_count: usize,
     thread_count: usize,
     /// The estimated memory of one task or engine.
     thread_bytes: f64,
@@ -41,6 +43,7 @@ pub struct MemoryController {
 impl MemoryController {
     pub fn new(thread_count: usize, thread_bytes: usize) -> Self {
         Self {
+            reserved_thread_count: 0,
             thread_count,
             thread_bytes: thread_bytes.max(1) as f64,
             usable_thread_count: None,
@@ -75,7 +78,8 @@ impl MemoryController {
 
     /// Returns how many threads may run. Those with a higher index are parked.
     pub fn get_usable_thread_count(&self) -> usize {
-        self.usable_thread_count.unwrap_or(usize::MAX).min(self.thread_count)
+        let unreserved_count = self.thread_count.saturating_sub(self.reserved_thread_count).max(1);
+        self.usable_thread_count.unwrap_or(usize::MAX).min(unreserved_count)
     }
 
     pub fn has_free_bytes(&self, byte_count: usize) -> bool {

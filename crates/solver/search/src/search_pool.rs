@@ -170,6 +170,11 @@ impl SearchPool {
         self.shared.update_state(|state| state.memory.limit_threads(thread_count));
     }
 
+    /// Parks `thread_count` threads until a later call, for work beside the search. One thread always runs.
+    pub fn reserve_threads(&self, thread_count: usize) {
+        self.shared.update_state(|state| state.memory.reserved_thread_count = thread_count);
+    }
+
     /// Makes the threads return their depth-first stacks. [`SearchEvent::Flushed`] follows.
     pub fn request_flush(&self) {
         self.shared.update_state(|state| {

@@ -3,7 +3,7 @@
 //! `Optimal` and `Cutoff` need a proof of every earlier level. Without one, the job goes on or stays resumable.
 
 use super::Level;
-use crate::{Job, JobRecord, JobStatus, search::SearchCause};
+use crate::{Job, JobRecord, JobStatus};
 
 const DISCARDED_LEVELS_MESSAGE: &str = "a start has improved an earlier level, which discards the \
     results of the later ones; `shunter resume` searches them again";
@@ -34,7 +34,7 @@ impl Job {
         let Some(objective) = record.get_objective().filter(|_| !record.levels.is_empty()) else {
             return search_status;
         };
-        let (seconds, distance) = (record.compute_level_seconds(), objective - record.bound);
+        let (seconds, distance) = (record.get_level_seconds(), objective - record.bound);
         let level = &mut record.levels.states[record.levels.current_index];
         level.record_progress(seconds, distance);
         level.outcome =
@@ -105,7 +105,7 @@ impl Job {
         levels.states[index].outcome.take_if(|outcome| *outcome == JobStatus::GapLimit);
         if has_pruned && levels.states[index].model.is_some() {
             (levels.states[index].outcome, levels.first_epoch) = (None, epoch);
-            self.update_level_search(index, |level| level.replace_search(SearchCause::SmallerGap));
+            self.update_level_search(index, Job::discard_cutoffs);
         }
     }
 

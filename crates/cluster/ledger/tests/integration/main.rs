@@ -1,6 +1,7 @@
 //! The crate's integration tests, in one binary that is linked once.
 
 mod levels;
+mod model_replacement;
 mod open_tree;
 mod plan_order;
 mod promises;

@@ -267,6 +267,27 @@ fn lower_gap_repeats_only_the_last_level_and_keeps_its_bound() {
 }
 
 #[test]
+fn lower_gap_returns_to_the_model_that_assumes_no_cutoff() {
+    let options = JobOptions { gap: 0.5, ..JobOptions::default() };
+    let mut fixture = Fixture::start_with_plan([5.0, 5.0, 100.0], options);
+    for _ in 0..2 {
+        fixture.close_tree();
+        fixture.begin_next_level(0.0);
+    }
+    let presolved_blob = fixture.get_record().presolved_blob.unwrap();
+    let origin = ModelOrigin::Presolve { presolved_blob, cutoff: 60.0 };
+    let replacement = ModelReplacement { blob: hash_values(&[60.0]), lattice: None, origin };
+    assert_eq!(fixture.apply_action(Action::ReplaceModel(JOB, replacement)), Reply::Done);
+    fixture.apply_action(Action::RaiseBound(JOB, f64::INFINITY.into()));
+    assert_eq!(fixture.get_record().status, JobStatus::GapLimit);
+    assert!(fixture.0.list_blobs().contains(&presolved_blob));
+    fixture.resume_with_gap(0.0);
+    let record = fixture.get_record();
+    assert_eq!((record.status, record.bound), (JobStatus::Running, 60.0));
+    assert_eq!(record.presolved_blob, Some(presolved_blob));
+}
+
+#[test]
 fn only_completion_of_an_inexact_plan_improves_an_earlier_level() {
     let plan = [4.0, 2.0, 2.0];
     for (completed, expected_plan, expected_objectives) in [

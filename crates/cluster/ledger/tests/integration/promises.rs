@@ -5,14 +5,14 @@ use shunter_ledger::*;
 use shunter_tree::SubtreeNode::{self, Open};
 use shunter_tree::{Branch, LeafId, ObjectiveLattice, Refinement, Statistics, Subtree};
 
-const JOB: JobId = JobId(1);
-const CLOSED: SubtreeNode = SubtreeNode::Closed { solution_count: 0 };
-const SPLIT: SubtreeNode = SubtreeNode::Branch(Branch { column: 3, value: 0 });
-const NO_CUTOFF: f64 = f64::INFINITY;
+pub const JOB: JobId = JobId(1);
+pub const CLOSED: SubtreeNode = SubtreeNode::Closed { solution_count: 0 };
+pub const SPLIT: SubtreeNode = SubtreeNode::Branch(Branch { column: 3, value: 0 });
+pub const NO_CUTOFF: f64 = f64::INFINITY;
 
-struct Fixture(Ledger);
+pub struct Fixture(pub Ledger);
 
-fn make_submit(request_id: &str, options: JobOptions, replaced_job: Option<JobId>) -> Action {
+pub fn make_submit(request_id: &str, options: JobOptions, replaced_job: Option<JobId>) -> Action {
     let model = BlobHash::hash_bytes(b"model");
     let (request_id, name, metadata) = (request_id.into(), String::new(), Default::default());
     let spec = JobSpec { settings: None, request_id, name, model, options, metadata };
@@ -20,7 +20,7 @@ fn make_submit(request_id: &str, options: JobOptions, replaced_job: Option<JobId
 }
 
 impl Fixture {
-    fn start_job(options: JobOptions) -> Self {
+    pub fn start_job(options: JobOptions) -> Self {
         Self::start_job_with_lattice(options, Some(ObjectiveLattice { step: 1.0, offset: 0.0 }))
     }
 
@@ -33,7 +33,7 @@ impl Fixture {
     }
 
     /// Each command passes through a snapshot, so that each script also tests recovery.
-    fn apply(&mut self, action: Action) -> Result<Reply, LedgerError> {
+    pub fn apply(&mut self, action: Action) -> Result<Reply, LedgerError> {
         self.0 = Ledger::decode_snapshot(&self.0.encode_snapshot()).unwrap();
         self.0.apply(Command {
             unix_ms: 0,
@@ -44,16 +44,16 @@ impl Fixture {
         })
     }
 
-    fn get_record(&self) -> &JobRecord {
+    pub fn get_record(&self) -> &JobRecord {
         &self.0.get_job(JOB).unwrap().record
     }
 
-    fn get_best_leaf(&self) -> LeafId {
+    pub fn get_best_leaf(&self) -> LeafId {
         let leaves = self.0.get_job(JOB).unwrap().search.tree.as_ref().unwrap().iter_leaves();
         leaves.min_by(|left, right| left.1.total_cmp(&right.1)).unwrap().0
     }
 
-    fn send_batch(
+    pub fn send_batch(
         &mut self,
         (worker, sequence): (u64, u64),
         leaf_id: LeafId,
@@ -72,12 +72,12 @@ impl Fixture {
         outcomes.remove(0)
     }
 
-    fn refine_best_leaf(&mut self, nodes: &[SubtreeNode], cutoff: f64) -> RefinementOutcome {
+    pub fn refine_best_leaf(&mut self, nodes: &[SubtreeNode], cutoff: f64) -> RefinementOutcome {
         let sequence = self.0.get_job(JOB).unwrap().search.get_next_sequence(WorkerId(0));
         self.send_batch((0, sequence), self.get_best_leaf(), nodes, cutoff)
     }
 
-    fn commit_solution(&mut self, objective: f64) -> Reply {
+    pub fn commit_solution(&mut self, objective: f64) -> Reply {
         let blob = BlobHash::hash_bytes(&objective.to_le_bytes());
         let solution =
             Incumbent { objective, column_count: 1, base_blob: Some(blob), ..Incumbent::default() };

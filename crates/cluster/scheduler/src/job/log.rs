@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use shunter_ledger::{Action, GUIDE_LINE_PREFIX, Job, JobId, LogLine, Search};
+use shunter_ledger::{
+    Action, GUIDE_LINE_PREFIX, Job, JobId, LogLine, ReplacedModel, RunId, Search,
+};
 use shunter_settings::MethodStatistics;
 
 use crate::ConnectionId;
@@ -61,6 +63,19 @@ impl JobLog {
     pub fn get_search_objective(&self, job: &Job) -> Option<f64> {
         let search = job.get_level_search(self.level_index).filter(|_| !self.is_guide);
         search.unwrap_or(job).record.get_objective()
+    }
+
+    /// Adds a line if the model of `job` was replaced since the run `previous_id`.
+    pub fn record_model(&mut self, Job { record, search, .. }: &Job, previous_id: RunId) {
+        let model = record.replaced_model.filter(|model| model.first_epoch > previous_id.epoch);
+        let Some(ReplacedModel { restriction, .. }) = model else { return };
+        self.tree_epoch = Some(search.root.tree_epoch);
+        let (text, cutoff) = match restriction.map(|restriction| restriction.cutoff) {
+            None => ("reformulated", None),
+            Some(f64::INFINITY) => ("presolved again", None),
+            cutoff => ("presolved again, for solutions better than", cutoff),
+        };
+        self.add_line(format!("searched model: {text}"), cutoff);
     }
 
     pub fn add_solution(&mut self, (source, objective): (&str, f64)) {

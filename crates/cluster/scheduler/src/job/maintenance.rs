@@ -70,7 +70,8 @@ impl JobScheduler {
 
     /// Ranks the workers by the uncommitted state that the job loses with them.
     pub fn get_move_cost(&self, connection: ConnectionId) -> u32 {
-        let is_presolving = self.presolve.assignee.is_some_and(|(other, _)| other == connection);
+        let is_presolving = self.presolve.assignee.is_some_and(|(other, _)| other == connection)
+            || self.reformulation.is_assigned_to(connection);
         let holds_leaves = self.run.as_ref().is_some_and(|run| run.holds_leaves(connection));
         u32::from(is_presolving || holds_leaves) + 2 * self.sharing.count_roles(connection)
     }

@@ -20,6 +20,7 @@ use crate::{
     members::{JobWorkers, Members},
     outbox::Outbox,
     presolve::PresolveTask,
+    reformulation::ReformulationTask,
     run::{Context, Run},
     sharing::Sharing,
     solutions::SolutionIntake,
@@ -45,6 +46,7 @@ pub(crate) struct JobScheduler {
     clock: RunClock,
     demand: demand::Demand,
     pub presolve: PresolveTask,
+    pub reformulation: ReformulationTask,
     /// `None` until presolve is committed.
     pub run: Option<Run>,
     pub sharing: Sharing,
@@ -76,6 +78,7 @@ impl JobScheduler {
             clock: RunClock::new(job, now),
             demand: demand::Demand::new(record.running_seconds),
             presolve: PresolveTask::default(),
+            reformulation: ReformulationTask::default(),
             run: record
                 .presolved_blob
                 .map(|_| Run::new(description.run_id, config, is_inherited, now)),
@@ -117,7 +120,9 @@ impl JobScheduler {
             let previous =
                 std::mem::replace(self, Self::new(job, context.config, false, context.now));
             (self.members, self.clock, self.log) = (previous.members, previous.clock, previous.log);
+            self.reformulation = previous.reformulation;
             self.log.set_time(self.clock.reading.running_seconds, job);
+            self.log.record_model(job, previous.description.run_id);
             for connection in Vec::from_iter(self.members.iter_connections()) {
                 self.send_job(connection, context);
             }
@@ -222,9 +227,17 @@ impl JobScheduler {
     /// Assigns the work outside the tree.
     fn assign_tasks(&mut self, context: &mut JobContext) {
         let (job, now) = (context.job, context.now);
+        let workers = JobWorkers { all: context.workers, members: &self.members };
+        let presolving_worker = self.presolve.assignee.map(|(connection, _)| connection);
+        self.reformulation.assign_task(&job.record, workers, presolving_worker, &mut self.outbox);
         let Some(run) = &self.run else {
-            let workers = JobWorkers { all: context.workers, members: &self.members };
-            return self.presolve.assign_task(job.record.id, workers, now, &mut self.outbox);
+            // One thread has to be reproducible, and a count cannot move to another model.
+            let awaits_reformulation = self.reformulation.is_assigned()
+                && (self.members.thread_count() == 1 || job.record.spec.options.is_counting);
+            if !awaits_reformulation {
+                self.presolve.assign_task(job.record.id, workers, now, &mut self.outbox);
+            }
+            return;
         };
         self.sharing.advance(
             (self.description.run_id, job),
@@ -267,6 +280,7 @@ pub(crate) fn describe_job(job @ Job { record, .. }: &Job) -> JobDescription {
         single_thread_run: describe_single_thread_run(job),
         thread_limit: None,
         has_plan_order: record.has_plan_order(),
+        is_reformulated: record.is_reformulated(),
         settings: record.spec.settings.clone().unwrap_or_default(),
         is_audited: record.spec.options.is_audited,
     }

@@ -184,6 +184,7 @@ impl JobScheduler {
             now,
         );
         self.presolve.handle_departure(connection, (departure, &evidence), worker, now);
+        self.reformulation.remove_worker(connection);
         self.sharing.remove_worker(connection, now);
         self.repetitions.remove_worker(connection, now);
         self.starts.remove_worker(connection);

@@ -122,6 +122,11 @@ impl Scheduler {
                     job.handle_message(connection, message, context)
                 });
             }
+            ToCoordinator::ReformulationEnded(model) => {
+                if let Some(job) = run_id.and_then(|id| self.jobs.get_mut(&id.job_id)) {
+                    job.reformulation.handle_end(model);
+                }
+            }
             ToCoordinator::JobLeft => self.handle_job_left(connection, ledger),
             ToCoordinator::SolutionPart(part) => {
                 worker.solution_prefix.extend_from_slice(&part);

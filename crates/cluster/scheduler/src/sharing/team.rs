@@ -140,7 +140,8 @@ impl TeamState {
                 true => latest,
                 false => self.announcements[kind].part,
             });
-            let team = Box::new(Team { assignment, root_bound, root_parts, is_audited });
+            let rules = record.get_rules();
+            let team = Box::new(Team { assignment, root_bound, root_parts, is_audited, rules });
             outbox.send_message(connection, ToWorker::Sharing(SharingUpdate::Team(team)));
         }
     }

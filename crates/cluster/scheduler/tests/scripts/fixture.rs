@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use shunter_ledger::{
     Action, BlobHash, Command, JobId, JobOptions, JobSpec, Ledger, NewJob, Operation, Preparation,
-    RefinementBatch, Reply, WorkerId,
+    RefinementBatch, Reply, Rules, WorkerId,
 };
 use shunter_protocol::{
     CheckpointReport, JobShare, Load, Pacing, Registration, Resumption, RunId, ToCoordinator,
@@ -85,7 +85,7 @@ impl Fixture {
     }
 
     pub fn create_presolved(options: JobOptions) -> Self {
-        let mut fixture = Self::submit_job(options);
+        let mut fixture = Self::submit_job(options, Rules::Version4);
         let preparation = Preparation::Presolved { blob: get_model_hash(), lattice: None };
         apply_action(&mut fixture.ledger, Action::Prepare(RUN.job_id, preparation));
         fixture.root = fixture.ledger.iter_running_jobs().next().unwrap().get_root_id().unwrap();
@@ -95,11 +95,13 @@ impl Fixture {
 
     /// Returns a counting job that waits for presolve. `root` is not its root yet.
     pub fn create_unprepared() -> Self {
-        Self::submit_job(JobOptions { is_counting: true, ..JobOptions::default() })
+        Self::submit_job(JobOptions { is_counting: true, ..JobOptions::default() }, Rules::Version4)
     }
 
-    fn submit_job(options: JobOptions) -> Self {
+    /// Before [`Rules::Version6`], no reformulation runs beside the presolve.
+    pub fn submit_job(options: JobOptions, rules: Rules) -> Self {
         let (mut ledger, time) = (Ledger::default(), Time::default());
+        apply_action(&mut ledger, Action::AdoptRules(rules));
         let scheduler = Scheduler::new(SchedulerConfig::default(), &ledger, time);
         let (request_id, name, model) = (String::new(), String::new(), get_model_hash());
         let spec = JobSpec {

@@ -8,4 +8,5 @@ mod fixture;
 mod holdings;
 mod load;
 mod progress;
+mod reformulation;
 mod repetitions;

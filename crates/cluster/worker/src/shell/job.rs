@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use rand::Rng;
+use shunter_ledger::Rules;
 use shunter_protocol::{
     AssumedState, JobDescription, LinkScope, MemoryShortage, PeerId, SharingUpdate, ToCoordinator,
     ToWorker,
@@ -12,7 +13,7 @@ use shunter_task::{JobEvent as TaskEvent, PublishedState, TaskKind};
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Shell, resources::LendingHandle};
+use super::{Shell, replacement::ReplacementTask, resources::LendingHandle};
 use crate::{
     Search, SearchBackend, SearchEvent,
     certificates::Certificates,
@@ -34,6 +35,7 @@ pub(super) struct JobState<S> {
     objective_check: ObjectiveCheck,
     known_since: Instant,
     pub presolve_task: Option<AbortOnDropHandle<Option<ToCoordinator>>>,
+    pub replacement_task: Option<ReplacementTask>,
     /// Its result is only for the leader that has asked.
     repetition_task: Option<AbortOnDropHandle<()>>,
     tasks: JoinSet<TaskResult<S>>,
@@ -51,6 +53,7 @@ pub(super) struct JobState<S> {
 pub(super) enum JobEvent<S> {
     Search(SearchEvent),
     Presolved(Option<ToCoordinator>),
+    ReplacementEnded,
     Task(TaskResult<S>),
     RootState(TaskKind, PublishedState),
     Link(PeerId, LinkEvent),
@@ -106,9 +109,13 @@ impl<B: SearchBackend> Shell<B> {
                     job_tasks::presolve_job(backend, blobs, job.description.clone(), is_minimal);
                 job.presolve_task = Some(AbortOnDropHandle::new(tokio::spawn(task)));
             }
+            (ToWorker::Reformulate, _) => self.start_reformulation(),
             (ToWorker::Sharing(SharingUpdate::Team(team)), Some(job)) => {
                 job.root_states.follow_team(*team);
                 job.update_team();
+                if team.rules >= Rules::Version6 {
+                    self.start_due_presolve();
+                }
             }
             (
                 ToWorker::Sharing(SharingUpdate::EvaluateCertificate(blob)),
@@ -177,6 +184,7 @@ impl<B: SearchBackend> Shell<B> {
         };
         self.idle_since = None;
         let objective_check = ObjectiveCheck::new(description.objective, now);
+        let reformulation = self.job.as_mut().and_then(|job| job.take_reformulation(&description));
         let previous = self.job.take().filter(|job| job.description.run_id == description.run_id);
         let known_since = previous.as_ref().map_or(now, |job| job.known_since);
         if let Some(mut job) = previous
@@ -185,7 +193,8 @@ impl<B: SearchBackend> Shell<B> {
             if let Some((session, objective)) = job.session.as_mut().zip(description.objective) {
                 session.set_incumbent(objective, None);
             }
-            self.job = Some(JobState { description, objective_check, ..job });
+            let replacement_task = reformulation.or(job.replacement_task.take());
+            self.job = Some(JobState { description, objective_check, replacement_task, ..job });
             return;
         }
         let attempt = self
@@ -225,6 +234,7 @@ impl<B: SearchBackend> Shell<B> {
             objective_check,
             known_since,
             presolve_task: None,
+            replacement_task: reformulation,
             repetition_task: None,
             tasks,
             events,
@@ -282,6 +292,7 @@ impl<B: SearchBackend> Shell<B> {
                 result.unwrap_or_else(|message| self.discard_search(message));
             }
             (JobEvent::Lending(grant), _) => self.handle_grant(grant, now),
+            (JobEvent::ReplacementEnded, _) => self.finish_replacement(),
             (JobEvent::Presolved(Some(message)), _) => self.send_message(&message),
             (JobEvent::Task(TaskResult::SearchStarted(Ok((search, thread_count)))), slot) => {
                 let (description, seed) = (job.description.clone(), self.random.random());
@@ -302,6 +313,7 @@ impl<B: SearchBackend> Shell<B> {
                 } else if self.suspend_at.is_none() {
                     session.suspend_search();
                 }
+                job.reserve_replacement_threads();
             }
             (JobEvent::Task(TaskResult::SearchStarted(Err(message))), _) => {
                 self.discard_search(message)
@@ -381,6 +393,8 @@ impl<S: Search> JobState<S> {
     pub fn suspend_search(&mut self) {
         self.peers.close_links();
         (self.repetition_task, self.lending, self.memory_limit_bytes) = (None, None, None);
+        self.replacement_task = None;
+        self.reserve_replacement_threads();
         self.root_states.resign_roles();
         self.session.iter_mut().for_each(Session::release_committed_leaves);
     }
@@ -425,6 +439,10 @@ impl<S: Search> JobState<S> {
                 Some(result) = OptionFuture::from(self.presolve_task.as_mut()) => {
                     self.presolve_task = None;
                     return JobEvent::Presolved(result.expect("the presolve task panicked"));
+                }
+                Some(result) = OptionFuture::from(self.replacement_task.as_mut().map(|task| &mut task.handle)) => {
+                    result.expect("the replacement task panicked");
+                    return JobEvent::ReplacementEnded;
                 }
                 Some(result) = self.tasks.join_next() => match result {
                     Ok(result) => return JobEvent::Task(result),

@@ -3,6 +3,7 @@
 mod handover;
 mod job;
 mod preemption;
+mod replacement;
 mod resources;
 mod resumption;
 mod suspension;
