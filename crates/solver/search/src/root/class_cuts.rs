@@ -1,4 +1,4 @@
-//! Rounds the sums of the columns that have the same coefficient in a long row (`journal/decisions/class-cuts.md`).
+//! Rounds the sums of the columns that have the same coefficient in a long row, or small multiples of it (`journal/decisions/class-cuts.md`).
 //!
 //! A quota such as `0.6 A - 0.4 B <= 0` limits the count `A` to a fraction where other rows fix `A + B`.
 //! Rounding it takes all of those rows, and gives a cut that is too long for the separators. So the LP
@@ -14,6 +14,8 @@ use crate::{pool::ThreadContext, relaxation::Relaxation};
 const MIN_MEMBER_COUNT: usize = 100;
 /// In a row with more distinct coefficients, the other classes absorb the rounding of one.
 const MAX_CLASS_COUNT: usize = 8;
+/// A column with a larger multiple of a coefficient has its own class.
+const MAX_WEIGHT: f64 = 8.0;
 const MIN_FRACTION: f64 = 0.01;
 const PROBE_ITERATION_LIMIT: u64 = 200;
 /// The probes end after this many failures, and each cut allows one more.
@@ -22,50 +24,72 @@ const MAX_CUT_COUNT: usize = 30;
 /// Copying the LP, adding a row and factorizing cost about as much as this many iterations.
 const SETUP_ITERATION_COUNT: f64 = 50.0;
 
-/// The integer columns with the coefficient `value` in `row`.
+/// Integer columns whose coefficients in `row` are `value` times their integer `weights`.
 struct Class {
     row: usize,
     value: f64,
     members: Vec<u32>,
+    weights: Vec<f64>,
 }
 
 impl Class {
+    fn new(problem: &Problem, row: usize, value: f64) -> Self {
+        let entries = problem.get_row(row).iter().filter(|&(column, _)| problem.is_integer[column]);
+        let terms = entries.filter_map(|(column, coefficient)| {
+            Some((column as u32, find_weight(coefficient, value)?))
+        });
+        let (members, weights) = terms.unzip();
+        Self { row, value, members, weights }
+    }
+
+    fn get_terms(&self) -> SparseVector<'_> {
+        SparseVector { indices: &self.members, values: &self.weights }
+    }
+
     fn compute_sum(&self, values: &[f64]) -> f64 {
-        self.members.iter().map(|&column| values[column as usize]).sum()
+        self.get_terms().iter().map(|(column, weight)| weight * values[column]).sum()
     }
 
     /// Adds the row `lower <= sum <= upper`.
     fn add_row(&self, lp: &mut Simplex, (lower, upper): (f64, f64)) {
-        let values = vec![1.0; self.members.len()];
-        lp.add_rows([(lower, upper, SparseVector { indices: &self.members, values: &values })]);
+        lp.add_rows([(lower, upper, self.get_terms())]);
     }
 }
 
-fn list_classes(problem: &Problem) -> Vec<Class> {
-    let mut all_classes = Vec::new();
-    for row in (0..problem.row_count()).filter(|&row| problem.get_row(row).len() > MIN_MEMBER_COUNT)
-    {
-        let mut classes: Vec<Class> = Vec::new();
-        for (column, value) in problem.get_row(row).iter() {
-            let index =
-                classes.iter().position(|class| class.value == value).unwrap_or_else(|| {
-                    classes.push(Class { row, value, members: Vec::new() });
-                    classes.len() - 1
-                });
-            if classes.len() > MAX_CLASS_COUNT {
-                classes.clear();
-                break;
-            }
-            classes[index].members.extend(problem.is_integer[column].then_some(column as u32));
-        }
-        // With one magnitude, the activity is integral whenever the row is tight.
-        if classes.iter().any(|class| class.value.abs() != classes[0].value.abs()) {
-            all_classes.extend(
-                classes.into_iter().filter(|class| class.members.len() >= MIN_MEMBER_COUNT),
-            );
+/// Returns `coefficient / value` if that is a small positive integer. Any integer gives a valid disjunction.
+fn find_weight(coefficient: f64, value: f64) -> Option<f64> {
+    let weight = (coefficient / value).round();
+    let is_multiple = (weight * value - coefficient).abs() <= 1e-9 * value.abs();
+    (is_multiple && (1.0..=MAX_WEIGHT).contains(&weight)).then_some(weight)
+}
+
+/// Returns the distinct coefficients of the integer columns in `row`, if it has few magnitudes, but more than one.
+/// With one, the activity is integral whenever the row is tight.
+fn list_coefficients(problem: &Problem, row: usize) -> Option<Vec<f64>> {
+    let (entries, mut values) = (problem.get_row(row), Vec::new());
+    for (column, value) in entries.iter() {
+        if problem.is_integer[column] && !values.contains(&value) {
+            values.push(value);
+            (values.len() <= MAX_CLASS_COUNT).then_some(())?;
         }
     }
-    all_classes
+    entries.values.iter().any(|value| value.abs() != entries.values[0].abs()).then_some(values)
+}
+
+fn list_classes(problem: &Problem) -> Vec<Class> {
+    let mut classes = Vec::new();
+    for row in (0..problem.row_count()).filter(|&row| problem.get_row(row).len() > MIN_MEMBER_COUNT)
+    {
+        let values = list_coefficients(problem, row).unwrap_or_default();
+        // Presolve replaces a count by `2 v` where two persons work together. That column stays in its class.
+        let is_least = |&&value: &&f64| {
+            values.iter().all(|&other| find_weight(value, other).is_none_or(|weight| weight == 1.0))
+        };
+        classes
+            .extend(values.iter().filter(is_least).map(|&value| Class::new(problem, row, value)));
+    }
+    classes.retain(|class| class.members.len() >= MIN_MEMBER_COUNT);
+    classes
 }
 
 /// Returns the index of the fractional class whose rounding promises most, and whether the dual of its row
@@ -132,6 +156,7 @@ fn is_refuted(
         should_stop: Some(&|| context.should_stop()),
     });
     let iteration_count = (lp.get_iteration_count() - first_iteration) as f64;
+
     context.add_work((SETUP_ITERATION_COUNT + iteration_count) * relaxation.get_iteration_work());
     matches!(status, LpStatus::Infeasible | LpStatus::ObjectiveLimit)
         && lp.certify(threshold.next_up()).bound.get_value() > threshold
@@ -157,6 +182,23 @@ mod tests {
         quota.push((builder.add_column(10.0, 0.0, relief, false), -1.0));
         builder.add_row(f64::NEG_INFINITY, 0.0, quota);
         builder.build()
+    }
+
+    #[test]
+    fn class_has_the_multiples_of_its_coefficient_as_weights() {
+        let mut builder = ProblemBuilder::default();
+        let values = [0.6, 1.2, -0.4, -0.8, -1.2].repeat(MIN_MEMBER_COUNT / 2);
+        let entries = Vec::from_iter(
+            values.iter().map(|&value| (builder.add_column(0.0, 0.0, 1.0, true), value)),
+        );
+        builder.add_row(f64::NEG_INFINITY, 0.0, entries);
+        let classes = list_classes(&builder.build());
+        let actual = Vec::from_iter(classes.into_iter().map(|class| (class.value, class.weights)));
+        let expected = [(0.6, vec![1.0, 2.0]), (-0.4, vec![1.0, 2.0, 3.0])];
+        assert_eq!(
+            actual,
+            expected.map(|(value, weights)| (value, weights.repeat(MIN_MEMBER_COUNT / 2)))
+        );
     }
 
     #[test]
