@@ -106,6 +106,18 @@ pub fn add_decimals_exactly(first: f64, second: f64) -> Option<f64> {
     convert_exactly(&(convert_to_big_decimal(first) + convert_to_big_decimal(second)))
 }
 
+/// Returns the greatest `f64` that stands for at most the decimal sum of the finite `terms`, and whether it stands
+/// for exactly that sum.
+pub fn sum_decimals_downward(terms: impl Iterator<Item = f64> + Clone) -> (f64, bool) {
+    if terms.clone().all(is_integer)
+        && terms.clone().map(f64::abs).sum::<f64>() < EXACT_INTEGER_LIMIT
+    {
+        return (terms.fold(0.0, |sum, term| sum + term), true);
+    }
+    let sum: BigDecimal = terms.map(convert_to_big_decimal).sum();
+    convert_exactly(&sum).map_or_else(|| (0.0 - round_up_to_f64(&-sum), false), |sum| (sum, true))
+}
+
 /// Returns the `f64` that stands for the decimal product of two finite numbers, if there is one.
 pub fn multiply_decimals_exactly(first: f64, second: f64) -> Option<f64> {
     convert_exactly(&(convert_to_big_decimal(first) * convert_to_big_decimal(second)))

@@ -41,6 +41,7 @@ pub use conflict::describe_conflict;
 pub use decimal::{
     Decimal, EXACT_INTEGER_LIMIT, add_decimals, add_decimals_exactly, compute_decimal_residual,
     compute_largest_multiple, compute_shortest_residual, is_integer, multiply_decimals_exactly,
+    sum_decimals_downward,
 };
 pub use literal_sides::LiteralSides;
 pub use locality::order_by_clusters;

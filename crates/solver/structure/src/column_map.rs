@@ -3,7 +3,11 @@
 use serde::{Deserialize, Serialize};
 use shunter_presolve::Postsolve;
 
-use crate::extension::Definitions;
+use crate::{
+    diagrams::DiagramMap,
+    extension::Definitions,
+    networks::{paths::PathMap, projection::ProjectionMap},
+};
 
 /// It is stored in the presolved blob by the index of its variant: append variants, and never change a released one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -12,6 +16,9 @@ pub(crate) enum ColumnMap {
     Extension(Definitions),
     /// A presolve whose result was presolved again. It may have appended `Definitions` for sums.
     Presolve(Postsolve, Definitions),
+    Projection(ProjectionMap),
+    Paths(PathMap),
+    Diagrams(DiagramMap),
 }
 
 impl ColumnMap {
@@ -23,6 +30,9 @@ impl ColumnMap {
             Self::Presolve(postsolve, sums) => {
                 postsolve.restore_solution(sums.remove_values(values))
             }
+            Self::Projection(map) => map.restore_solution(values),
+            Self::Paths(map) => map.restore_solution(values),
+            Self::Diagrams(map) => map.restore_solution(values),
         }
     }
 
@@ -34,6 +44,9 @@ impl ColumnMap {
             Self::Presolve(postsolve, sums) => {
                 sums.append_values(postsolve.reduce_solution(values))
             }
+            Self::Projection(map) => map.reduce_solution(values),
+            Self::Paths(map) => map.reduce_solution(values),
+            Self::Diagrams(map) => map.reduce_solution(values),
         }
     }
 }

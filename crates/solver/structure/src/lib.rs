@@ -11,18 +11,25 @@
 
 mod choices;
 mod column_map;
+mod diagrams;
 mod extension;
 mod hulls;
+mod integer_row;
 mod line_counts;
+mod networks;
 mod record;
+mod rewrite;
 mod steps;
 
 use std::sync::atomic::AtomicBool;
 
 use shunter_model::Problem;
 
-pub use crate::record::{AuditRecord, ProblemSize, Reformulation, StepReport};
 use crate::steps::{Context, STEPS, StepResult};
+pub use crate::{
+    networks::{NetworkArc, PathNetwork, detect_path_networks},
+    record::{AuditRecord, ProblemSize, Reformulation, StepReport},
+};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {

@@ -8,7 +8,12 @@ use std::sync::{
 use shunter_model::Problem;
 use shunter_settings::Switch;
 
-use crate::{choices::Choices, column_map::ColumnMap};
+use crate::{
+    choices::Choices,
+    column_map::ColumnMap,
+    diagrams,
+    networks::{PathNetwork, detect_path_networks, paths, projection},
+};
 
 pub(crate) struct Step {
     /// Its name, without the prefix `structure.`, is that of the step in the log and in the audit export.
@@ -21,6 +26,9 @@ pub(crate) struct Step {
 
 /// Steps that replace columns come first, so that no later step removes a kept column.
 pub(crate) const STEPS: &[Step] = &[
+    Step { switch: &projection::SWITCH, keeps_count: false, reformulate: projection::reformulate },
+    Step { switch: &paths::SWITCH, keeps_count: true, reformulate: paths::reformulate },
+    Step { switch: &diagrams::SWITCH, keeps_count: false, reformulate: diagrams::reformulate },
     Step {
         switch: &crate::line_counts::SWITCH,
         keeps_count: true,
@@ -42,6 +50,7 @@ pub(crate) struct Context<'a> {
     pub is_audited: bool,
     stop: &'a AtomicBool,
     choices: OnceLock<Choices>,
+    path_networks: OnceLock<Vec<PathNetwork>>,
 }
 
 impl<'a> Context<'a> {
@@ -51,7 +60,14 @@ impl<'a> Context<'a> {
         is_audited: bool,
         stop: &'a AtomicBool,
     ) -> Self {
-        Self { problem, kept_columns, is_audited, stop, choices: OnceLock::new() }
+        Self {
+            problem,
+            kept_columns,
+            is_audited,
+            stop,
+            choices: OnceLock::new(),
+            path_networks: OnceLock::new(),
+        }
     }
 
     pub fn should_stop(&self) -> bool {
@@ -61,6 +77,11 @@ impl<'a> Context<'a> {
     /// Call it outside of parallel loops, because the detection is one itself.
     pub fn get_choices(&self) -> &Choices {
         self.choices.get_or_init(|| Choices::detect(&self.problem))
+    }
+
+    /// Call it outside of parallel loops, as [`Self::get_choices`].
+    pub fn get_path_networks(&self) -> &[PathNetwork] {
+        self.path_networks.get_or_init(|| detect_path_networks(&self.problem))
     }
 }
 

@@ -1,3 +1,4 @@
 mod common;
 mod hulls;
 mod line_counts;
+mod networks;
