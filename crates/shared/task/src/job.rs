@@ -40,6 +40,21 @@ pub struct RootRelaxation {
     pub objective_limit: f64,
 }
 
+/// Bounds of integer columns that every feasible point with an objective of at most `threshold` meets.
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct Fixings {
+    /// A value of [`Job::get_committed_threshold`].
+    pub threshold: f64,
+    /// `(column, lower, upper)`, ascending. Crossed bounds prove that there is no such point.
+    pub bounds: Vec<(usize, f64, f64)>,
+}
+
+impl Default for Fixings {
+    fn default() -> Self {
+        Self { threshold: f64::MAX, bounds: Vec::new() }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Message {
     pub sender_index: usize,
@@ -81,6 +96,7 @@ struct JobState {
     committed_bound: f64,
     committed_threshold: f64,
     relaxation: Option<Arc<RootRelaxation>>,
+    fixings: Arc<Fixings>,
     gap_columns: Arc<[u32]>,
     start: Option<StartPlan>,
     /// See [`Job::set_start_kind`].
@@ -164,6 +180,15 @@ impl Job {
 
     pub fn set_relaxation(&self, relaxation: Arc<RootRelaxation>) {
         self.state.lock().relaxation = Some(relaxation);
+    }
+
+    /// Returns what the certified reduced costs of the first-order root have proven.
+    pub fn get_fixings(&self) -> Arc<Fixings> {
+        self.state.lock().fixings.clone()
+    }
+
+    pub fn set_fixings(&self, fixings: Arc<Fixings>) {
+        self.state.lock().fixings = fixings;
     }
 
     /// Returns a sample of the columns that follows the distribution of the gap over the blocks, or
@@ -315,6 +340,7 @@ impl Job {
             committed_bound: f64::NEG_INFINITY,
             committed_threshold: f64::MAX,
             relaxation: None,
+            fixings: Arc::default(),
             gap_columns: Arc::default(),
             start: None,
             start_kind: None,

@@ -23,7 +23,7 @@ pub use context::{
     BackgroundLoop, CancelCondition, SubMip, SubMipEffort, SubMipResult, SubMipTree, TaskContext,
     TaskSource,
 };
-pub use job::{Job, JobEvent, Message, PublishedState, RootRelaxation, Solution};
+pub use job::{Fixings, Job, JobEvent, Message, PublishedState, RootRelaxation, Solution};
 pub use log::{SolverLog, describe_method, is_repairing_start, run_as_method, run_as_start_repair};
 pub use offer::BoundOffer;
 pub use shunter_assignment::{Assignment, ByKind, Diver, Recipient, TaskKind};

@@ -9,6 +9,7 @@ use std::{
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_clock::Instant;
+use shunter_first_order::Executor;
 use shunter_task::{TaskContext, TaskKind};
 
 use crate::{
@@ -49,10 +50,12 @@ impl<'a> Collection<'a> {
         distributor: &'a mut Distributor,
         batch: RegionBatch,
         thread_count: usize,
+        executor: &Executor,
     ) -> Self {
         let (round_count, duration) = (batch.settings.round_count, batch.duration);
         let (missing_count, started_at) = (batch.regions.len(), Instant::now());
         source.set_batch(Some(distributor.divide_batch(&source.job, batch, thread_count)));
+        distributor.encode_shares(executor);
         distributor.send_shares(&source.job);
         let state = CollectionState {
             distributor,
@@ -89,7 +92,7 @@ impl<'a> Collection<'a> {
         };
         let separate_until = |mut random: Xoshiro256PlusPlus, should_stop: &dyn Fn() -> bool| {
             while source.count_usable_threads() > 0 {
-                if !source.separate_region(&mut random, should_stop) {
+                if !source.separate_region(&mut random, false, should_stop) {
                     std::thread::sleep(POLL_INTERVAL);
                 }
                 if should_stop() {
@@ -97,11 +100,13 @@ impl<'a> Collection<'a> {
                 }
             }
         };
+        let settings = shunter_settings::Scope::get_current();
         std::thread::scope(|scope| {
             let threads =
                 Vec::from_iter((1..thread_count.min(source.count_usable_threads())).map(|_| {
                     let random = Xoshiro256PlusPlus::from_rng(&mut random);
-                    scope.spawn(move || separate_until(random, &|| is_stopped.load(Relaxed)))
+                    let separate = move || separate_until(random, &|| is_stopped.load(Relaxed));
+                    scope.spawn(|| settings.run_inside(separate))
                 }));
             serial_work();
             separate_until(random, &should_stop);
@@ -145,7 +150,7 @@ impl<'a> Collection<'a> {
             let Some(result) = decode_payload::<SeparationResult>(&message.payload) else {
                 continue;
             };
-            if result.round_count == self.round_count {
+            if result.round_count == self.round_count && !result.is_continuation {
                 state.missing_count = state.missing_count.saturating_sub(1);
                 state.distributor.record_seconds(message.sender_index, result.seconds);
             }

@@ -9,7 +9,7 @@ use shunter_first_order::{FirstOrderSolver, Progress, RunOptions, RunStatus};
 use shunter_model::Problem;
 
 use shunter_relax::CertifiedBound;
-use shunter_task::{BoundOffer, RootRelaxation};
+use shunter_task::{BoundOffer, Fixings, RootRelaxation};
 use shunter_tree::GuardedBound;
 
 use crate::{
@@ -17,10 +17,11 @@ use crate::{
     cut_lp::CutLp,
     division::{Divider, SeparationCapacity, is_small},
     method_scores::{METHOD_COUNT, MethodCosts, MethodScores},
-    region::pack_regions,
+    region::RegionSource,
     region_loop::{RoundSettings, SeparationResult},
-    schedule::RoundSchedule,
+    schedule::{RoundLength, RoundSchedule},
     separate_source::RegionBatch,
+    view::LpView,
 };
 
 const POLISHING_ITERATION_LIMIT: u64 = 600;
@@ -46,8 +47,12 @@ pub struct FirstOrderRoot {
     /// The cuts that the last change of the LP has removed, until they enter the pool.
     pub removed_cuts: Vec<Arc<Cut>>,
     pub divider: Divider,
-    /// Whether the LP goes on iterating during the separation of this round, and certifies its bound there.
-    pub is_overlapped: bool,
+    pub round_length: RoundLength,
+    pub fixings: Arc<Fixings>,
+    /// The mean thread time of a step in a region of the last round.
+    pub step_duration: Duration,
+    /// The iteration count from which an extended first round polishes its bound again.
+    pub next_polishing: u64,
 }
 
 impl FirstOrderRoot {
@@ -59,7 +64,10 @@ impl FirstOrderRoot {
         Self {
             removed_cuts: Vec::new(),
             divider: Divider::new(&lp.model),
-            is_overlapped: false,
+            round_length: RoundLength::Long,
+            fixings: Arc::default(),
+            step_duration: Duration::ZERO,
+            next_polishing: 0,
             lp,
             bound: f64::NEG_INFINITY.into(),
             offered_bound: f64::NEG_INFINITY.into(),
@@ -168,9 +176,16 @@ impl FirstOrderRoot {
                 .schedule
                 .try_extend_round((primal_objective - lagrangian).abs(), primal_objective)
         {
+            // The first round of a very large model takes minutes, and its unpolished duals prove nearly nothing.
+            if self.schedule.lacks_useful_bound(self.bound.get_value(), lagrangian)
+                && iteration_count >= self.next_polishing
+            {
+                self.next_polishing = 2 * iteration_count;
+                self.certify_bound(&options, true, on_offer);
+            }
             return RunStatus::Interrupted;
         }
-        if !(is_unconverged && self.is_overlapped) {
+        if !is_unconverged || self.round_length == RoundLength::Long {
             self.certify_bound(&options, is_unconverged, on_offer);
             let lag = primal_objective.min(lagrangian) - self.bound.get_value();
             if is_unconverged && self.schedule.try_extend_for_bound(lag, primal_objective) {
@@ -183,14 +198,14 @@ impl FirstOrderRoot {
         status
     }
 
-    /// Certifies the bound of an overlapped round, once its regions have left.
-    pub fn certify_overlapped_round(
+    /// Certifies the bound of a short round, once its regions have left.
+    pub fn certify_short_round(
         &mut self,
         thread_count: usize,
         should_stop: &dyn Fn() -> bool,
         on_offer: &mut dyn FnMut(BoundOffer),
     ) {
-        if self.is_overlapped {
+        if self.round_length != RoundLength::Long {
             self.certify_bound(&self.create_options(thread_count, 0, should_stop), true, on_offer);
         }
     }
@@ -249,7 +264,8 @@ impl FirstOrderRoot {
 
     /// Starts the rounds again under the higher `objective_limit`, for which the cuts do not hold.
     pub fn raise_objective_limit(&mut self, objective_limit: f64) {
-        *self = Self { bound: self.bound, objective_limit, ..Self::new(&self.lp.model) };
+        let fixings = self.fixings.clone();
+        *self = Self { bound: self.bound, objective_limit, fixings, ..Self::new(&self.lp.model) };
     }
 
     pub fn export_relaxation(&self) -> RootRelaxation {
@@ -279,12 +295,8 @@ impl FirstOrderRoot {
         if self.get_round_count() == 1 {
             self.lp.solver.limit_primal_weight();
         }
-        let divisions = self.divider.divide_rows(
-            &mut self.lp,
-            capacity,
-            self.schedule.get_size_factor(),
-            random,
-        );
+        let regions =
+            self.divider.divide_rows(&self.lp, capacity, self.schedule.get_size_factor(), random);
         self.lp.update_idle_weight();
         let mut gains = [0.0; METHOD_COUNT];
         for index in 0..self.lp.cuts.len() {
@@ -302,12 +314,21 @@ impl FirstOrderRoot {
             scores: self.scores.clone(),
             step_limit: self.schedule.get_step_limit(),
             size_factor: self.schedule.get_size_factor(),
+            is_continued: self.round_length == RoundLength::Overlapped,
         };
+        let sweep_duration = match is_small(&self.lp.model) || self.step_duration.is_zero() {
+            true => Duration::MAX,
+            false => {
+                self.step_duration.mul_f64(regions.len() as f64 / capacity.thread_count.max(1.0))
+            }
+        };
+        let view = Arc::new(LpView::from_lp(&self.lp));
         RegionBatch {
-            duration: self
-                .schedule
-                .compute_separation_duration(lp_duration, capacity.is_overlapped),
-            regions: pack_regions(&self.lp, &divisions),
+            duration: self.schedule.compute_separation_duration(lp_duration, sweep_duration),
+            regions: regions
+                .into_iter()
+                .map(|rows| RegionSource::Rows(view.clone(), rows))
+                .collect(),
             settings,
         }
     }
@@ -326,12 +347,11 @@ impl FirstOrderRoot {
 
     /// Starts the next round. It takes all cuts of the current `results`, because the later steps of a
     /// region cut off points that the LP has not reached yet. Those of late results have to be violated.
-    /// The round `is_overlapped` if the LP goes on iterating during its separation.
     pub fn start_round(
         &mut self,
         pooled_cuts: Vec<Cut>,
         results: &[SeparationResult],
-        is_overlapped: bool,
+        length: RoundLength,
     ) {
         let (solver, round_count) = (&self.lp.solver, self.get_round_count());
         // A result for the regions of another combiner may assume more than this one does.
@@ -345,14 +365,17 @@ impl FirstOrderRoot {
             }))
         });
         self.divider.record_cuts(&self.lp.model, parts.iter().map(Vec::len).sum());
+        let step_count: usize = results.clone().map(|result| result.step_count).sum();
+        let seconds: f64 = results.clone().map(|result| result.seconds).sum();
+        self.step_duration = Duration::from_secs_f64(seconds / step_count.max(1) as f64);
         results.for_each(|result| self.costs.add_multiple(&result.costs, 1.0));
         let pooled_cuts = pooled_cuts.into_iter().map(|cut| (cut, None));
         self.lp.update_idle_weight();
         self.removed_cuts =
             self.lp.replace_cuts(0, parts.into_iter().flatten().chain(pooled_cuts).collect());
         self.lp.solver.set_weight_damping(self.schedule.has_settled());
-        self.is_overlapped = is_overlapped;
-        self.schedule.start_round(is_overlapped);
+        self.round_length = length;
+        self.schedule.start_round(length);
     }
 }
 
@@ -377,7 +400,7 @@ mod tests {
         root.lp.solver.set_iterate(&[DEMAND, 0.0], &[1e5 + 3.0, 1e5]);
         for _ in 0..3 {
             root.run_iterations(1, &|| false, &mut |_| {});
-            root.start_round(Vec::new(), &[], false);
+            root.start_round(Vec::new(), &[], RoundLength::Long);
         }
         let bound = root.get_bound().get_value();
         assert!((0.999..=3.0 * DEMAND).contains(&bound), "bound={bound}");

@@ -4,9 +4,10 @@
 use std::time::Duration;
 
 use shunter_clock::Instant;
+use shunter_first_order::Executor;
 use shunter_task::{Assignment, Job, Recipient, TaskKind};
 
-use crate::{packing::encode_payload, separate_source::RegionBatch};
+use crate::{packing::encode_payload, region::RegionSource, separate_source::RegionBatch};
 
 /// A process counts as having at least this many threads, so that it is tried again.
 const MIN_THREAD_COUNT: f64 = 0.25;
@@ -97,6 +98,12 @@ impl Distributor {
         self.divided_at = Instant::now();
         batch.regions.append(&mut copies);
         batch
+    }
+
+    /// Packs the regions of the other processes on the threads of `executor`.
+    pub fn encode_shares(&mut self, executor: &Executor) {
+        let regions = self.unsent_shares.iter_mut().flat_map(|share| &mut share.1.regions);
+        executor.map(regions, RegionSource::encode_region);
     }
 
     /// Sends as many shares as the bandwidth allows now, each with the time that is left of the round.

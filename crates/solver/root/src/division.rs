@@ -1,11 +1,10 @@
 //! Decides into which regions the rows of a round are divided (`journal/decisions/overlapping-divisions.md`).
 
-use std::cell::OnceCell;
+use std::sync::mpsc::Receiver;
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_cuts::partition_rows;
-use shunter_first_order::RunOptions;
 use shunter_model::Problem;
 
 use crate::cut_lp::CutLp;
@@ -18,7 +17,9 @@ const THREADS_PER_OVERLAPPING_REGION: f64 = 3.0;
 /// Within this range, the divisions yield about this many cuts for each nonzero of the model.
 const DIVISION_LIMITS: (usize, usize) = (3, 8);
 const CUTS_PER_NONZERO: f64 = 0.08;
-const DIVISION_ITERATION_LIMIT: u64 = 1000;
+
+/// The rows of each region.
+type Division = Vec<Vec<u32>>;
 
 /// Returns whether `model` is a single region.
 pub fn is_small(model: &Problem) -> bool {
@@ -30,8 +31,6 @@ pub fn is_small(model: &Problem) -> bool {
 pub struct SeparationCapacity {
     pub thread_count: f64,
     pub process_count: usize,
-    /// Whether they are so many that the combiner iterates instead of separating.
-    pub is_overlapped: bool,
 }
 
 /// Remembers the last divisions.
@@ -40,11 +39,18 @@ pub struct Divider {
     row_count: usize,
     division_count: usize,
     division_limit: usize,
+    /// The result of [`Self::start_divisions`].
+    next_divisions: Option<Receiver<Vec<Division>>>,
 }
 
 impl Divider {
     pub fn new(model: &Problem) -> Self {
-        Self { row_count: model.row_count(), division_count: 1, division_limit: DIVISION_LIMITS.0 }
+        Self {
+            row_count: model.row_count(),
+            division_count: 1,
+            division_limit: DIVISION_LIMITS.0,
+            next_divisions: None,
+        }
     }
 
     /// The last divisions have yielded `cut_count` cuts.
@@ -59,7 +65,7 @@ impl Divider {
     fn list_region_sizes(
         &self,
         model: &Problem,
-        SeparationCapacity { thread_count, process_count, .. }: SeparationCapacity,
+        SeparationCapacity { thread_count, process_count }: SeparationCapacity,
         size_factor: usize,
     ) -> Vec<usize> {
         // A process without a region is not measured, so there are more regions than measured threads.
@@ -81,44 +87,53 @@ impl Divider {
         }))
     }
 
-    /// Returns one or more divisions of the rows. Each takes one thread, and the others iterate until the first is done.
+    /// Returns one function for each division of the current solution of `lp`.
+    fn list_tasks<Random: Rng>(
+        &self,
+        lp: &CutLp,
+        capacity: SeparationCapacity,
+        size_factor: usize,
+        random: &mut Random,
+    ) -> Vec<impl FnOnce() -> Division + Send + use<Random>> {
+        let create_task = |size| {
+            let (model, values) = (lp.model.clone(), lp.solver.get_primal_values().to_vec());
+            let mut random = Xoshiro256PlusPlus::from_rng(random);
+            move || partition_rows(&model, &values, size, &mut random)
+        };
+        let sizes = self.list_region_sizes(&lp.model, capacity, size_factor);
+        sizes.into_iter().map(create_task).collect()
+    }
+
+    /// Divides the rows for the next round on one thread of `lp`. A division is serial, and one round changes
+    /// few of the fractional columns.
+    pub fn start_divisions(
+        &mut self,
+        lp: &CutLp,
+        capacity: SeparationCapacity,
+        size_factor: usize,
+        random: &mut (impl Rng + 'static),
+    ) {
+        let tasks = self.list_tasks(lp, capacity, size_factor, random);
+        let divide = move || tasks.into_iter().map(|task| task()).collect();
+        self.next_divisions = Some(lp.solver.get_executor().spawn_task(divide));
+    }
+
+    /// Returns the rows of each region in one or more divisions.
     pub fn divide_rows(
         &mut self,
-        CutLp { model, solver, .. }: &mut CutLp,
+        lp: &CutLp,
         capacity: SeparationCapacity,
         size_factor: usize,
         random: &mut impl Rng,
-    ) -> Vec<Vec<Vec<u32>>> {
-        let sizes = self.list_region_sizes(model, capacity, size_factor);
-        let (model, values) = (model.clone(), solver.get_primal_values().to_vec());
-        let mut tasks = sizes.into_iter().map(|size| (size, Xoshiro256PlusPlus::from_rng(random)));
-        let (first_task, executor) =
-            (tasks.next().expect("there is a division"), solver.get_executor());
-        let divide = move |(size, mut random)| partition_rows(&model, &values, size, &mut random);
-        let receiver = executor.spawn_task({
-            let divide = divide.clone();
-            move || divide(first_task)
+    ) -> Vec<Vec<u32>> {
+        let started = self.next_divisions.take().and_then(|receiver| receiver.recv().ok());
+        let divisions = started.unwrap_or_else(|| {
+            let tasks = self.list_tasks(lp, capacity, size_factor, random);
+            lp.solver.get_executor().map(tasks.into_iter(), |task| task())
         });
-        let mut divisions = executor.map(tasks, divide);
-        let first_division = OnceCell::new();
-        let is_divided = || {
-            receiver.try_iter().for_each(|division| _ = first_division.set(division));
-            first_division.get().is_some()
-        };
-        if !is_divided() {
-            let options = RunOptions {
-                thread_count: solver.get_executor().get_thread_count(),
-                iteration_limit: DIVISION_ITERATION_LIMIT,
-                tolerance: 0.0,
-                should_stop: Some(&is_divided),
-            };
-            solver.run(&options, |_| {});
-        }
-        let first_division = first_division.into_inner().or_else(|| receiver.recv().ok());
-        divisions.push(first_division.expect("the division does not panic"));
         self.row_count = divisions[0].iter().map(Vec::len).sum();
         self.division_count = divisions.len();
-        divisions
+        divisions.into_iter().flatten().collect()
     }
 }
 
@@ -136,8 +151,7 @@ mod tests {
         let model = builder.build();
         let mut divider = Divider::new(&model);
         let list_sizes = |divider: &Divider, thread_count: f64| {
-            let capacity =
-                SeparationCapacity { thread_count, process_count: 2, is_overlapped: true };
+            let capacity = SeparationCapacity { thread_count, process_count: 2 };
             divider.list_region_sizes(&model, capacity, 1)
         };
         assert_eq!(list_sizes(&divider, 0.0), [4000]);

@@ -16,6 +16,7 @@ mod cut_lp;
 mod cut_rows;
 mod distribution;
 mod division;
+mod fixings;
 mod method_scores;
 mod pacing;
 mod packing;
@@ -28,6 +29,7 @@ mod snapshot;
 mod snapshot_format_4;
 #[cfg(test)]
 mod testing;
+mod view;
 
 pub use certificate::RootCertificate;
 pub use relax_source::RelaxSource;

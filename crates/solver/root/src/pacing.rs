@@ -8,16 +8,15 @@ use shunter_clock::Instant;
 /// The interval between two states of one combiner doubles within this range, in seconds.
 const MIN_INTERVAL_SECONDS: f64 = 1.0;
 const MAX_INTERVAL_SECONDS: f64 = 7.0;
-/// Late rounds gain little, so the interval grows beyond that range with the rounds, until the states have this rate.
+/// Late rounds gain little, so the interval grows beyond that range with the age of the job, until the states have this rate.
 const STATE_BYTES_PER_SECOND: f64 = 400_000.0;
-const INTERVAL_SECONDS_PER_ROUND: f64 = 1.0;
+const INTERVAL_AGE_SHARE: f64 = 0.15;
 /// A state that is published early, as at a handover, delays its successor by at most this many intervals.
 const MAX_DELAY_INTERVALS: f64 = 2.0;
 
 /// See [`STATE_BYTES_PER_SECOND`].
-pub fn compute_paced_seconds(byte_count: usize, round_count: usize) -> f64 {
-    (byte_count as f64 / STATE_BYTES_PER_SECOND)
-        .min(INTERVAL_SECONDS_PER_ROUND * round_count as f64)
+pub fn compute_paced_seconds(byte_count: usize, age_seconds: f64) -> f64 {
+    (byte_count as f64 / STATE_BYTES_PER_SECOND).min(INTERVAL_AGE_SHARE * age_seconds)
 }
 
 pub struct StatePacer {
@@ -71,9 +70,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn large_states_become_rarer_with_the_rounds_until_they_have_their_rate() {
-        let intervals = [2, 20, 200].map(|count| compute_paced_seconds(16_000_000, count));
-        assert_eq!(intervals, [2.0, 20.0, 40.0]);
+    fn large_states_become_rarer_with_the_age_until_they_have_their_rate() {
+        let intervals = [20.0, 200.0, 2000.0].map(|age| compute_paced_seconds(16_000_000, age));
+        assert_eq!(intervals, [3.0, 30.0, 40.0]);
     }
 
     /// Every third combiner publishes at its end, and each state waits 5 s for the end of a round.
@@ -82,7 +81,7 @@ mod tests {
         let start = Instant::now();
         for byte_count in [8_000_000, 16_000_000] {
             for lifetime_seconds in [20, 45, 100, 3600] {
-                let paced_seconds = compute_paced_seconds(byte_count, 1000);
+                let paced_seconds = compute_paced_seconds(byte_count, 1000.0);
                 let (mut pacer, mut due_seconds, mut state_count) =
                     (StatePacer::new(start), 0.0, 0);
                 for seconds in 1..=3600 {

@@ -67,26 +67,43 @@ pub struct PackedIterate {
     pub step_adaptations: Vec<i8>,
 }
 
-impl PackedIterate {
-    /// Packs the part in `columns` and `rows`. `adaptations` are those that `solver` has exported.
-    pub fn pack_iterate(
-        solver: &FirstOrderSolver,
-        adaptations: &[i8],
+pub struct Iterate {
+    pub values: Vec<f64>,
+    pub duals: Vec<f64>,
+    primal_weight: f64,
+    /// By column, and then by row.
+    step_adaptations: Vec<i8>,
+}
+
+impl Iterate {
+    pub fn from_solver(solver: &FirstOrderSolver) -> Self {
+        Self {
+            values: solver.get_primal_values().to_vec(),
+            duals: solver.get_row_duals().to_vec(),
+            primal_weight: solver.get_primal_weight(),
+            step_adaptations: solver.export_step_adaptations(),
+        }
+    }
+
+    pub fn pack_part(
+        &self,
         columns: impl Iterator<Item = usize> + Clone,
         rows: impl Iterator<Item = usize> + Clone,
-    ) -> Self {
-        let (values, duals) = (solver.get_primal_values(), solver.get_row_duals());
+    ) -> PackedIterate {
+        let Self { values, duals, .. } = self;
         let variables = columns.clone().chain(rows.clone().map(|row| values.len() + row));
-        Self {
+        PackedIterate {
             values: PackedVector::pack_vector(&Vec::from_iter(
                 columns.map(|column| values[column]),
             )),
             duals: PackedVector::pack_vector(&Vec::from_iter(rows.map(|row| duals[row]))),
-            primal_weight: solver.get_primal_weight(),
-            step_adaptations: variables.map(|variable| adaptations[variable]).collect(),
+            primal_weight: self.primal_weight,
+            step_adaptations: variables.map(|variable| self.step_adaptations[variable]).collect(),
         }
     }
+}
 
+impl PackedIterate {
     pub fn load_into(&self, solver: &mut FirstOrderSolver) {
         solver.set_iterate(&self.values.unpack_vector(), &self.duals.unpack_vector());
         solver.set_primal_weight(self.primal_weight);

@@ -3,17 +3,20 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shunter_cuts::{Cut, PackedCut, Separator, accumulate_differences, compute_differences};
 use shunter_model::{Array, Problem, ProblemBuilder};
 
 use crate::{
     cut_lp::CutLp,
-    packing::{PackedIterate, positional},
+    packing::{PackedIterate, decode_payload, encode_payload, positional},
+    view::{LpView, is_fractional},
 };
 
-/// A longer cut is not used to derive further cuts.
-const CUT_LENGTH_LIMIT: usize = 300;
+/// A region takes each cut with this share of its fractional columns in it. Without the cuts of its neighbours, its
+/// steps return to the points that those have removed (`journal/decisions/short-rounds.md`).
+const CUT_SHARE: f64 = 0.4;
 /// A row with this share of its columns in a region joins it.
 const ENCLOSED_SHARE: f64 = 0.55;
 /// Limits those rows for each row of the region, because one long row can enclose the whole model.
@@ -42,35 +45,52 @@ fn decode_cost(code: i8) -> f64 {
     ((f32::from(code).abs() / 4.0).exp_m1() / 1e3).copysign(code.into()).into()
 }
 
-/// Returns a region for each set of rows in each of `divisions`.
-pub fn pack_regions(lp: &CutLp, divisions: &[Vec<Vec<u32>>]) -> Vec<PackedRegion> {
-    let adaptations = lp.solver.export_step_adaptations();
-    divisions.iter().flat_map(|parts| pack_division(lp, parts, &adaptations)).collect()
+/// A region before a thread has claimed it. That thread does the work of packing or decoding it.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum RegionSource {
+    /// A [`PackedRegion`].
+    Encoded(Bytes),
+    #[serde(skip)]
+    Rows(Arc<LpView>, Vec<u32>),
 }
 
-fn pack_division(lp: &CutLp, parts: &[Vec<u32>], adaptations: &[i8]) -> Vec<PackedRegion> {
-    let CutLp { model, cuts, solver, .. } = lp;
-    let (values, reduced_costs) =
-        (solver.get_primal_values(), solver.get_estimated_reduced_costs());
-    solver.get_executor().map(parts.iter().zip(assign_cuts(lp, parts)), |(rows, cut_indices)| {
-        let rows = &add_enclosed_rows(model, rows);
-        let cuts = cut_indices.iter().map(|&index| &*cuts[index]);
-        let columns = ColumnMap::new(model, rows, cuts.clone()).columns;
-        let columns = columns.iter().map(|&column| column as usize);
-        let cut_rows = cut_indices.iter().map(|index| model.row_count() + index);
-        let all_rows = rows.iter().map(|&row| row as usize).chain(cut_rows);
-        let encode_column_cost = |column: usize| {
-            let cost = reduced_costs[column];
-            let bounds = if cost > 0.0 { &model.column_lower } else { &model.column_upper };
-            if values[column] == bounds[column] { encode_cost(cost) } else { 0 }
-        };
-        PackedRegion {
-            row_differences: compute_differences(rows),
-            cuts: cuts.map(PackedCut::pack_cut).collect(),
-            iterate: PackedIterate::pack_iterate(solver, adaptations, columns.clone(), all_rows),
-            reduced_costs: columns.map(encode_column_cost).collect(),
+impl RegionSource {
+    /// Returns `None` for the region of another release.
+    pub fn load_region(&self) -> Option<PackedRegion> {
+        match self {
+            Self::Encoded(payload) => decode_payload(payload),
+            Self::Rows(view, rows) => Some(pack_region(view, rows)),
         }
-    })
+    }
+
+    /// Changes it into the form that another process can take.
+    pub fn encode_region(&mut self) {
+        if let Self::Rows(view, rows) = self {
+            *self = Self::Encoded(encode_payload(&pack_region(view, rows)));
+        }
+    }
+}
+
+fn pack_region(view: &LpView, rows: &[u32]) -> PackedRegion {
+    let LpView { model, iterate, .. } = view;
+    let rows = &add_enclosed_rows(model, rows);
+    let cut_indices = list_enclosed_cuts(view, rows);
+    let cuts = cut_indices.iter().map(|&index| &*view.cuts[index]);
+    let columns = ColumnMap::new(model, rows, cuts.clone()).columns;
+    let columns = columns.iter().map(|&column| column as usize);
+    let cut_rows = cut_indices.iter().map(|index| model.row_count() + index);
+    let all_rows = rows.iter().map(|&row| row as usize).chain(cut_rows);
+    let encode_column_cost = |column: usize| {
+        let cost = view.reduced_costs[column];
+        let bounds = if cost > 0.0 { &model.column_lower } else { &model.column_upper };
+        if iterate.values[column] == bounds[column] { encode_cost(cost) } else { 0 }
+    };
+    PackedRegion {
+        row_differences: compute_differences(rows),
+        cuts: cuts.map(PackedCut::pack_cut).collect(),
+        iterate: iterate.pack_part(columns.clone(), all_rows),
+        reduced_costs: columns.map(encode_column_cost).collect(),
+    }
 }
 
 /// Returns `rows` with the other rows that have most of their columns. The division ignores the columns
@@ -94,30 +114,28 @@ fn add_enclosed_rows(model: &Problem, rows: &[u32]) -> Vec<u32> {
     enclosed_rows
 }
 
-/// Returns the indices of the useful cuts of each part.
-fn assign_cuts(lp: &CutLp, parts: &[Vec<u32>]) -> Vec<Vec<usize>> {
-    let (model, values) = (&lp.model, lp.solver.get_primal_values());
-    let mut row_parts = vec![None; model.row_count()];
-    for (part, rows) in (0u32..).zip(parts) {
-        rows.iter().for_each(|&row| row_parts[row as usize] = Some(part));
-    }
-    // A cut goes to the median part of the rows of its fractional columns.
-    let find_part = |index: usize| {
-        if !lp.is_cut_useful(index) || lp.cuts[index].indices.len() > CUT_LENGTH_LIMIT {
-            return None;
+/// Returns the ascending indices of the cuts that have [`CUT_SHARE`] of their fractional columns in `rows`.
+fn list_enclosed_cuts(view: &LpView, rows: &[u32]) -> Vec<usize> {
+    let (mut counts, mut indices) = (vec![0u16; view.cuts.len()], Vec::new());
+    for column in ColumnMap::new(&view.model, rows, std::iter::empty()).columns {
+        let column = column as usize;
+        if !is_fractional(view.iterate.values[column]) {
+            continue;
         }
-        let columns = lp.cuts[index].indices.iter().map(|&column| column as usize);
-        let fractional = columns.filter(|&column| values[column] != values[column] as i64 as f64);
-        let rows = fractional.flat_map(|column| model.get_column(column).indices.iter().take(2));
-        let mut parts: Vec<u32> = rows.filter_map(|&row| row_parts[row as usize]).collect();
-        parts.sort_unstable();
-        parts.get(parts.len() / 2).copied()
-    };
-    let mut part_cuts = vec![Vec::new(); parts.len()];
-    for (cut, part) in lp.map_cuts(find_part).into_iter().enumerate() {
-        part.inspect(|&part| part_cuts[part as usize].push(cut));
+        for &row in &view.problem.get_column(column).indices[view.model.get_column(column).len()..]
+        {
+            let index = row as usize - view.model.row_count();
+            if view.fractional_counts[index] > 0 {
+                indices.extend((counts[index] == 0).then_some(index));
+                counts[index] += 1;
+            }
+        }
     }
-    part_cuts
+    indices.retain(|&index| {
+        f64::from(counts[index]) >= CUT_SHARE * f64::from(view.fractional_counts[index])
+    });
+    indices.sort_unstable();
+    indices
 }
 
 /// The columns of some rows and cuts.
@@ -244,11 +262,16 @@ mod tests {
     use super::*;
     use crate::testing::RootFixture;
 
+    fn pack_regions(lp: &CutLp, division: &[Vec<u32>]) -> Vec<PackedRegion> {
+        let view = LpView::from_lp(lp);
+        division.iter().map(|rows| pack_region(&view, rows)).collect()
+    }
+
     #[test]
     fn solution_of_the_whole_lp_is_optimal_for_each_region() {
         let RootFixture { root, separator, mut random } = RootFixture::new();
         let (model, values) = (&root.lp.model, root.lp.solver.get_primal_values());
-        let regions = pack_regions(&root.lp, &[partition_rows(model, values, 200, &mut random)]);
+        let regions = pack_regions(&root.lp, &partition_rows(model, values, 200, &mut random));
         assert!(regions.len() > 1);
         for packed in &regions {
             let Region { mut lp, .. } = Region::unpack_region(packed, model, &separator);
@@ -266,7 +289,7 @@ mod tests {
     fn boundary_limits_the_lp_of_a_region_but_not_the_bounds_that_its_cuts_assume() {
         let RootFixture { root, separator, mut random } = RootFixture::new();
         let (model, values) = (&root.lp.model, root.lp.solver.get_primal_values());
-        let regions = pack_regions(&root.lp, &[partition_rows(model, values, 200, &mut random)]);
+        let regions = pack_regions(&root.lp, &partition_rows(model, values, 200, &mut random));
         let Region { lp, columns, .. } = Region::unpack_region(&regions[0], model, &separator);
         let (problem, upper) = (lp.solver.get_problem(), lp.solver.get_column_upper());
         assert!((0..columns.len()).any(|index| upper[index] < problem.column_upper[index]));

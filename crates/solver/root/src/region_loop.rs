@@ -46,6 +46,8 @@ pub struct RoundSettings {
     pub step_limit: usize,
     /// Multiplies the sizes of the methods.
     pub size_factor: usize,
+    /// Whether the LP limits the rounds, so that the regions go on after their deadline.
+    pub is_continued: bool,
 }
 
 /// The result of the loop on one region.
@@ -53,6 +55,8 @@ pub struct RoundSettings {
 pub struct SeparationResult {
     pub round_count: usize,
     pub objective_limit: f64,
+    /// Whether the loop has sent an earlier result, and has gone on because no other region was waiting.
+    pub is_continuation: bool,
     pub step_count: usize,
     /// Of all threads, the LP included.
     pub seconds: f64,
@@ -135,6 +139,13 @@ impl SharedSeparation {
     }
 }
 
+/// What decides when a [`RegionLoop`] sends its cuts, and when it ends.
+pub struct LoopControl<'a> {
+    pub get_deadline: &'a dyn Fn() -> Instant,
+    pub may_continue: &'a dyn Fn() -> bool,
+    pub should_stop: &'a dyn Fn() -> bool,
+}
+
 pub struct RegionLoop {
     region: Region,
     pub separation: Arc<SharedSeparation>,
@@ -154,43 +165,72 @@ impl RegionLoop {
         Self { region, separation: Arc::new(separation) }
     }
 
-    /// Runs one step, and further ones until about the deadline. The result has the
-    /// cuts that are still useful, and those of the last step. `started_at` precedes the unpacking.
+    /// Runs one step, and further ones until about the deadline. It then sends the cuts that are still useful, and
+    /// those of the last step. After that it goes on while `may_continue`, so that its threads are not idle
+    /// while the combiner solves the whole LP. `started_at` precedes the unpacking.
     pub fn run_steps(
         mut self,
         started_at: Instant,
         random: &mut impl Rng,
-        get_deadline: &dyn Fn() -> Instant,
-        should_stop: &dyn Fn() -> bool,
-    ) -> SeparationResult {
+        control: &LoopControl,
+        send_result: &mut dyn FnMut(SeparationResult),
+    ) {
         let RoundSettings { round_count, objective_limit, step_limit, .. } =
             self.separation.settings;
-        let (old_cut_count, mut step_count) = (self.region.lp.cuts.len(), 1);
+        let (mut old_cut_count, mut sent_step_count) = (self.region.lp.cuts.len(), 0);
         let (mut step_started_at, mut total_lp_duration) = (started_at, Duration::ZERO);
         let mut empty_step_count = 0;
-        let last_cuts = loop {
+        for step_count in 1..=step_limit {
+            let is_continuation = sent_step_count > 0;
+            let should_stop =
+                &|| (control.should_stop)() || is_continuation && !(control.may_continue)();
             let lp_duration = step_started_at.elapsed();
             total_lp_duration += lp_duration;
+            let deadline = (!is_continuation).then(control.get_deadline);
+            let remaining_step_count = 1 + step_limit - step_count;
             self.separate_solution(
                 lp_duration,
-                1 + step_limit - step_count,
-                get_deadline(),
+                remaining_step_count,
+                deadline,
                 random,
                 should_stop,
             );
             let cuts = self.select_cuts();
             let step_duration = std::mem::replace(&mut step_started_at, Instant::now()).elapsed();
             empty_step_count = if cuts.is_empty() { empty_step_count + 1 } else { 0 };
-            if step_count == step_limit
+            let is_due =
+                !is_continuation && Instant::now() + step_duration / 2 > (control.get_deadline)();
+            let is_last = step_count == step_limit
                 || empty_step_count == EMPTY_STEP_LIMIT.max(step_limit / EMPTY_STEP_DIVISOR)
-                || Instant::now() + step_duration / 2 > get_deadline()
                 || should_stop()
-            {
-                break cuts;
+                || is_due && !(control.may_continue)();
+            if is_due || is_last {
+                let costs = {
+                    let mut state = self.separation.state.lock();
+                    state.solution.take_if(|_| is_last);
+                    std::mem::take(&mut state.costs)
+                };
+                let last_cuts =
+                    cuts.iter().map(|(cut, origin)| (self.region.pack_cut(cut), *origin));
+                send_result(SeparationResult {
+                    round_count,
+                    objective_limit,
+                    is_continuation,
+                    step_count: step_count - std::mem::replace(&mut sent_step_count, step_count),
+                    cuts: self.list_useful_cuts(old_cut_count).chain(last_cuts).collect(),
+                    seconds: std::mem::take(&mut total_lp_duration).as_secs_f64()
+                        + costs.seconds.iter().sum::<f64>(),
+                    costs,
+                });
             }
-            step_count += 1;
+            if is_last {
+                break;
+            }
             let removed_cuts = self.region.lp.replace_cuts(old_cut_count, cuts);
             self.region.lp.add_to_pool(removed_cuts);
+            if is_due {
+                old_cut_count = self.region.lp.cuts.len();
+            }
             let options = RunOptions {
                 iteration_limit: ITERATIONS_PER_STEP,
                 tolerance: 0.0,
@@ -201,20 +241,6 @@ impl RegionLoop {
             let solution = StepSolution::from_region(&self.region);
             let state = &mut *self.separation.state.lock();
             (state.solution, state.penalties) = (Some(solution), [1.0; METHOD_COUNT]);
-        };
-        let costs = {
-            let mut state = self.separation.state.lock();
-            state.solution = None;
-            std::mem::take(&mut state.costs)
-        };
-        let last_cuts = last_cuts.iter().map(|(cut, origin)| (self.region.pack_cut(cut), *origin));
-        SeparationResult {
-            round_count,
-            objective_limit,
-            step_count,
-            cuts: self.list_useful_cuts(old_cut_count).chain(last_cuts).collect(),
-            seconds: total_lp_duration.as_secs_f64() + costs.seconds.iter().sum::<f64>(),
-            costs,
         }
     }
 
@@ -232,22 +258,22 @@ impl RegionLoop {
         &self,
         lp_duration: Duration,
         remaining_step_count: usize,
-        deadline: Instant,
+        deadline: Option<Instant>,
         random: &mut impl Rng,
         should_stop: &dyn Fn() -> bool,
     ) {
         let now = Instant::now();
-        let earliest_end = now + (deadline - now) / remaining_step_count as u32;
+        let earliest_end = now + (deadline.unwrap_or(now) - now) / remaining_step_count as u32;
         let is_method_due = || {
             let (state, now) = (self.separation.state.lock(), Instant::now());
             state.call_count < BASE_METHOD_COUNT
-                || now < deadline
+                || deadline.is_none_or(|deadline| now < deadline)
                     && (now < earliest_end
                         || state.duration < lp_duration.mul_f64(SEPARATION_FACTOR))
         };
         for _ in 0..METHOD_COUNT {
             self.separation.run_method(random, should_stop);
-            if !is_method_due() {
+            if !is_method_due() || deadline.is_none() && should_stop() {
                 break;
             }
         }
@@ -277,27 +303,64 @@ impl RegionLoop {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::RootFixture;
+    use crate::{separate_source::RegionBatch, testing::RootFixture};
+
+    fn unpack_first_region(batch: &RegionBatch, model: &Problem, separator: &Separator) -> Region {
+        Region::unpack_region(&batch.regions[0].load_region().unwrap(), model, separator)
+    }
+
+    /// Runs `region_loop` with a deadline in `duration`, and returns its results.
+    fn run_loop(
+        region_loop: RegionLoop,
+        random: &mut impl Rng,
+        duration: Duration,
+        may_continue: bool,
+    ) -> Vec<SeparationResult> {
+        let (started_at, mut results) = (Instant::now(), Vec::new());
+        let control = LoopControl {
+            get_deadline: &|| started_at + duration,
+            may_continue: &|| may_continue,
+            should_stop: &|| false,
+        };
+        region_loop.run_steps(started_at, random, &control, &mut |result| results.push(result));
+        results
+    }
 
     /// Returns what one round adds to the bound.
     fn compute_gain(step_limit: usize) -> f64 {
         let mut fixture = RootFixture::new();
         let batch = fixture.create_batch();
         let RootFixture { root, separator, random } = &mut fixture;
-        let region = Region::unpack_region(&batch.regions[0], &root.lp.model, separator);
-        let settings = RoundSettings { step_limit, ..batch.settings };
-        let get_deadline = || Instant::now() + Duration::from_secs(3600);
-        let result = RegionLoop::new(region, settings).run_steps(
-            Instant::now(),
-            random,
-            &get_deadline,
-            &|| false,
-        );
-        assert_eq!(result.step_count, step_limit);
+        let region = unpack_first_region(&batch, &root.lp.model, separator);
+        let region_loop = RegionLoop::new(region, RoundSettings { step_limit, ..batch.settings });
+        let results = run_loop(region_loop, random, Duration::from_secs(3600), false);
+        assert_eq!(results[0].step_count, step_limit);
         let old_bound = root.get_bound().get_value();
-        root.start_round(Vec::new(), &[result], false);
+        root.start_round(Vec::new(), &results, crate::schedule::RoundLength::Long);
         root.run_solver(1, 10_000, &|| false, &mut |_| {});
         root.get_bound().get_value() - old_bound
+    }
+
+    #[test]
+    fn loop_that_may_continue_sends_its_cuts_at_the_deadline_and_then_only_new_ones() {
+        let mut fixture = RootFixture::new();
+        let batch = fixture.create_batch();
+        let RootFixture { root, separator, random } = &mut fixture;
+        let [ended, continued] = [false, true].map(|may_continue| {
+            let region = unpack_first_region(&batch, &root.lp.model, separator);
+            let settings = RoundSettings { step_limit: 3, ..batch.settings.clone() };
+            run_loop(RegionLoop::new(region, settings), random, Duration::ZERO, may_continue)
+        });
+        let describe_results = |results: &[SeparationResult]| {
+            Vec::from_iter(results.iter().map(|result| (result.is_continuation, result.step_count)))
+        };
+        assert_eq!(describe_results(&ended), [(false, 1)]);
+        assert_eq!(describe_results(&continued), [(false, 1), (true, 2)]);
+        let [first_cuts, later_cuts] = [0, 1].map(|index| {
+            Vec::from_iter(continued[index].cuts.iter().map(|entry| entry.0.unpack_cut()))
+        });
+        let repeated_count = later_cuts.iter().filter(|cut| first_cuts.contains(cut)).count();
+        assert!(10 * repeated_count < later_cuts.len(), "{repeated_count} of {}", later_cuts.len());
     }
 
     #[test]
@@ -305,14 +368,14 @@ mod tests {
         let mut fixture = RootFixture::new();
         let batch = fixture.create_batch();
         let RootFixture { root, separator, random } = &mut fixture;
-        let region = Region::unpack_region(&batch.regions[0], &root.lp.model, separator);
+        let region = unpack_first_region(&batch, &root.lp.model, separator);
         let region_loop = RegionLoop::new(region, batch.settings);
         let separation = region_loop.separation.clone();
         std::thread::scope(|scope| {
             scope
                 .spawn(|| (0..BASE_METHOD_COUNT).all(|_| separation.run_method(random, &|| false)));
         });
-        let result = region_loop.run_steps(Instant::now(), random, &Instant::now, &|| true);
+        let result = &run_loop(region_loop, random, Duration::ZERO, false)[0];
         assert!(result.costs.call_counts[..BASE_METHOD_COUNT].iter().all(|&count| count >= 1.0));
         assert!(result.cuts.len() > 10, "{} cuts", result.cuts.len());
         assert!(!separation.run_method(random, &|| false));
@@ -326,15 +389,10 @@ mod tests {
         let mut model = root.lp.model.clone();
         model.is_integer = vec![false; model.column_count()].into();
         *separator = Separator::new(&model, &Default::default(), &[], &[]).into_owned();
-        let region = Region::unpack_region(&batch.regions[0], &model, separator);
+        let region = unpack_first_region(&batch, &model, separator);
         let settings = RoundSettings { step_limit: 20, ..batch.settings };
-        let get_deadline = || Instant::now() + Duration::from_secs(3600);
-        let result = RegionLoop::new(region, settings).run_steps(
-            Instant::now(),
-            random,
-            &get_deadline,
-            &|| false,
-        );
+        let region_loop = RegionLoop::new(region, settings);
+        let result = &run_loop(region_loop, random, Duration::from_secs(3600), false)[0];
         assert_eq!((result.step_count, result.cuts.len()), (EMPTY_STEP_LIMIT, 0));
     }
 

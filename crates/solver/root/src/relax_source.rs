@@ -26,6 +26,7 @@ use crate::{
     division::{SeparationCapacity, is_small},
     pacing::{StatePacer, compute_paced_seconds},
     packing::encode_payload,
+    schedule::RoundLength,
     snapshot::RootSnapshot,
 };
 
@@ -69,6 +70,8 @@ struct SourceState {
     known_version: Option<u64>,
     next_decoding_at: Instant,
     pacer: StatePacer,
+    /// When the root was loaded, and the age of its job then. Unlike the job's clock, that is reproducible.
+    loaded_at: (Instant, f64),
     /// The size of the state that was loaded or encoded last.
     byte_count: Arc<AtomicUsize>,
     distributor: Distributor,
@@ -96,6 +99,7 @@ impl RelaxSource {
             known_version: None,
             next_decoding_at: Instant::now(),
             pacer: StatePacer::new(Instant::now()),
+            loaded_at: (Instant::now(), 0.0),
             byte_count: Arc::default(),
             distributor: Distributor::new(),
             divergence_count: 0,
@@ -174,9 +178,10 @@ impl RelaxSource {
         root.run_solver(1, 0, &|| false, &mut |offer| context.offer_bound(offer));
         self.job.set_relaxation(root.export_relaxation().into());
         state.byte_count.store(payload.len(), Relaxed);
+        state.loaded_at = (Instant::now(), self.get_job_seconds());
         state.pacer = StatePacer::from_state(
             Instant::now(),
-            compute_paced_seconds(payload.len(), root.get_round_count()),
+            compute_paced_seconds(payload.len(), state.loaded_at.1),
             successor_job_seconds - self.get_job_seconds(),
         );
         root
@@ -208,23 +213,35 @@ impl RelaxSource {
         let capacity = SeparationCapacity {
             thread_count: separating_thread_count,
             process_count: assignment.process_count,
-            is_overlapped,
         };
         let batch = root.create_batch(lp_duration, capacity, context.get_random());
-        let (region_count, packing_duration) = (batch.regions.len(), started_at.elapsed());
+        let region_count = batch.regions.len();
         let own_thread_count = if is_overlapped { 0 } else { thread_count };
-        let collection =
-            Collection::new(&self.separation, &mut state.distributor, batch, own_thread_count);
+        let executor = root.get_solver().get_executor();
+        let collection = Collection::new(
+            &self.separation,
+            &mut state.distributor,
+            batch,
+            own_thread_count,
+            executor,
+        );
+        let packing_duration = started_at.elapsed();
+        if thread_count > 1 && root.get_round_count() >= EARLY_ROUND_COUNT {
+            let size_factor = root.schedule.get_size_factor();
+            root.divider.start_divisions(&root.lp, capacity, size_factor, context.get_random());
+        }
         let should_stop =
             || collection.is_complete() || context.should_stop() || !self.is_combiner();
-        root.certify_overlapped_round(thread_count, &should_stop, &mut |offer| {
+        root.certify_short_round(thread_count, &should_stop, &mut |offer| {
             context.offer_bound(offer)
         });
         let polishing_duration = started_at.elapsed() - packing_duration;
+        let mut pool_duration = Duration::ZERO;
         let (separator, mut pooled_cuts) =
             (self.separation.get_separator(root.objective_limit), Vec::new());
         collection.separate_regions(context, own_thread_count, || {
-            pooled_cuts = root.select_pooled_cuts(&separator)
+            pooled_cuts = root.select_pooled_cuts(&separator);
+            pool_duration = started_at.elapsed() - packing_duration - polishing_duration;
         });
         let should_stop =
             || collection.is_complete() || context.should_stop() || !self.is_combiner();
@@ -234,12 +251,18 @@ impl RelaxSource {
         }
         let (results, collected_at) = (collection.take_results(), Instant::now());
         let pooled_count = pooled_cuts.len();
-        root.start_round(pooled_cuts, &results, is_overlapped);
+        self.update_fixings(root);
+        let length = match is_overlapped {
+            _ if is_small(&self.presolved.problem) => RoundLength::Long,
+            true => RoundLength::Overlapped,
+            false => RoundLength::Short,
+        };
+        root.start_round(pooled_cuts, &results, length);
         // The new cuts have not yet disturbed the iterate, which guides the other processes.
         self.publish_state_if_due(root, state);
         state.lp_duration = packing_duration + collected_at.elapsed();
         tracing::debug!(
-            "LP {lp_duration:.2?}, packing {packing_duration:.2?}, separation {:.2?} with polishing {polishing_duration:.2?}, rebuilding {:.2?}; {} of {region_count} regions, {} steps, {:.1} thread-seconds, {} cuts, {pooled_count} from the pool, bound {}",
+            "LP {lp_duration:.2?}, packing {packing_duration:.2?}, separation {:.2?} with polishing {polishing_duration:.2?} and pool {pool_duration:.2?}, rebuilding {:.2?}; {} of {region_count} regions, {} steps, {:.1} thread-seconds, {} cuts, {pooled_count} from the pool, bound {}",
             collected_at - started_at - packing_duration,
             collected_at.elapsed(),
             results.len(),
@@ -327,6 +350,17 @@ impl RelaxSource {
         );
     }
 
+    /// The time of a commit is not reproducible, so it starts no task in a solve on one thread.
+    fn are_fixings_outdated(&self, root: &FirstOrderRoot) -> bool {
+        self.job.get_committed_threshold() < root.fixings.threshold
+            && self.job.get_assignment().cluster_thread_count > 1
+    }
+
+    fn update_fixings(&self, root: &mut FirstOrderRoot) {
+        root.update_fixings(self.job.get_committed_threshold());
+        self.job.set_fixings(root.fixings.clone());
+    }
+
     fn handle_divergence(
         &self,
         context: &dyn TaskContext,
@@ -356,8 +390,8 @@ impl RelaxSource {
             let (job, bound, finish_snapshot) =
                 (self.job.clone(), root.get_bound().get_value(), root.start_snapshot());
             let byte_count = state.byte_count.clone();
-            let paced_seconds =
-                compute_paced_seconds(byte_count.load(Relaxed), root.get_round_count());
+            let age_seconds = state.loaded_at.1 + state.loaded_at.0.elapsed().as_secs_f64();
+            let paced_seconds = compute_paced_seconds(byte_count.load(Relaxed), age_seconds);
             let successor_job_seconds =
                 self.get_job_seconds() + state.pacer.record_state(Instant::now(), paced_seconds);
             root.get_solver().get_executor().spawn_task(move || {
@@ -372,6 +406,7 @@ impl RelaxSource {
     fn decode_state(&self, published: &PublishedState, state: &mut SourceState) {
         let started_at = Instant::now();
         if let Some(snapshot) = RootSnapshot::decode_state(&published.payload) {
+            self.job.set_fixings(snapshot.fixings.clone());
             self.job.set_relaxation(snapshot.build_relaxation(&self.presolved.problem).into());
         }
         state.next_decoding_at = started_at
@@ -386,7 +421,7 @@ impl TaskSource for RelaxSource {
         usize::from(if self.is_combiner() {
             has_unread_state
                 || state.root.as_ref().map_or(Instant::now() >= state.paused_until, |root| {
-                    self.is_round_due(root, &state)
+                    self.is_round_due(root, &state) || self.are_fixings_outdated(root)
                 })
         } else {
             has_unread_state && Instant::now() >= state.next_decoding_at
@@ -418,6 +453,7 @@ impl TaskSource for RelaxSource {
                     break;
                 }
             }
+            self.update_fixings(&mut root);
             state.root = Some(root);
         } else if let Some(published) = unread.filter(|_| state.root.is_none()) {
             self.decode_state(&published, &mut state);

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 const FIRST_ITERATION_LIMIT: u64 = 1000;
 /// Short rounds find cuts sooner, and long rounds turn them into a bound. The length grows by `GROWTH`
 /// whenever a round raises the bound by less than the relative `SLOW_GAIN`.
-const SHORT_ITERATION_LIMIT: u64 = 600;
-const LONG_ITERATION_LIMIT: u64 = 3000;
-const OVERLAPPED_ITERATION_LIMIT: u64 = 500;
+const MIN_ITERATION_LIMIT: u64 = 600;
+const MAX_ITERATION_LIMIT: u64 = 3000;
+const SHORT_ITERATION_LIMIT: u64 = 500;
+const OVERLAPPED_ITERATION_LIMIT: u64 = 300;
 const SLOW_GAIN: f64 = 1e-4;
 const GROWTH: f64 = 1.25;
 /// A round is extended by half, up to this often, while the error of its objectives is more than
@@ -40,9 +41,6 @@ const MAX_SIZE_FACTOR: usize = 4;
 /// The separation time per unit of LP time, and its limit.
 const SEPARATION_FACTOR: f64 = 3.0;
 const MAX_SEPARATION_DURATION: Duration = Duration::from_secs(8);
-/// That multiple where the LP is the only serial stage, at an effort of 1. The gain of a region grows with
-/// less than the root of its steps, so more rounds are worth more than longer ones (`journal/decisions/cut-step-sizes.md`).
-const OVERLAPPED_FACTORS: (f64, f64) = (1.2, 1.5);
 /// On few threads, the limit is this multiple of the LP time instead.
 const SLOW_LP_FACTOR: f64 = 1.2;
 /// The early rounds move the duals too far for the LP of a region to predict the solution. So the steps
@@ -50,7 +48,7 @@ const SLOW_LP_FACTOR: f64 = 1.2;
 const STEP_COUNT_EXPONENT: f64 = 1.2;
 const FIRST_STEP_COUNT: f64 = 4.0;
 /// With enough threads, a step gains little from more time.
-const MAX_OVERLAPPED_STEP_DURATION: Duration = Duration::from_millis(250);
+const MAX_STEP_DURATION: Duration = Duration::from_millis(250);
 const MAX_STEP_COUNT: usize = 48;
 const ROUNDS_PER_LP_DURATION: f64 = 3.0;
 /// Another bound is out of reach if it leads by this multiple of what those rounds have gained.
@@ -58,6 +56,17 @@ const OVERTAKING_FACTOR: f64 = 3.0;
 /// The shorter history and the higher relative gain that apply beside a simplex tree.
 const TREE_ROUND_COUNT: usize = 3;
 const TREE_STALL_GAIN: f64 = 2e-5;
+
+/// How far the LP converges before its solution is separated.
+#[derive(Clone, Copy, PartialEq)]
+pub enum RoundLength {
+    /// Until its bound is near its value. That is cheap in the first round and for a model with one region.
+    Long,
+    /// Only as far as the regions need. The bound is polished while they are separated.
+    Short,
+    /// The same where the regions have so many threads that the LP also iterates during their separation.
+    Overlapped,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RoundSchedule {
@@ -76,7 +85,7 @@ impl RoundSchedule {
     pub fn new() -> Self {
         Self {
             history: Vec::new(),
-            iteration_limit: SHORT_ITERATION_LIMIT,
+            iteration_limit: MIN_ITERATION_LIMIT,
             effort: 1,
             extension_count: 0,
             primal_objectives: Vec::new(),
@@ -89,26 +98,31 @@ impl RoundSchedule {
     }
 
     pub fn get_tolerance(&self) -> f64 {
-        LP_TOLERANCE * (SHORT_ITERATION_LIMIT as f64 / self.iteration_limit as f64).powi(3)
+        LP_TOLERANCE * (MIN_ITERATION_LIMIT as f64 / self.iteration_limit as f64).powi(3)
     }
 
-    /// Returns the time for the regions, after a round whose iterations have taken `lp_duration`.
+    /// Returns the time for the regions, after a round whose serial stages have taken `lp_duration`. One step in each
+    /// region takes `sweep_duration`.
     pub fn compute_separation_duration(
         &self,
         lp_duration: Duration,
-        is_overlapped: bool,
+        sweep_duration: Duration,
     ) -> Duration {
         let factor = SEPARATION_FACTOR
             .min((self.effort as usize * self.get_round_count()) as f64 / ROUNDS_PER_LP_DURATION);
         let limit =
             (self.effort * MAX_SEPARATION_DURATION).max(lp_duration.mul_f64(SLOW_LP_FACTOR));
-        if !is_overlapped {
-            return lp_duration.mul_f64(factor).min(limit);
-        }
-        let factor =
-            factor.clamp(OVERLAPPED_FACTORS.0, f64::from(self.effort) * OVERLAPPED_FACTORS.1);
-        let step_duration = self.get_step_limit() as u32 * MAX_OVERLAPPED_STEP_DURATION;
-        lp_duration.mul_f64(factor).min(limit).min(step_duration)
+        let max_duration = lp_duration.mul_f64(factor).min(limit);
+        // A step in a region gains less than one on the whole LP, so further steps only fill the time of the LP.
+        let min_factor = SEPARATION_FACTOR.min(f64::from(self.effort));
+        let step_duration = self.get_step_limit() as u32 * MAX_STEP_DURATION;
+        let min_duration = lp_duration.mul_f64(min_factor).min(limit).min(step_duration);
+        sweep_duration.min(max_duration).max(min_duration)
+    }
+
+    /// Returns whether the first round has no `bound` near the `lagrangian` of its LP.
+    pub fn lacks_useful_bound(&self, bound: f64, lagrangian: f64) -> bool {
+        self.history.is_empty() && lagrangian - bound > lagrangian.abs() / 2.0
     }
 
     /// Returns the most steps of the loop of a region.
@@ -123,11 +137,14 @@ impl RoundSchedule {
         MAX_SIZE_FACTOR.min(self.effort.isqrt() as usize)
     }
 
-    /// If the LP `is_overlapped` with the separation, its bound converges there, and only the regions need these iterations.
-    pub fn start_round(&mut self, is_overlapped: bool) {
-        let limit = if is_overlapped { OVERLAPPED_ITERATION_LIMIT } else { self.iteration_limit };
+    pub fn start_round(&mut self, length: RoundLength) {
+        let limit = match length {
+            RoundLength::Long => self.iteration_limit,
+            RoundLength::Short => SHORT_ITERATION_LIMIT,
+            RoundLength::Overlapped => OVERLAPPED_ITERATION_LIMIT,
+        };
         self.remaining_iteration_count = limit * u64::from(self.effort);
-        self.extension_count = if is_overlapped { EXTENSION_LIMIT } else { 0 };
+        self.extension_count = if length == RoundLength::Long { 0 } else { EXTENSION_LIMIT };
     }
 
     /// Returns whether further iterations are worth more than new cuts, which would disturb the duals.
@@ -164,7 +181,7 @@ impl RoundSchedule {
         self.remaining_iteration_count = 0;
         if self.has_gained_less(SLOW_GAIN * bound.abs(), 1) {
             self.iteration_limit =
-                LONG_ITERATION_LIMIT.min((self.iteration_limit as f64 * GROWTH) as u64);
+                MAX_ITERATION_LIMIT.min((self.iteration_limit as f64 * GROWTH) as u64);
         }
         if self.get_round_count().is_multiple_of(STALL_ROUND_COUNT / 2)
             && self.has_gained_less(SLOW_GAIN * bound.abs(), STALL_ROUND_COUNT)
@@ -246,16 +263,14 @@ mod tests {
     }
 
     #[test]
-    fn overlapped_separation_is_shorter_until_the_effort_grows() {
-        let compute_seconds = |relative_gain: f64, is_overlapped: bool| {
+    fn separation_lasts_one_sweep_but_at_least_as_long_as_the_lp() {
+        let compute_seconds = |(relative_gain, sweep_seconds)| {
+            let [lp_duration, sweep_duration] = [2, sweep_seconds].map(Duration::from_secs);
             let schedule = run_rounds(20, relative_gain);
-            schedule.compute_separation_duration(Duration::from_secs(2), is_overlapped).as_secs()
+            schedule.compute_separation_duration(lp_duration, sweep_duration).as_secs()
         };
-        let cases = [(1e-3, false), (1e-3, true), (1e-7, true)];
-        assert_eq!(
-            cases.map(|(gain, is_overlapped)| compute_seconds(gain, is_overlapped)),
-            [6, 3, 6]
-        );
+        let cases = [(1e-3, 100), (1e-3, 3), (1e-3, 0), (1e-7, 0)];
+        assert_eq!(cases.map(compute_seconds), [6, 3, 2, 6]);
     }
 
     #[test]

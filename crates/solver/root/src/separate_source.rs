@@ -1,7 +1,7 @@
 //! The tasks of [`TaskKind::Separate`]. Each runs the cut loop of one region, and sends the cuts to the
 //! combiner of [`TaskKind::Relax`]. Once all regions are claimed, further tasks separate for the running loops.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rand::Rng;
@@ -12,10 +12,11 @@ use shunter_presolve::Presolved;
 use shunter_task::{Job, Recipient, TaskContext, TaskKind, TaskSource};
 
 use crate::{
+    collection::POLL_INTERVAL,
     division::is_small,
     packing::{decode_payload, encode_payload},
-    region::{PackedRegion, Region},
-    region_loop::{RegionLoop, RoundSettings, SharedSeparation},
+    region::{Region, RegionSource},
+    region_loop::{LoopControl, RegionLoop, RoundSettings, SharedSeparation},
 };
 
 /// A task may start this long after the deadline of its batch. The next round takes its cuts.
@@ -29,7 +30,7 @@ pub struct RegionBatch {
     /// The results are due after this time.
     pub duration: Duration,
     pub settings: RoundSettings,
-    pub regions: Vec<PackedRegion>,
+    pub regions: Vec<RegionSource>,
 }
 
 #[derive(Default)]
@@ -46,7 +47,7 @@ impl RegionQueue {
         self.batch.as_ref().map_or(0, |(_, batch)| batch.regions.len())
     }
 
-    fn claim_region(&mut self) -> Option<(Instant, PackedRegion, RoundSettings)> {
+    fn claim_region(&mut self) -> Option<(Instant, RegionSource, RoundSettings)> {
         let (deadline, batch) = self.batch.as_mut()?;
         let region = batch.regions.pop()?;
         self.running_count += 1;
@@ -59,9 +60,13 @@ impl RegionQueue {
         separation.filter(|separation| Arc::strong_count(separation) <= thread_limit).cloned()
     }
 
+    fn is_current(&self, deadline: Instant) -> bool {
+        self.batch.as_ref().is_some_and(|batch| batch.0 == deadline)
+    }
+
     /// Returns when a region has to end, so that each unclaimed one gets as much time.
     fn compute_region_deadline(&self, started_at: Instant, deadline: Instant) -> Instant {
-        if self.batch.as_ref().is_none_or(|batch| batch.0 != deadline) {
+        if !self.is_current(deadline) {
             return started_at;
         }
         let regions_per_thread = 1 + self.get_unclaimed_count().div_ceil(self.running_count);
@@ -120,34 +125,77 @@ impl SeparateSource {
         if is_small(&self.presolved.problem) { 1 } else { MAX_THREADS_PER_REGION }
     }
 
-    /// Separates the next region, or helps with a running one. Returns false if there is neither.
+    /// Separates the next region, or helps with a running one. Returns false if there is neither. If it
+    /// `may_continue`, it goes on after the deadline until another region is waiting.
     pub(crate) fn separate_region(
         &self,
         random: &mut impl Rng,
+        may_continue: bool,
         should_stop: &dyn Fn() -> bool,
     ) -> bool {
-        let Some((deadline, packed, settings)) = self.queue.lock().claim_region() else {
+        let Some((deadline, source, settings)) = self.queue.lock().claim_region() else {
             let Some(separation) = self.queue.lock().join_loop(self.get_region_thread_limit())
             else {
                 return false;
             };
-            while separation.run_method(random, should_stop) && !should_stop() {}
+            while separation.run_method(random, should_stop)
+                && !should_stop()
+                && !self.has_waiting_region()
+            {}
             return true;
         };
         let (separator, started_at) =
             (self.get_separator(settings.objective_limit), Instant::now());
+        let Some(packed) = source.load_region() else {
+            self.queue.lock().running_count -= 1;
+            return true;
+        };
+        drop(source);
         let region = Region::unpack_region(&packed, &self.presolved.problem, &separator);
+        let may_continue = may_continue && settings.is_continued;
         let region_loop = RegionLoop::new(region, settings);
         let address = Arc::as_ptr(&region_loop.separation);
         self.queue.lock().loops.push(region_loop.separation.clone());
-        let get_deadline = || self.queue.lock().compute_region_deadline(started_at, deadline);
-        let result = region_loop.run_steps(started_at, random, &get_deadline, should_stop);
+        // The methods poll every few microseconds, which is too often for the locks.
+        let last_poll = Cell::new(None::<(Instant, bool)>);
+        let is_current = || {
+            let poll = last_poll
+                .get()
+                .filter(|poll| poll.0.elapsed() < POLL_INTERVAL)
+                .unwrap_or_else(|| {
+                    (
+                        Instant::now(),
+                        !self.has_waiting_region() && self.queue.lock().is_current(deadline),
+                    )
+                });
+            last_poll.set(Some(poll));
+            poll.1
+        };
+        let control = LoopControl {
+            get_deadline: &|| self.queue.lock().compute_region_deadline(started_at, deadline),
+            may_continue: &|| may_continue && is_current(),
+            should_stop,
+        };
+        region_loop.run_steps(started_at, random, &control, &mut |result| {
+            self.job.send_message(TaskKind::Relax, Recipient::Combiner, encode_payload(&result));
+        });
         let mut queue = self.queue.lock();
         queue.running_count -= 1;
         queue.loops.retain(|separation| Arc::as_ptr(separation) != address);
-        drop(queue);
-        self.job.send_message(TaskKind::Relax, Recipient::Combiner, encode_payload(&result));
         true
+    }
+
+    /// It takes a new batch at once. Otherwise the demand would fall between two rounds, and other kinds would
+    /// take the threads.
+    fn has_waiting_region(&self) -> bool {
+        self.receive_batch();
+        self.queue.lock().get_unclaimed_count() > 0
+    }
+
+    fn receive_batch(&self) {
+        if let Some(message) = self.job.take_messages(TaskKind::Separate).pop() {
+            self.set_batch(decode_payload(&message.payload));
+        }
     }
 }
 
@@ -162,11 +210,9 @@ impl TaskSource for SeparateSource {
     }
 
     fn run_task(&self, context: &mut dyn TaskContext) {
-        if let Some(message) = self.job.take_messages(TaskKind::Separate).pop() {
-            self.set_batch(decode_payload(&message.payload));
-        }
+        self.receive_batch();
         let mut random = context.get_random().clone();
-        self.separate_region(&mut random, &|| context.should_stop());
+        self.separate_region(&mut random, true, &|| context.should_stop());
         *context.get_random() = random;
     }
 }

@@ -1,16 +1,18 @@
 //! The state of a [`FirstOrderRoot`] in a form that other processes can use or continue from.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use shunter_cuts::{Cut, PackedCut};
 use shunter_model::Problem;
-use shunter_task::RootRelaxation;
+use shunter_task::{Fixings, RootRelaxation};
 
 use crate::{
     cut_loop::FirstOrderRoot,
     cut_lp::CutLp,
     cut_rows::append_cuts,
     method_scores::MethodScores,
-    packing::{PackedIterate, decode_payload, positional},
+    packing::{Iterate, PackedIterate, decode_payload, positional},
     schedule::RoundSchedule,
     snapshot_format_4,
 };
@@ -27,6 +29,8 @@ pub struct RootSnapshot {
     pub scores: MethodScores,
     /// The age of the job at which the next state is due.
     pub successor_job_seconds: f64,
+    #[serde(default)]
+    pub fixings: Arc<Fixings>,
 }
 
 impl RootSnapshot {
@@ -55,26 +59,19 @@ impl RootSnapshot {
 impl FirstOrderRoot {
     /// Returns a function that finishes the snapshot of the current state, on any thread.
     pub fn start_snapshot(&self) -> impl FnOnce() -> RootSnapshot + use<> {
-        let (cuts, solver) = (self.lp.cuts.clone(), &self.lp.solver);
-        let (columns, rows) =
-            (0..solver.get_primal_values().len(), 0..solver.get_row_duals().len());
-        let snapshot = RootSnapshot {
-            cuts: Vec::new(),
-            iterate: PackedIterate::pack_iterate(
-                solver,
-                &solver.export_step_adaptations(),
-                columns,
-                rows,
-            ),
-            bound: self.bound.get_value(),
-            objective_limit: self.objective_limit,
-            schedule: self.schedule.clone(),
-            scores: self.scores.clone(),
-            successor_job_seconds: 0.0,
-        };
+        let (cuts, iterate) = (self.lp.cuts.clone(), Iterate::from_solver(&self.lp.solver));
+        let (bound, objective_limit) = (self.bound.get_value(), self.objective_limit);
+        let (schedule, scores) = (self.schedule.clone(), self.scores.clone());
+        let fixings = self.fixings.clone();
         move || RootSnapshot {
             cuts: cuts.iter().map(|cut| PackedCut::pack_cut(cut)).collect(),
-            ..snapshot
+            iterate: iterate.pack_part(0..iterate.values.len(), 0..iterate.duals.len()),
+            bound,
+            objective_limit,
+            schedule,
+            scores,
+            successor_job_seconds: 0.0,
+            fixings,
         }
     }
 
@@ -87,6 +84,7 @@ impl FirstOrderRoot {
             objective_limit: snapshot.objective_limit,
             schedule: snapshot.schedule,
             scores: snapshot.scores,
+            fixings: snapshot.fixings,
             ..Self::from_lp(lp)
         }
     }

@@ -52,5 +52,6 @@ pub fn decode_snapshot(payload: &[u8]) -> Option<RootSnapshot> {
         schedule,
         scores: Default::default(),
         successor_job_seconds: 0.0,
+        fixings: Default::default(),
     })
 }

@@ -221,21 +221,21 @@ fn new_combiners_keep_the_rate_of_large_states() {
     let presolved = generate_presolved(RAIL_ARGUMENTS);
     let mut process = Process::new(&presolved, true);
     process.run_tasks(17);
-    let (mut job_seconds, mut state) = (0, process.take_state(1).unwrap());
+    let (mut job_seconds, mut state) = (110, process.take_state(1).unwrap());
     for _ in 0..8 {
         let mut process = continue_large_state(&presolved, &state, job_seconds);
         state = run_until_state(&mut process, &mut job_seconds);
     }
-    // The interval is 1 s for each round.
-    assert!(job_seconds >= 6 * 16, "8 states in {job_seconds} s");
+    // From that age on, the interval is at least 16 s.
+    assert!(job_seconds >= 110 + 6 * 16, "8 states until {job_seconds} s");
 }
 
 #[test]
 fn interval_follows_the_size_of_the_own_states() {
     shunter_clock::start_work_clock();
     let presolved = generate_presolved(RAIL_ARGUMENTS);
-    let mut process = continue_large_state(&presolved, &solve_rounds(&presolved, 16).1, 0);
-    let mut job_seconds = 0;
+    let mut process = continue_large_state(&presolved, &solve_rounds(&presolved, 16).1, 110);
+    let mut job_seconds = 110;
     let times = [(); 5].map(|()| {
         run_until_state(&mut process, &mut job_seconds);
         job_seconds
@@ -294,4 +294,21 @@ fn bound_passes_the_first_objective_limit_once_there_is_an_incumbent() {
     process.job.lower_committed_threshold(optimum);
     process.run_tasks(1000);
     assert!((10.0 * limit..=optimum).contains(&process.context.bound.get()));
+}
+
+#[test]
+fn fixings_of_the_combiner_follow_the_threshold_and_reach_other_processes() {
+    let presolved = generate_presolved(RAIL_ARGUMENTS);
+    let [mut combiner, mut follower] = [true, false].map(|role| Process::new(&presolved, role));
+    combiner.run_tasks(1);
+    assert_eq!(combiner.job.get_fixings().bounds, []);
+    let threshold = 1.01 * combiner.context.bound.get();
+    combiner.job.lower_committed_threshold(threshold);
+    combiner.run_tasks(3);
+    follower.job.set_state(TaskKind::Relax, combiner.take_state(1).unwrap());
+    follower.run_tasks(1);
+    for fixings in [combiner, follower].map(|process| process.job.get_fixings()) {
+        assert_eq!(fixings.threshold, threshold);
+        assert!(fixings.bounds.len() > 100, "{} columns", fixings.bounds.len());
+    }
 }
