@@ -1,4 +1,6 @@
-# Levels with equal tolerances lose a tie, and pay a fixed charge (open)
+# Levels with equal tolerances lose a tie, and pay a fixed charge
+
+**Fixed** by [the rule for the limit of a level](../decisions/level-limit.md), and its tests pass. The rest of this page describes version 0.4.0.
 
 **Found by** the tolerance tester, in a comparison of 2,042 random models with exact fractions.
 

@@ -1,5 +1,7 @@
 # The margin of a level forces an empty train
 
+**Fixed** by [the rule for the limit of a level](../decisions/level-limit.md), and its tests pass. The rest of this page describes version 0.4.0.
+
 **Found by** the core tester.
 
 **How it showed.** Three levels: unserved contract tons, unserved spot tons, cost. The contract traffic needs all 25 wagons, so the lexicographic optimum

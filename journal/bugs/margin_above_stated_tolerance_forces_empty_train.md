@@ -1,4 +1,6 @@
-# After a stated tolerance, a margin forces an empty train (open)
+# After a stated tolerance, a margin forces an empty train
+
+**Fixed** by [the rule for the limit of a level](../decisions/level-limit.md), and its tests pass. The rest of this page describes version 0.4.0.
 
 **Found by** the tolerance tester, in 4 of 2,042 random models.
 

@@ -1,5 +1,7 @@
 # Each violated row earned a discount
 
+**Fixed** by [the rule for the limit of a level](../decisions/level-limit.md), and its tests pass. The rest of this page describes version 0.4.0.
+
 **Found by** the planner tester.
 
 **How it showed.** Of two plans with the violation 2/3, `--relax-rows` returned the one with two violated rows at the cost 5,100, and not the one with one at 200. A penalty of 1e9 did the same.

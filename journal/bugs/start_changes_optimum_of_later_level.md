@@ -1,5 +1,7 @@
 # A start changed the optimum of a later level
 
+**Fixed** by [the rule for the limit of a level](../decisions/level-limit.md), and its tests pass. The rest of this page describes version 0.4.0.
+
 **Found by** the planner tester.
 
 **How it showed.** All plans had 14.833334 hours in the numbers of the file. The second level was `optimal` at 200 without a start, and at 5,100 with one.

@@ -1,4 +1,6 @@
-# A start gets a stated tolerance again, which gives a false cutoff (open)
+# A start gets a stated tolerance again, which gives a false cutoff
+
+**Fixed** by [the rule for the limit of a level](../decisions/level-limit.md), and its tests pass. The rest of this page describes version 0.4.0.
 
 **Found by** the tolerance tester, in 8 of 2,042 random models that the previous commit and version 0.3.0 solve consistently. 11 more have it, of which 10 also did in the previous commit.
 

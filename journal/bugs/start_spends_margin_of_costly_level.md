@@ -1,4 +1,6 @@
-# A start that has spent the margin of a costly level forces an empty train (open)
+# A start that has spent the margin of a costly level forces an empty train
+
+**Fixed** by [the rule for the limit of a level](../decisions/level-limit.md), and its tests pass. The rest of this page describes version 0.4.0.
 
 **Found by** the late tester, who varied the model of [an earlier fix](start_with_spent_margin_forces_empty_train.md).
 

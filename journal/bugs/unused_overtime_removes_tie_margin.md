@@ -1,4 +1,6 @@
-# Unused overtime removes the margin for a tie (open)
+# Unused overtime removes the margin for a tie
+
+**Fixed** by [the rule for the limit of a level](../decisions/level-limit.md), and its tests pass. The rest of this page describes version 0.4.0.
 
 **Found by** the core tester.
 

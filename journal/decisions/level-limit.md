@@ -1,12 +1,62 @@
 # The limit of an objective level
 
+**Problem.** With two levels, duties of 8.166667 hours and no option, version 0.4.0 was `optimal` at 3,700 where the optimum is 1,800. Each tight row gains its allowance, so the first level
+preferred plans with many tight rows, and its limit excluded the optimum. Eight known issues had this cause, or its twin: a level gains from the margin of an earlier limit, and the last level pays a train for 1e-6 tons.
+Each earlier fix had added a line to a table of margins, or a weight (8, 1,024, and a factor of 2,048). Commit d8c2bbeb is the last release with them.
+
+**Rule.** A value that has gained from an allowance or a margin never sets a limit. [objectives.md](../../docs/user/objectives.md#method) states it. The code is in
+`reformulate` (`completion_problem.rs`, `level_limit.rs`) and in `search` (`completion/levels.rs`). The model of a later level stores each limit without its margin as the *literal side* of that row,
+so the ledger is unchanged, and old log entries replay as they did.
+
+## Options
+
+All runs were on two cores of a shared machine. The counts are of models, each solved without and with a start.
+
+**The margin.** An emulation from outside had proposed `max(1e-6, 1e-15 * the terms)` for every level. With an exact completion, the margin is needed only for ties of rounded numbers, and later levels spend it:
+on a violation, it adds a violated row of 1e-6 to the report. Of 588 models with an exact optimum (seeds 9,300,000 to 9,300,599):
+
+| Margin | Tie lost | A start matters | Needless violated row |
+|---|---|---|---|
+| 0.4.0 | 16 | 3 | 3 |
+| 1e-6 for every level with continuous variables | 0 | 1 | 41 |
+| 1e-6 if the model has allowances or the level rounded costs | 0 | 4 | 19 |
+| 1e-6 only for rounded costs | 0 | 4 | 6 |
+| **9.99e-7 if the completion has a rounded number, and 4.9e-10 for a violation** | 0 | 0 | 7 |
+
+The remaining needless rows spend the difference between the literal and the canonical violation, up to 6.4e-6. With exactly 1e-6, a job's own plan as a start lies on the optimality tolerance, and passed it by 1e-14 in 1 of 1,385 models.
+
+**How a later LP keeps an earlier optimum.** Fixing the columns with a nonzero dual value needs a threshold, and a false nonzero silently widens the limit. A row at the binary64 optimum is safe, but
+its last digit times a dual value is a gain: 1e-15 of 40,000 tons at a ratio of 35,000 exceeds any margin. So the row has a fixed column for the rest of the unrounded optimum, and a slack of 1e-21.
+That slack must stay within the earlier limit. Otherwise a big-M of 1e9 turned it into a limit that no exact point meets (seed 9,300,528).
+
+**Integer values that need an allowance.** Falling back to the canonical sides would give every row its gain again, because of one inconsistent flow or one rounded fixing. A first stage minimizes the use of the allowances instead.
+
+**Wrong guess: the literal value is always near.** In a homogeneous system with long numbers (seed 1,000,111), the canonical optimum is 57 and its literal completion 11,767. Such allowances break no tie,
+so a gain of over 0.1% keeps them.
+
+**A plan at 0.** The refined LP can end at 3e-13 although a point at 0 exists, and rows amplified that limit to 0.7% of the cost. A worse optimum now counts only with a certificate, or from rational arithmetic.
+
+## Cost
+
+[The benchmarks](../../docs/benchmarks/interface.md#level-limits) have the figures. On one connected LP of 266,000 columns, the second completion takes 1.4 times as long as the search of that level with fixed integers.
+Its limit row is dense, and it has no presolve. Components without a cost are skipped, and so is one whose costs are at their best bounds.
+
+## What remains
+
+- The completion runs on the leader, on one thread and from a slack basis. It belongs on a worker, with the basis of the level's search.
+- Plans that differ at a level by less than its optimality tolerance tie or not, depending on the plan that ends the search. An `AbsTol` below 1e-6 provokes that.
+- If the completion of an unproven level times out, and that plan is proven later, its limit stays.
+- The audit checker's completion is rational, so it leaves the limit of a large rounded model unconfirmed.
+
+## Versions up to 0.4.0
+
 **Problem.** The limit was the level's activity at the rounded solution, plus 1,000 times that solution's residuals. It was too tight for large duals and for tiny residuals, which left
 the next level empty. It was too wide if terms cancel, or near 0. And it kept only one of several plans that tie in the numbers of the file.
 
 **Rule.** The limit is the reported objective, which is that of the unrounded vertex, plus five times what a completion may gain from violations.
-[objectives.md](../../docs/user/objectives.md#method) lists the margins for ties.
+A table of six margins covered ties.
 
-## Options
+### Options
 
 Failing models among 1,469 of `tests/numerics/generators/levels.py`, each solved without and with a start. These runs had no margin for ties, except where it is named.
 
@@ -23,7 +73,7 @@ A later level spends any margin on continuous variables. So the margin for ties 
 would add a tiny violated row. Counting the allowance of every violated row gave 20 such models in 2,000, against 4; leaving out one row, and rows that the margin
 cannot cover whole, removed most of them.
 
-## Result
+### Result
 
 Of 9,838 models with an exact optimum, from the seeds 700,000 to 709,999, with 3 s for each solve:
 
@@ -38,7 +88,7 @@ Of 9,838 models with an exact optimum, from the seeds 700,000 to 709,999, with 3
 | A level is worse than its exact optimum | 21 | 32 | Only third levels. In those examined, the margin let the second level improve. |
 | A row has a tiny needless violation | 39 | 31 | A later level spends the margin |
 
-## Later runs
+### Later runs
 
 The seeds from 1,710,000 on found [a tiny violation that changed a feasible model](../bugs/tiny_violation_changes_optimum_of_feasible_model.md). After that fix, the 9,874 models from 1,830,000 on gave:
 

@@ -6,7 +6,8 @@ from dataclasses import replace
 from fractions import Fraction
 from itertools import pairwise
 
-from .export import AuditError, Export, JsonObject, get_optimality_tolerance, require
+from .export import AuditError, DisputedClaimError, Export, JsonObject, get_optimality_tolerance, require
+from .level_completion import EarlierLevel, LevelCompletion
 from .model import MIN_INFINITE_SIDE, SOLUTION_TOLERANCE, Model, Row, compute_gcd, read_model
 
 #: These statuses need a search of the last level.
@@ -15,7 +16,7 @@ PROVEN_STATUSES = ("optimal", "gap_limit")
 UNSOLVED_STATUSES = ("infeasible", "cutoff", "unbounded", "infeasible_or_unbounded")
 
 
-def list_level_exports(sections: list[Export]) -> list[Export]:
+def list_level_exports(sections: list[Export], time_limit_seconds: float) -> list[Export]:
     """Returns each section as the export of a job whose only objective is that level."""
     job = sections[0].job
     levels = job.get("levels", [])
@@ -39,8 +40,10 @@ def list_level_exports(sections: list[Export]) -> list[Export]:
         )
     check_final_status(job, len(sections))
     models = [read_model(section.header["original_mps"]) for section in sections]
+    earlier_levels: list[EarlierLevel] = []
     for earlier, (first, second) in zip(sections, pairwise(models), strict=False):
         check_successor(earlier, first, second)
+        earlier_levels += [check_limit(earlier, first, second, earlier_levels, time_limit_seconds)]
     check_plan_objectives(sections, models)
     return [select_level(section, index) for index, section in enumerate(sections)]
 
@@ -96,7 +99,7 @@ def select_level(section: Export, index: int) -> Export:
 
 
 def check_successor(earlier: Export, first: Model, second: Model) -> None:
-    """Checks that `second` only adds to `first` the limit that the solution of `earlier` gives."""
+    """Checks that `second` only adds to `first` a limit that admits the solution of `earlier`."""
     *rows, limit_row = second.list_rows()
     require(
         (first.box, first.is_integer, first.list_rows()) == (second.box, second.is_integer, rows),
@@ -107,25 +110,59 @@ def check_successor(earlier: Export, first: Model, second: Model) -> None:
     is_limit = limit_row.entries == costs and limit_row.lower == -math.inf
     require(is_limit, "the added row of a level is no limit on the previous objective")
     require(earlier.header["solution"] is not None, "a level follows one without a solution")
-    objective = earlier.header["objective"] / scale
-    values = first.parse_solution(earlier.header["solution"])
+    violation = second.find_violation(
+        first.parse_solution(earlier.header["solution"]), SOLUTION_TOLERANCE
+    )
+    require(violation is None, f"a level excludes the solution of the previous one: {violation}")
+
+
+def check_limit(
+    earlier: Export,
+    first: Model,
+    second: Model,
+    earlier_levels: list[EarlierLevel],
+    time_limit_seconds: float,
+) -> EarlierLevel:
+    """Checks that the last row of `second` is neither looser nor tighter than `earlier` gives."""
+    level, limit_row = earlier.header["level"], second.list_rows()[-1]
+    scale, values = abs(level["scale"]), first.parse_solution(earlier.header["solution"])
+    objective, offset = earlier.header["objective"] / scale, first.offset / scale
+    completed, highest, is_timed_out = None, None, False
+    if level.get("completion"):
+        completion = LevelCompletion(second, values, earlier_levels, time_limit_seconds)
+        arguments = level["completion"], earlier.job["options"].get("feasibility_tolerance")
+        try:
+            completed = highest = completion.compute_value(*arguments, rounding_sign=1)
+            if earlier_levels:
+                highest = completion.compute_value(*arguments, rounding_sign=-1)
+        except TimeoutError:
+            is_timed_out = True
+    value = objective if highest is None else max(objective, highest + offset)
     # A limit that reads as infinite is right only if the tolerance reaches that far.
     upper = min(limit_row.upper, MIN_INFINITE_SIDE)
-    excess = upper + first.offset / scale - objective
-    tolerance = compute_tolerance(earlier.header["level"], objective, values)
-    is_within = excess <= tolerance + get_optimality_tolerance(upper)
-    require(is_within, f"a level may worsen by {excess}, which is beyond its tolerance")
-    violation = second.find_violation(values, SOLUTION_TOLERANCE)
-    require(violation is None, f"a level excludes the solution of the previous one: {violation}")
-    if limit_row.upper == math.inf:
-        return
-    minimum = compute_lowest_limit(limit_row, second, values, tolerance)
-    # `check_solution` accepts such a difference only if an exact point attains the objective.
-    rounding_error = first.compute_objective(values) - earlier.header["objective"]
-    if rounding_error > get_optimality_tolerance(earlier.header["objective"]):
-        minimum -= rounding_error / scale
-    message = f"a level may worsen by only {excess}, but its tolerance is {tolerance}"
-    require(limit_row.upper >= minimum, message)
+    excess, tolerance = upper + offset - value, compute_tolerance(level, value, values)
+    message = f"a level may worsen by {excess}, which is beyond its tolerance"
+    if excess > tolerance + get_optimality_tolerance(upper):
+        if is_timed_out:
+            raise DisputedClaimError(f"{message} unless its completion, which timed out, is worse")
+        raise AuditError(message)
+    if limit_row.upper < math.inf:
+        stated_tolerance = min(tolerance, compute_tolerance(level, objective, values))
+        minimum = compute_lowest_limit(limit_row, second, values, stated_tolerance)
+        # `check_solution` accepts such a difference only if an exact point attains the objective.
+        rounding_error = first.compute_objective(values) - earlier.header["objective"]
+        if rounding_error > get_optimality_tolerance(earlier.header["objective"]):
+            minimum -= rounding_error / scale
+        message = f"a level may worsen by only {excess}, but its tolerance is {tolerance}"
+        require(limit_row.upper >= minimum, message)
+    if completed is not None and earlier.job["levels"][len(earlier_levels)]["is_proven"]:
+        error = SOLUTION_TOLERANCE.absolute + SOLUTION_TOLERANCE.relative * abs(completed)
+        message = f"the limit {upper} has gained from allowances or margins: {completed} has not"
+        require(limit_row.upper >= completed - error, message)
+    proof_tolerance = get_optimality_tolerance(scale * value) / scale
+    if completed is not None:
+        value = max(completed + offset, objective - proof_tolerance)
+    return EarlierLevel(value - offset + tolerance, 0.0 if tolerance else proof_tolerance)
 
 
 def compute_lowest_limit(row: Row, model: Model, values: list[float], tolerance: float) -> float:

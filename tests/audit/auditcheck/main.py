@@ -283,7 +283,7 @@ def main() -> int:
     counts, exit_code = Counter[str](), 0
     for path in arguments.exports:
         try:
-            for export in list_level_exports(read_sections(path)):
+            for export in list_level_exports(read_sections(path), options.time_limit_seconds):
                 try:
                     export_counts = check_export(export, options)
                     message = describe_unconfirmed_result(export, export_counts)
@@ -293,6 +293,10 @@ def main() -> int:
                 if message:
                     print(f"{path}: unconfirmed: {message}", file=sys.stderr)
                     exit_code = exit_code or UNCONFIRMED_EXIT_CODE
+        except DisputedClaimError as error:
+            print(f"{path}: unconfirmed: {error}", file=sys.stderr)
+            counts["disputed claims undecided"] += 1
+            exit_code = exit_code or UNCONFIRMED_EXIT_CODE
         except AuditError as error:
             print(f"{path}: refuted: {error}", file=sys.stderr)
             exit_code = 1

@@ -130,7 +130,7 @@ def test_exactly_excluded_point_is_no_counterexample(monkeypatch, kind, sign):
     reason="After a timeout, the point of HiGHS decides", raises=AuditError, strict=True
 )
 def test_inexact_point_of_highs_refutes_after_timeout(monkeypatch):
-    monkeypatch.setattr(ExactSearch, "_solve_relaxation", raise_timeout)
+    monkeypatch.setattr(ExactSearch, "solve_relaxation", raise_timeout)
     with contextlib.suppress(DisputedClaimError):
         check_bound_beside_equation("G", "", "0.571427950310559", 783)
 

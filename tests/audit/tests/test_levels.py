@@ -288,3 +288,51 @@ def test_only_current_level_must_be_unbounded(tmp_path):
         header["original_mps"] = re.sub(r"(?m)^ +UP +\S+ +x +5\n", "", header["original_mps"])
     result = run_checker(tmp_path, records)
     assert result.returncode == 0, result.stderr
+
+
+#: Each plan has 32.666668 hours in these numbers, and up to 2e-6 less with the allowances.
+ROUNDED_MODEL = """Minimize multi-objectives
+ hours: Priority=2
+  hours_a + hours_b + hours_c + hours_d
+ cost: Priority=1
+  300 a + 700 b + 900 c + 1200 d
+Subject To
+ time_a: 8.166667 a - hours_a <= 0
+ time_b: 8.166667 b - hours_b <= 0
+ time_c: 8.166667 c - hours_c <= 0
+ time_d: 8.166667 d - hours_d <= 0
+ duties: a + b + c + d = 4
+Generals
+ a b c d
+End
+"""
+
+
+@pytest.fixture(scope="module")
+def rounded_export(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("rounded")
+    records = export_model(directory, ROUNDED_MODEL)
+    assert records[0]["job"]["objective"] == 1200
+    result = run_checker(directory, records)
+    assert result.returncode == 0, result.stderr
+    return records
+
+
+@pytest.mark.parametrize(
+    "limit, expected", [("32.6666691", "beyond its tolerance"), ("32.6666679", "has gained")]
+)
+def test_limit_must_follow_the_completion(rounded_export, tmp_path, limit, expected):
+    records = copy.deepcopy(rounded_export)
+    header = list_headers(records)[1]
+    pattern = r"(hours_\(level_1\) +)32\.\d+"
+    header["original_mps"], count = re.subn(pattern, rf"\g<1>{limit}", header["original_mps"])
+    result = run_checker(tmp_path, records)
+    assert (count, result.returncode) == (1, 1) and expected in result.stderr, result.stderr
+
+
+def test_completion_may_remove_only_allowances(rounded_export, tmp_path):
+    records = copy.deepcopy(rounded_export)
+    records[0]["level"]["completion"]["rows"][0][2] = -1e-3
+    assert "no allowance away" in run_checker(tmp_path, records).stderr
+    records[0]["level"]["completion"] = None
+    assert "beyond its tolerance" in run_checker(tmp_path, records).stderr

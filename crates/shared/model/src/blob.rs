@@ -269,8 +269,9 @@ pub fn add_optional_lists(
     constraints: &[StatedConstraint],
 ) -> Vec<u8> {
     let mut writer = BlobWriter { prefix: model_blob, sections: Vec::new(), nonzero_count: 0 };
-    let LiteralSides { rows, columns } = literal_sides;
-    let needs_rows = !rows.is_empty() || !constraints.is_empty();
+    let LiteralSides { rows, columns, conditional_rows } = literal_sides;
+    let needs_constraints = !constraints.is_empty() || !conditional_rows.is_empty();
+    let needs_rows = !rows.is_empty() || needs_constraints;
     let needs_keys = needs_rows || !keys.is_empty();
     if needs_keys || !columns.is_empty() {
         if row_blocks.is_empty() {
@@ -284,7 +285,10 @@ pub fn add_optional_lists(
     if needs_rows {
         writer.write_value(rows);
     }
-    writer.write_optional_list(constraints);
+    if needs_constraints {
+        writer.write_value(constraints);
+    }
+    writer.write_optional_list(conditional_rows);
     writer.into_bytes()
 }
 
@@ -317,7 +321,14 @@ fn decode_optional_lists(
     if bytes.starts_with(&PROBLEM_TAG) {
         return Ok(Default::default());
     }
-    read_optional_lists(&mut open_optional_lists(bytes)?)
+    let mut reader = open_optional_lists(bytes)?;
+    let (row_blocks, mut literal_sides, keys) = read_optional_lists(&mut reader)?;
+    // Skips the stated constraints.
+    if reader.position < reader.bytes.len() {
+        reader.read_array::<u8>()?;
+    }
+    literal_sides.conditional_rows = reader.read_optional_list()?;
+    Ok((row_blocks, literal_sides, keys))
 }
 
 fn open_optional_lists(bytes: Array<u8>) -> Result<BlobReader, DecodeError> {
@@ -334,7 +345,7 @@ fn read_optional_lists(
 ) -> Result<(RowBlocks, LiteralSides, VariableKeys), DecodeError> {
     let (row_blocks, columns) = (reader.read_optional_list()?, reader.read_optional_list()?);
     let (keys, rows) = (reader.read_optional_list()?, reader.read_optional_list()?);
-    Ok((row_blocks, LiteralSides { rows, columns }, keys))
+    Ok((row_blocks, LiteralSides { rows, columns, conditional_rows: Vec::new() }, keys))
 }
 
 impl Model {

@@ -30,6 +30,7 @@ mod write;
 pub use activity::DecimalSum;
 pub use allowances::{
     AllowanceOptions, AllowanceSummary, MAX_ALLOWANCE, MAX_FEASIBILITY_TOLERANCE, apply_allowances,
+    has_inexact_number,
 };
 pub use array::Array;
 pub use blob::{
@@ -43,7 +44,7 @@ pub use decimal::{
     compute_largest_multiple, compute_shortest_residual, is_integer, multiply_decimals_exactly,
     sum_decimals_downward,
 };
-pub use literal_sides::LiteralSides;
+pub use literal_sides::{ConditionalAllowance, LiteralSides};
 pub use locality::order_by_clusters;
 pub use logic::{Condition, Indicator, Logic, OrderedSet, Semicontinuous};
 pub use matrix::{SparseMatrix, SparseVector};

@@ -103,6 +103,7 @@ fn list_literal_sides(literal: &Problem, canonical: &Problem) -> LiteralSides {
     LiteralSides {
         rows: rows.filter(is_row_listed).collect(),
         columns: columns.filter(is_column_listed).collect(),
+        conditional_rows: Vec::new(),
     }
 }
 

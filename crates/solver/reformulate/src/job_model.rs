@@ -16,6 +16,7 @@ pub struct JobModel {
     /// `None` if `linear` is the user's model.
     pub(crate) mapping: Option<Mapping>,
     /// The result of [`crate::canonicalize_model`]. [`shunter_model::add_optional_lists`] stores it.
+    /// A later level has only the rows of the earlier ones, with their limits without a margin.
     pub literal_sides: LiteralSides,
 }
 

@@ -1,12 +1,13 @@
 //! Prioritized objectives. Each level has its own linear model: the same columns, the level's objective,
 //! and one more row than the previous level, which limits that level's objective.
 
-use shunter_model::{Model, ObjectiveLevel};
+use shunter_model::{LiteralSides, Model, ObjectiveLevel};
 
 use crate::{
     LevelSolution, MAX_PENALTY,
     draft::{Draft, Row},
     job_model::{Definition, JobModel},
+    level_limit::compute_level_limit,
 };
 
 /// The name of the level that minimizes the violation of the relaxed rows without a penalty.
@@ -69,20 +70,6 @@ impl JobModel {
         levels.unwrap_or_default()
     }
 
-    /// Multiplies the solver's objective of the level with `level_index`. `self` is the first level.
-    pub(crate) fn scale_level(&mut self, level_index: usize, factor: f64) {
-        for definition in self.mapping.iter_mut().flat_map(|mapping| &mut mapping.definitions) {
-            if let Definition::Levels(levels) = definition {
-                levels[level_index].scale *= factor;
-            }
-        }
-        if level_index == 0 {
-            let problem = &mut self.linear.problem;
-            problem.objective = problem.objective.iter().map(|cost| factor * cost).collect();
-            problem.objective_offset *= factor;
-        }
-    }
-
     /// Returns the later level with the most costs, if the level with `level_index` is sparse and has fewer.
     pub fn find_guiding_level(&self, level_index: usize) -> Option<&ObjectiveLevel> {
         let column_count = self.get_user_column_count();
@@ -135,8 +122,23 @@ impl JobModel {
         let row = Row::from_side(level.entries.clone(), 1.0, f64::INFINITY);
         draft.add_row(format!("{} (level {})", level.name, level_index + 1), row);
         let mut next = draft.build_problem();
-        let limit = self.compute_level_limit(level, &next, solution);
-        next.row_upper = problem.row_upper.iter().copied().chain([limit]).collect();
-        Self { linear: Model { problem: next.round_integer_rows(), ..draft.model }, ..self.clone() }
+        let limit = compute_level_limit(level, self.is_violation_level(level_index), &next, solution);
+        next.row_upper = problem.row_upper.iter().copied().chain([limit.canonical]).collect();
+        let limit_rows = (self.iterate_literal_limits(level_index))
+            .chain([(problem.row_count(), f64::NEG_INFINITY, limit.literal)]);
+        Self {
+            linear: Model { problem: next.round_integer_rows(), ..draft.model },
+            mapping: self.mapping.clone(),
+            literal_sides: LiteralSides { rows: limit_rows.collect(), ..LiteralSides::default() },
+        }
+    }
+
+    /// Yields the row of each earlier level, with its limit without the margin. `self` is the level with `level_index`.
+    pub(crate) fn iterate_literal_limits(
+        &self,
+        level_index: usize,
+    ) -> impl Iterator<Item = (usize, f64, f64)> {
+        let first_row = self.linear.problem.row_count() - level_index;
+        self.literal_sides.rows.iter().copied().filter(move |entry| entry.0 >= first_row)
     }
 }

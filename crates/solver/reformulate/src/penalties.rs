@@ -47,15 +47,28 @@ impl Penalties {
 }
 
 impl JobModel {
-    /// Yields each relaxed side without a penalty, after its column.
-    pub(crate) fn iterate_unpriced_sides(&self) -> impl Iterator<Item = (usize, &RelaxedSide)> {
-        let sides = self.mapping.iter().flat_map(|mapping| {
+    /// Yields each relaxed side, after its column.
+    pub(crate) fn iterate_relaxed_sides(&self) -> impl Iterator<Item = (usize, &RelaxedSide)> {
+        self.mapping.iter().flat_map(|mapping| {
             mapping.iterate_definitions().filter_map(|(column, definition)| match *definition {
                 Definition::Slack(index) => Some((column, &mapping.relaxed_sides[index])),
                 _ => None,
             })
-        });
-        sides.filter(|(_, side)| side.penalty == 0.0)
+        })
+    }
+
+    /// As [`Self::iterate_relaxed_sides`], for the sides without a penalty.
+    pub(crate) fn iterate_unpriced_sides(&self) -> impl Iterator<Item = (usize, &RelaxedSide)> {
+        self.iterate_relaxed_sides().filter(|(_, side)| side.penalty == 0.0)
+    }
+
+    /// Yields each semicontinuous column that has a [`Definition::NonzeroFlag`], and that flag.
+    pub(crate) fn iterate_nonzero_flags(&self) -> impl Iterator<Item = (usize, usize)> {
+        let definitions = self.mapping.iter().flat_map(Mapping::iterate_definitions);
+        definitions.filter_map(|(flag, definition)| match *definition {
+            Definition::NonzeroFlag(column) => Some((column, flag)),
+            _ => None,
+        })
     }
 }
 

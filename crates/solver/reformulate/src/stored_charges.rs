@@ -1,6 +1,6 @@
-//! Recognizes the penalties, logical constraints and levels that version 0.3.0 may have stored wrongly. Only the files can correct those.
+//! Recognizes the penalties and logical constraints that earlier versions may have stored wrongly. Only the files can correct those.
 
-use shunter_model::{Decimal, EXACT_INTEGER_LIMIT, is_integer};
+use shunter_model::{Decimal, EXACT_INTEGER_LIMIT, has_inexact_number, is_integer};
 
 use crate::{
     JobModel,
@@ -15,14 +15,16 @@ fn is_long(number: f64) -> bool {
 }
 
 impl JobModel {
-    /// Adds the weights that this version gives the levels, and returns whether the stored model lacked one.
-    pub fn add_missing_level_weights(&mut self) -> bool {
-        let list_scales =
-            |model: &Self| Vec::from_iter(model.get_levels().iter().map(|level| level.scale));
-        let (stored_scales, literal_sides) =
-            (list_scales(self), std::mem::take(&mut self.literal_sides));
-        self.set_literal_sides(literal_sides);
-        list_scales(self) != stored_scales
+    /// Returns whether a logical constraint of a model with levels may have an allowance that its blob does not list.
+    pub fn may_lack_conditional_allowances(&self) -> bool {
+        let (problem, sides) = (&self.linear.problem, &self.literal_sides);
+        let mut constraints =
+            (0..problem.row_count()).filter_map(|row| self.find_logical_constraint(row));
+        let thresholds = self.iterate_nonzero_flags().flat_map(|(_, flag)| problem.get_column(flag).values);
+        !self.get_levels().is_empty()
+            && sides.conditional_rows.is_empty()
+            && (constraints.any(|row| sides.find_row_sides(row).is_some())
+                || has_inexact_number(thresholds.copied()))
     }
 
     /// Returns whether a coefficient, a side or a bound is long.

@@ -42,7 +42,7 @@ mod task_context;
 mod witness;
 
 pub use completion::{
-    CompletedStart, complete_start, has_exact_completion, misses_side_by_rounding,
+    CompletedStart, complete_levels, complete_start, misses_side_by_rounding,
 };
 pub use conflict_message::explain_conflict;
 pub use duals::{DualSolution, compute_duals};

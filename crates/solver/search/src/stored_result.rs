@@ -176,7 +176,7 @@ fn is_objective_affected(
             && may_gain_from_rounding(problem, values, should_stop)
 }
 
-fn read_thread_cpu_time() -> Duration {
+pub(crate) fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a processor time is not negative")
 }
 

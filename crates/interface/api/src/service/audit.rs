@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use shunter_client::{ApiError, JobStatus};
 use shunter_ledger::{AuditLog, BlobHash, Job, JobRecord};
 use shunter_model::{Array, Model, Problem, Sense, list_mps_column_names, write_solution};
+use shunter_reformulate::JobModel;
 use shunter_search::{Prepared, append_named_sums};
 use shunter_structure::AuditRecord;
 use shunter_tree::{LeafId, Refinement, Subtree, SubtreeNode};
@@ -178,6 +179,7 @@ impl Service {
         if let Some(hash) = snapshot.certificate_blob {
             certificate = Some(self.get_blob(hash).await?);
         }
+        let submitted_model = self.load_model(record).await?;
         let service = self.clone();
         Ok(move |output: &mut dyn std::io::Write| {
             let (mut keep_alive, runtime) = (KeepAlive::new(output), Handle::current());
@@ -202,6 +204,8 @@ impl Service {
             // The solution needs the names of `original_mps`.
             let column_names = list_mps_column_names(&model.linear).into_iter().collect();
             let original = Model { column_names, ..model.linear.clone() };
+            let level_index = snapshot.record.levels.current_index;
+            let level = describe_level(&model, level_index, &submitted_model, values.as_deref());
             let header = AuditLine::Header {
                 format_version: if steps.is_empty() {
                     format_version
@@ -209,14 +213,7 @@ impl Service {
                     REFORMULATED_FORMAT_VERSION
                 },
                 job: job.into(),
-                level: model.get_levels().get(snapshot.record.levels.current_index).map(|level| {
-                    let tolerances = [level.absolute_tolerance, level.relative_tolerance];
-                    json!({
-                        "scale": level.scale,
-                        "tolerances": tolerances,
-                        "tolerance_terms": level.tolerance_terms,
-                    })
-                }),
+                level,
                 objective: snapshot.record.get_objective(),
                 bound: encode_number(cap_bound(
                     snapshot.record.bound,
@@ -382,6 +379,39 @@ pub(super) fn convert_refinement(refinement: &Refinement, sums: &SumColumns) -> 
 }
 
 /// JSON has no infinity, so it becomes the string `inf` or `-inf`.
+/// Returns the field `level` of a header. `values` is the solution of that level.
+fn describe_level(
+    model: &JobModel,
+    level_index: usize,
+    submitted_model: &JobModel,
+    values: Option<&[f64]>,
+) -> Option<Value> {
+    let level = model.get_levels().get(level_index)?;
+    let limiting_values = values.filter(|_| level_index + 1 < model.get_levels().len());
+    let completion = limiting_values.and_then(|values| {
+        model.build_completion_problem(level_index, &submitted_model.literal_sides, values)
+    });
+    let encode_sides = |&(index, lower, upper): &(usize, f64, f64)| {
+        json!([index, encode_number(lower), encode_number(upper)])
+    };
+    let completion = completion.map(|completion| {
+        let (sides, first_limit_row) = (&completion.literal_sides, completion.get_first_limit_row());
+        let rows = sides.rows.iter().filter(|entry| entry.0 < first_limit_row);
+        json!({
+            "rows": Vec::from_iter(rows.map(encode_sides)),
+            "columns": Vec::from_iter(sides.columns.iter().map(encode_sides)),
+            "unbounded_columns": completion.unbounded_columns,
+            "is_violation_excluded": completion.is_violation_excluded,
+        })
+    });
+    Some(json!({
+        "scale": level.scale,
+        "tolerances": [level.absolute_tolerance, level.relative_tolerance],
+        "tolerance_terms": level.tolerance_terms,
+        "completion": completion,
+    }))
+}
+
 pub(super) fn encode_number(value: f64) -> Value {
     if value.is_finite() { json!(value) } else { json!(value.to_string()) }
 }

@@ -42,7 +42,7 @@ pub fn build_job(
     let (fixed_count, feasibility_tolerance) =
         (fixings.len(), submission.options.feasibility_tolerance);
     let allowance_options = AllowanceOptions { feasibility_tolerance, fixings };
-    let literal = model.problem.clone();
+    let (literal, literal_logic) = (model.problem.clone(), logic.clone());
     let patterns = submission.options.relax_rows.iter().map(|text| text.parse());
     let relaxed_rows: Vec<_> = patterns.collect::<Result<_, _>>().map_err(ApiError::bad_input)?;
     let literal_sides = canonicalize_model(
@@ -87,7 +87,7 @@ pub fn build_job(
     let mut row_blocks = submission.decomposition.map(parse_blocks).transpose()?;
     let mut model = reformulate_model(model, &logic, &options).map_err(ApiError::bad_input)?;
     model.linear.problem = model.linear.problem.round_integer_rows();
-    model.set_literal_sides(literal_sides);
+    model.set_literal_sides(literal_sides, &literal_logic, &logic);
     let constraints = model.list_stated_constraints(&stated, &logic);
     drop(stated);
     (summary.allowance_count, summary.allowance_names) = list_allowance_names(&model);

@@ -7,7 +7,7 @@ use shunter_ledger::{
     Action, CheckedStart, JobId, JobRecord, JobSpec, JobUpgrade, Rules, SearchRestart, Start,
     StartOutcome,
 };
-use shunter_model::{Array, Problem, decode_solution};
+use shunter_model::{Array, ObjectiveLevel, Problem, decode_solution};
 use shunter_reformulate::JobModel;
 use shunter_search::{
     derive_stored_lattice, may_gain_from_rounding, may_have_hidden_rounding_error,
@@ -135,9 +135,26 @@ pub(super) fn may_have_wrong_result(
             && values.is_some_and(gains_from_rounding)
 }
 
-/// Returns the verdict on a job that 0.4.0 has submitted or checked. It needs no model.
+/// Returns the verdict on a job that 0.4.0 has submitted or checked, if it needs no model.
 pub fn judge_checked_job(record: &JobRecord) -> Option<JobUpgrade> {
-    (record.get_checked_rules() >= Rules::Version5).then_some(JobUpgrade::Keep)
+    (record.get_checked_rules() >= Rules::Version5 && record.levels.is_empty())
+        .then_some(JobUpgrade::Keep)
+}
+
+/// Returns the verdict on the limits that 0.4.0 has given the levels of `record`, or may give them before the rise.
+/// They came from values that had gained from allowances and margins, which takes a continuous column.
+fn judge_level_limits(record: &JobRecord, model: &JobModel) -> JobUpgrade {
+    let (levels, is_integer) = (record.list_levels(), &model.linear.problem.is_integer);
+    let earlier_levels = model.get_levels().split_last().map_or(&[][..], |split| split.1);
+    let may_have_gained = |(index, level): (usize, &ObjectiveLevel)| {
+        let has_limit = record.status.is_active() || levels[index + 1].model.is_some();
+        let is_feasible = model.is_violation_level(index) && levels[index].limit == Some(0.0);
+        has_limit && !is_feasible && level.entries.iter().any(|entry| !is_integer[entry.0])
+    };
+    match earlier_levels.iter().enumerate().any(may_have_gained) {
+        true => JobUpgrade::Retire { is_model_reusable: !model.may_lack_conditional_allowances() },
+        false => JobUpgrade::Keep,
+    }
 }
 
 /// Returns [`JobUpgrade::Keep`] or [`JobUpgrade::Retire`], for a job without a verdict from [`judge_checked_job`].
@@ -163,9 +180,9 @@ fn judge_within_memory(
     derived_lattice: Option<ObjectiveLattice>,
     memory: &CompletionMemory,
 ) -> Result<JobUpgrade, ApiError> {
-    let mut model = JobModel::decode_blob(model_blob).map_err(ApiError::failed)?;
-    if model.add_missing_level_weights() {
-        return Ok(OUTDATED);
+    let model = JobModel::decode_blob(model_blob).map_err(ApiError::failed)?;
+    if record.get_checked_rules() >= Rules::Version5 {
+        return Ok(judge_level_limits(record, &model));
     }
     let (problem, values) = (&model.linear.problem, values.as_deref());
     let metadata = JobMetadata::decode(record)?;
@@ -176,6 +193,7 @@ fn judge_within_memory(
         || may_misjudge_fixed_point(record, &metadata, &model, values.is_some())
         || may_have_rounded_penalty(record, &model, values)
         || model.may_have_short_big_m()
+        || model.may_lack_conditional_allowances()
         || record.spec.options.is_counting && model.has_fractional_set_member()
     {
         return Ok(OUTDATED);
@@ -413,6 +431,29 @@ mod tests {
         let record = service.read_record(JobId(1)).await.unwrap();
         assert!(record.status.is_active() && record.get_rules() == Rules::LATEST);
         assert_eq!(service.load_values(&record).await.unwrap().unwrap()[0], 4.0);
+    }
+
+    #[tokio::test]
+    async fn only_a_continuous_earlier_level_of_0_4_0_is_affected() {
+        let (coordinator, members, _directory) = start_coordinator(5..=5).await;
+        let service = Service::new(coordinator, members);
+        let retire = |is_model_reusable| JobUpgrade::Retire { is_model_reusable };
+        for (sections, expected) in [
+            ("Generals\n hours duty\n", JobUpgrade::Keep),
+            ("Generals\n duty\n", retire(true)),
+        ] {
+            let text = format!(
+                "Minimize multi-objectives\n first: Priority=2\n hours\n cost: Priority=1\n duty\n\
+                 Subject To\n hours - 8.166667 duty >= 0\n{sections}End\n"
+            );
+            let model = shunter_model::parse_model(text.as_bytes(), "model.lp", None).unwrap();
+            let (options, start, fix, decomposition, variable_keys) = Default::default();
+            let submission = Submission { model, options, start, fix, decomposition, variable_keys };
+            let job = service.submit_job(submission, None).await.unwrap();
+            let record = service.read_record(JobId(job.job_id.parse().unwrap())).await.unwrap();
+            assert_eq!(record.get_checked_rules(), Rules::Version5);
+            assert_eq!(service.judge_upgrade(&record).await.unwrap(), expected, "{sections}");
+        }
     }
 
     #[tokio::test]

@@ -28,6 +28,11 @@ impl Digits {
     }
 }
 
+/// Returns whether one of `values` has so many decimal places that its writer has probably rounded it.
+pub fn has_inexact_number(values: impl IntoIterator<Item = f64>) -> bool {
+    Digits::classify_numbers(values) != Digits::Short
+}
+
 /// Returns whether `value` has over `place_count` decimal places, which must be at most 15.
 #[inline]
 pub(super) fn has_more_places(value: f64, place_count: u32) -> bool {

@@ -20,6 +20,7 @@ mod summary;
 mod tests;
 
 use rule::AllowanceRule;
+pub use digits::has_inexact_number;
 pub use rule::MAX_ALLOWANCE;
 use shunter_parallel::{ThreadPool, filter_map_indices};
 pub use summary::AllowanceSummary;

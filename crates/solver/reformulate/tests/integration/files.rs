@@ -130,10 +130,7 @@ fn violation_ranks_before_a_small_cost_on_a_large_value() {
     let solution = LevelSolution {
         objective: 0.0,
         values: &[2e5, 1.0, 0.0],
-        optimized: None,
-        spent_margin: 0.0,
-        literal_sides: &Default::default(),
-        has_exact_completion: |_, _| false,
+        completion: None,
     };
     assert_eq!(compute_optimum(&first_level.build_next_level(0, solution)), 1e5);
 }

@@ -4,6 +4,7 @@
 
 mod accuracy;
 mod components;
+mod levels;
 mod nearest_point;
 mod start;
 #[cfg(test)]
@@ -14,6 +15,7 @@ use shunter_model::{Problem, Violation, ViolationKind};
 
 pub(crate) use self::accuracy::get_negligible_gap;
 pub use self::accuracy::misses_side_by_rounding;
+pub use self::levels::complete_levels;
 pub use self::start::{CompletedStart, complete_start};
 use self::{
     accuracy::{ErrorBudget, has_only_rounding_error, iterate_violations},
@@ -73,23 +75,6 @@ pub(crate) fn is_objective_accurate(problem: &Problem, values: &[f64]) -> bool {
         let (part, given) = component.extract_problem(problem, values);
         budget.covers_errors(&part, &given)
     })
-}
-
-/// Returns whether rational arithmetic finds continuous values that satisfy `problem` with the integer
-/// columns of `values`. `values` is within the bounds, and satisfies the rows of only integer columns.
-/// `false` proves nothing.
-pub fn has_exact_completion(problem: &Problem, values: &[f64]) -> bool {
-    let (components, _) = find_violated_components(problem, values);
-    let parts =
-        Vec::from_iter(components.iter().map(|part| part.extract_problem(problem, values).0));
-    let cost: usize = parts.iter().map(|part| SETUP_NONZERO_COUNT + part.nonzero_count()).sum();
-    cost <= OPTIMIZED_NONZERO_COUNT
-        && parts.iter().all(|part| {
-            matches!(
-                solve_rationally(part, &|| false),
-                AccurateResult::Optimal(_) | AccurateResult::Unbounded(_)
-            )
-        })
 }
 
 /// Returns the best point with the rounded integer columns of `values`, with its certificate.

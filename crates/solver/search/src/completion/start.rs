@@ -21,37 +21,6 @@ pub struct CompletedStart {
     pub is_within_limit: bool,
 }
 
-impl CompletedStart {
-    /// Returns the best point with these integer values. `None` proves nothing.
-    pub fn optimize_values(
-        self,
-        problem: &Problem,
-        should_stop: &dyn Fn() -> bool,
-    ) -> Option<Self> {
-        let AccurateResult::Optimal(vertex) =
-            optimize_completion(problem, self.values, should_stop)
-        else {
-            return None;
-        };
-        let (objective, values) = accept_vertex(problem, vertex).filter(|_| !should_stop())?;
-        Some(Self { objective, values, ..self })
-    }
-
-    /// Returns whether a certificate shows that each exact point with these integer values is worse than
-    /// `objective`. A worse completion alone does not, because it can miss a better point with large values.
-    pub fn refutes_objective(
-        &self,
-        problem: &Problem,
-        objective: f64,
-        should_stop: &dyn Fn() -> bool,
-    ) -> bool {
-        matches!(
-            optimize_completion(problem, self.values.clone(), should_stop),
-            AccurateResult::Optimal(vertex) if vertex.certify_bound(problem).get_value() > objective
-        )
-    }
-}
-
 /// Keeps `values` if they are a solution, and their completion confirms its objective. `None` proves nothing.
 pub fn complete_start(
     problem: &Problem,
@@ -84,32 +53,4 @@ pub fn complete_start(
     let is_repaired =
         given_objective.is_none_or(|given| objective > given + get_negligible_gap(given));
     Some(CompletedStart { objective, values, is_repaired, is_within_limit })
-}
-
-#[cfg(test)]
-mod tests {
-    use shunter_model::ProblemBuilder;
-
-    use super::*;
-
-    #[test]
-    fn worse_completion_refutes_only_an_unattainable_objective() {
-        // `slack` is 0 once `values[0]` reaches 1e16.
-        for (upper, is_refuted) in [(f64::INFINITY, false), (1e15, true)] {
-            let mut builder = ProblemBuilder::default();
-            let mut previous = builder.add_column(0.0, 0.0, upper, false);
-            for _ in 0..8 {
-                let next = builder.add_column(0.0, 0.0, f64::INFINITY, false);
-                builder.add_row(0.0, 0.0, [(previous, 0.01), (next, -1.0)]);
-                previous = next;
-            }
-            let slack = builder.add_column(1.0, 0.0, f64::INFINITY, false);
-            builder.add_row(1.0, f64::INFINITY, [(previous, 1.0), (slack, 1.0)]);
-            let (problem, mut values) = (builder.build(), vec![0.0; slack + 1]);
-            values[slack] = 1.0;
-            let completed = complete_start(&problem, values, None, &|| false).unwrap();
-            assert_eq!(completed.objective, 1.0);
-            assert_eq!(completed.refutes_objective(&problem, 0.0, &|| false), is_refuted);
-        }
-    }
 }

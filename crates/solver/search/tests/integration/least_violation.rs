@@ -4,7 +4,7 @@ use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::{ParsedModel, parse_model};
 use shunter_reformulate::{Evaluation, LevelSolution, Options, reformulate_model};
-use shunter_search::{SolveOptions, SolveStatus, has_exact_completion, solve};
+use shunter_search::{SolveOptions, SolveStatus, complete_levels, solve};
 
 /// Solves each level with the rows `demand*` relaxed. Also returns the number of nodes.
 fn solve_levels(text: &str) -> (Evaluation, u64) {
@@ -20,15 +20,10 @@ fn solve_levels(text: &str) -> (Evaluation, u64) {
         if level_index + 1 >= job.get_levels().len() {
             return (job.evaluate_solution(&values), node_count);
         }
-        let (objective, literal_sides) = (result.objective.unwrap(), &job.literal_sides);
-        let solution = LevelSolution {
-            objective,
-            values: &values,
-            optimized: None,
-            spent_margin: 0.0,
-            literal_sides,
-            has_exact_completion,
-        };
+        let completion = job.build_completion_problem(level_index, &job.literal_sides, &values);
+        let completion = completion.map(|lp| complete_levels(&lp, &values, &|| false).unwrap());
+        let objective = result.objective.unwrap();
+        let solution = LevelSolution { objective, values: &values, completion: completion.as_ref() };
         job = job.build_next_level(level_index, solution);
         level_index += 1;
     }

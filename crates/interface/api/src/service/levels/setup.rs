@@ -11,11 +11,10 @@ use shunter_client::{ApiError, ErrorCode};
 use shunter_ledger::{
     BlobHash, Incumbent, JobRecord, Level, LevelSetup, LevelSwitch, compare_level_values,
 };
-use shunter_model::{Array, Problem, decode_row_blocks, decode_solution, encode_solution};
-use shunter_reformulate::{JobModel, LevelSolution};
-use shunter_search::{CompletedStart, complete_start, has_exact_completion};
+use shunter_model::{Array, Problem, add_optional_lists, decode_row_blocks, decode_solution, encode_solution};
+use shunter_reformulate::{CompletedLevel, JobModel, LevelSolution};
+use shunter_search::{complete_levels, complete_start};
 use shunter_transport::run_blocking;
-use shunter_tree::is_bound_undercut;
 
 use crate::service::{Service, error::convert_error, start_checks::run_with_timeout};
 
@@ -133,46 +132,14 @@ impl Service {
         let plan_blob = values.as_ref().map(|values| self.put_blob(encode_solution(values).into()));
         let plan_blob = OptionFuture::from(plan_blob).await.transpose()?;
         let objective = incumbent.as_ref().filter(|_| !is_guide).map(|solution| solution.objective);
-        let literal_sides = self.load_model(record).await?.literal_sides.clone();
-        let limiting =
-            (objective.zip(values)).map(|plan| self.select_limiting_solution(base_model, plan));
-        let limiting = OptionFuture::from(limiting).await.transpose()?;
-        let plan_objectives =
-            incumbent.as_ref().map_or(Vec::new(), |plan| plan.level_objectives.clone());
-        let earlier_levels = &levels[..index.saturating_sub(1)];
-        let mut earlier_objectives =
-            Vec::from_iter(earlier_levels.iter().flat_map(Level::get_objective));
-        let mut optimized = None;
-        // A start can have spent the margins of its levels. A repeated search has to keep its earlier limits.
-        if let Some(plan) = &limiting
-            && !record.starts.is_empty()
-            && published_blobs.is_empty()
-        {
-            let timeout = self.compute_completion_timeout(record) / index as u32;
-            optimized = self.find_best_completion(base_model, plan.clone(), timeout).await?;
-            let models = earlier_levels.iter().flat_map(|level| level.model);
-            for ((model, &value), best) in models.zip(&plan_objectives).zip(&mut earlier_objectives)
-            {
-                let completed =
-                    self.find_best_completion(model, (value, plan.1.clone()), timeout).await?;
-                *best = completed.map_or(*best, |completed| completed.objective.min(*best));
-            }
+        let limiting_plan = objective.zip(values);
+        let mut completion = None;
+        if let Some((_, values)) = &limiting_plan {
+            completion = self.complete_level(record, base_model, index - 1, values.clone()).await?;
         }
-        let derive_model = move |model: &JobModel| match limiting {
+        let derive_model = move |model: &JobModel| match limiting_plan {
             Some((objective, ref values)) => {
-                let literal_sides = &literal_sides;
-                let spent_margin =
-                    model.measure_spent_margin(&earlier_objectives, &plan_objectives, values);
-                let optimized =
-                    optimized.as_ref().map(|start| (start.objective, &start.values[..]));
-                let solution = LevelSolution {
-                    objective,
-                    values,
-                    optimized,
-                    spent_margin,
-                    literal_sides,
-                    has_exact_completion,
-                };
+                let solution = LevelSolution { objective, values, completion: completion.as_ref() };
                 model.build_next_level(index - 1, solution)
             }
             None => model.build_guide(index),
@@ -210,57 +177,28 @@ impl Service {
         }))
     }
 
-    /// Returns the objective and the values that set the limit of the level of `model`. At the best bounds that
-    /// limit has no margin, and `plan` may have been completed only for a guide or another level.
-    /// Its completion has no timeout, because a limit that no exact point meets makes any plan optimal.
-    async fn select_limiting_solution(
+    /// Returns the completion that sets the limit of the level with `index` and `model`, whose plan is `values`.
+    /// Only an unproven level gives it a timeout, because a proof must not rest on a limit that has gained.
+    async fn complete_level(
         &self,
+        record: &JobRecord,
         model: BlobHash,
-        plan: (f64, Vec<f64>),
-    ) -> Result<(f64, Vec<f64>), ApiError> {
-        let problem = self.load_model_blob(model).await?.linear.problem.clone();
-        if !problem.has_costs_at_best_bounds(&plan.1) {
-            return Ok(plan);
-        }
-        let (objective, values) = plan.clone();
-        let find_worse = move |problem: &Problem, should_stop: &dyn Fn() -> bool| {
-            // A limit exceeds its level's value by more than the optimality tolerance only if it has to.
-            complete_start(problem, values, None, should_stop).filter(|completed| {
-                completed.objective > objective
-                    && (!is_bound_undercut(completed.objective, objective)
-                        || completed.refutes_objective(problem, objective, should_stop))
-            })
+        index: usize,
+        values: Vec<f64>,
+    ) -> Result<Option<CompletedLevel>, ApiError> {
+        let (submitted, model) = (self.load_model(record).await?, self.load_model_blob(model).await?);
+        let problem = model.linear.problem.clone();
+        // Such a limit has no margin, and one that no exact point meets would make any plan optimal.
+        let is_required =
+            record.list_levels()[index].is_proven() || problem.has_costs_at_best_bounds(&values);
+        let seconds = COMPLETION_TIME_FRACTION * self.read_job_time(record).1.max(0.0);
+        let timeout = Duration::try_from_secs_f64(seconds).ok().filter(|_| !is_required);
+        let complete = move |_: &Problem, should_stop: &dyn Fn() -> bool| {
+            let completion =
+                model.build_completion_problem(index, &submitted.literal_sides, &values)?;
+            complete_levels(&completion, &values, should_stop)
         };
-        let worse = self.run_completion(problem, Duration::MAX, find_worse).await?;
-        Ok(worse.map_or(plan, |completed| (completed.objective, completed.values)))
-    }
-
-    /// Returns the best point with the integer values of `plan`, unless that is worse at the level of `model`.
-    async fn find_best_completion(
-        &self,
-        model: BlobHash,
-        (objective, values): (f64, Vec<f64>),
-        timeout: Duration,
-    ) -> Result<Option<CompletedStart>, ApiError> {
-        let problem = self.load_model_blob(model).await?.linear.problem.clone();
-        let mut costs = problem.objective.iter().copied().enumerate();
-        let can_improve = |entry @ (column, cost): (usize, f64)| {
-            cost != 0.0
-                && !problem.is_integer[column]
-                && values[column] != problem.get_best_bound(entry)
-        };
-        if !costs.any(can_improve) {
-            return Ok(None);
-        }
-        let optimize = move |problem: &Problem, should_stop: &dyn Fn() -> bool| {
-            complete_start(problem, values, None, should_stop)?
-                .optimize_values(problem, should_stop)
-        };
-        let optimized = self.run_completion(problem, timeout, optimize).await;
-        Ok(optimized
-            .ok()
-            .flatten()
-            .filter(|start| compare_level_values(start.objective, objective).is_le()))
+        self.run_completion(problem, timeout.unwrap_or(Duration::MAX), complete).await
     }
 
     async fn store_derived_model(
@@ -276,10 +214,9 @@ impl Service {
             if !row_blocks.is_empty() {
                 row_blocks.resize(derived.linear.problem.row_count(), None);
             }
-            Ok::<_, ApiError>((
-                shunter_model::compress_blob(derived.encode_blob_with_blocks(&row_blocks)).to_vec(),
-                derived.linear.problem,
-            ))
+            let blob = derived.encode_blob_with_blocks(&row_blocks);
+            let blob = add_optional_lists(blob, &row_blocks, &derived.literal_sides, &Vec::new(), &[]);
+            Ok::<_, ApiError>((shunter_model::compress_blob(blob).to_vec(), derived.linear.problem))
         };
         let (blob, problem) = run_blocking(build_model).await?;
         Ok((self.put_blob(blob.into()).await?, problem))
@@ -378,12 +315,12 @@ impl Service {
     }
 
     /// Fails with [`ErrorCode::TooLarge`] if the completion exceeds the available memory.
-    async fn run_completion(
+    async fn run_completion<T: Send + 'static>(
         &self,
         problem: Problem,
         timeout: Duration,
-        complete: impl FnOnce(&Problem, &dyn Fn() -> bool) -> Option<CompletedStart> + Send + 'static,
-    ) -> Result<Option<CompletedStart>, ApiError> {
+        complete: impl FnOnce(&Problem, &dyn Fn() -> bool) -> Option<T> + Send + 'static,
+    ) -> Result<Option<T>, ApiError> {
         let is_out_of_memory = self.create_completion_guard(&problem);
         let check = move |stop: &AtomicBool| {
             let should_stop = || stop.load(Relaxed) || is_out_of_memory();
