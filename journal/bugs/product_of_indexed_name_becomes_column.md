@@ -14,7 +14,7 @@ It needs an operator outside the parentheses, which `(1/2)x` lacks.
 
 **Test.** The test of this name, with names of a similar form that stay columns.
 
-**What remains.** `open(1)(load(0)+load(1))` has no operator outside its brackets, and its factor has an index, so it is still one name. The last tester found that, and no fix was tried.
-`test_implicit_product_of_indexed_name_becomes_column` is expected to fail.
+**Implicit products.** `open(1)(load(0)+load(1))` has no operator outside its brackets, and only its first parenthesis was tried as the start of a sum. Each outer pair is tried now
+(`test_implicit_product_of_indexed_name_becomes_column`).
 
 **In 0.3.0.** It has the same wrong optima.

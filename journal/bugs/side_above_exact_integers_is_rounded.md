@@ -1,4 +1,4 @@
-# A side above 2^53 is rounded, which makes a feasible model `infeasible` (open)
+# A side above 2^53 is rounded, which makes a feasible model `infeasible`
 
 **Found by** the analysis of a stall from a fuzzer: a periodic timetable of 20 variables that are shifted by 3.4e12. Version 0.3.0 has it too.
 
@@ -25,6 +25,7 @@ Of 40 random models with one row and a side of up to 1e20, all are right. Commit
 It is incomplete. The oracle (`parse_finite_number`) and the audit checker (`dual_certificate.py`) still take an integer's binary value, so `tests/numerics` does not check the new rule.
 The other callers of `is_integer` and the stored results were not reviewed. The timetable, the Rust tests and the audit tests were not run.
 
-A refusal of such numbers would also reject models in which the rounding is harmless, as in a loose side or a big-M.
+**Fix.** That attempt also leaves 999999999999999999, whose shortest decimal is 1e18. Only the reader sees the digits, so it refuses a side that it has rounded (`read/large_sides.rs`),
+and the meaning of stored numbers is unchanged. A loose side such as 2^63 - 1 passes, because the integer terms cannot reach half of it. So does a side that continuous terms carry, whose rounding error is larger.
 
-**Test.** The test of this name, which is expected to fail.
+**Test.** The test of this name.

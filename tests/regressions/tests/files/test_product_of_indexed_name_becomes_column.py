@@ -38,15 +38,23 @@ def test_product_of_indexed_name_becomes_column(directory, is_control, row, opti
     assert solve_model(directory, path)[0] in (optimum, REFUSED)
 
 
-@pytest.mark.parametrize("name", ["load(1-2)", "(1-2)other", "open(2)-open(1)", "a/(load(1))"])
+@pytest.mark.parametrize("name", ["load(1-2)", "(1-2)other", "open(2)-open(1)", "a/(load(1))", "open(1)(2-3)", "open(1)(spare)"])
 def test_name_that_is_no_expression_stays_a_column(directory, name):
     path = directory / "model.lp"
     path.write_text(HEADER + MODEL.format(row=f"load(1) - {name} <= 4"))
     assert solve_model(directory, path)[0] == 16
 
 
-@pytest.mark.xfail(reason="no operator is outside the brackets", raises=AssertionError, strict=True)
-def test_implicit_product_of_indexed_name_becomes_column(directory):
+@pytest.mark.parametrize(
+    "term",
+    [
+        "open(1)(load(0)+load(1))",
+        "3open(1)(1-load(1))",
+        "open(1)(load(0)+load(1))spare",
+        "open(1)(load(0)+load(1))(spare-2)",
+    ],
+)
+def test_implicit_product_of_indexed_name_becomes_column(directory, term):
     path = directory / "model.lp"
-    path.write_text(HEADER + MODEL.format(row="open(1)(load(0)+load(1)) <= 4"))
+    path.write_text(HEADER + MODEL.format(row=f"{term} <= 4"))
     assert solve_model(directory, path)[0] == REFUSED

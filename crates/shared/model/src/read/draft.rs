@@ -1,6 +1,6 @@
 //! A model under construction, shared by all readers.
 
-use std::path::Path;
+use std::{collections::BTreeMap, path::Path};
 
 use super::{
     ParsedModel,
@@ -62,6 +62,8 @@ pub(super) struct ModelDraft {
     pub row_names: NameTable,
     /// All N rows of MPS, the objective included.
     pub free_rows: NameTable,
+    /// The line number of each row whose side may be rounded above 2^53.
+    pub rounded_rows: BTreeMap<usize, u64>,
     pub logic: LogicDraft,
     pub layout: Layout,
     pub encoding: FileEncoding,
@@ -129,6 +131,16 @@ impl ModelDraft {
         let end = self.starts.get(vector + 1).map_or(self.indices.len(), |&start| start as usize);
         (self.starts[vector] as usize..end)
             .map(|entry| (self.indices[entry] as usize, self.values[entry]))
+    }
+
+    /// Yields the row, the column and the value of each entry.
+    pub fn iterate_entries(&self) -> impl Iterator<Item = (usize, usize, f64)> {
+        (0..self.starts.len()).flat_map(move |vector| {
+            self.list_entries(vector).map(move |(index, value)| match self.layout {
+                Layout::ByColumn => (index, vector, value),
+                Layout::ByRow => (vector, index, value),
+            })
+        })
     }
 
     pub fn count_nonzeros(&self) -> usize {

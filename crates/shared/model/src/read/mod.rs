@@ -7,6 +7,7 @@ mod draft;
 pub(crate) mod encoding;
 mod error;
 mod escapes;
+mod large_sides;
 mod lines;
 mod logic_draft;
 mod lp;
@@ -107,6 +108,7 @@ impl ParsedModel {
                     format => or_library::parse_or_library(lines, format),
                 }?;
                 lines.check_size(draft.get_size())?;
+                draft.check_large_sides()?;
                 let logic = draft.extract_logic()?;
                 let levels = draft.combine_objectives()?;
                 Ok((draft, logic, levels))

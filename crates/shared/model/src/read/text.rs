@@ -3,7 +3,7 @@
 use super::error::{ParseResult, bail};
 
 /// A bound or right-hand side of this magnitude is infinite, as in HiGHS, SCIP and CPLEX.
-const INFINITY_THRESHOLD: f64 = 1e20;
+pub(super) const INFINITY_THRESHOLD: f64 = 1e20;
 
 /// 16 times the limit of the LP format and of Gurobi.
 pub(crate) const MAX_NAME_BYTES: usize = 4096;

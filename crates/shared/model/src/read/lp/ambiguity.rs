@@ -138,6 +138,20 @@ fn flatten_groups(text: &str) -> String {
     flat_text
 }
 
+/// Yields the text before, within and after each pair of parentheses that no other pair encloses.
+fn iterate_groups(text: &str) -> impl Iterator<Item = [&str; 3]> {
+    let (mut depth, mut start) = (0_usize, 0);
+    text.match_indices(['(', ')']).filter_map(move |(index, bracket)| {
+        if bracket == "(" {
+            start = if depth == 0 { index } else { start };
+            depth += 1;
+            return None;
+        }
+        depth = depth.checked_sub(1)?;
+        (depth == 0).then(|| [&text[..start], &text[start + 1..index], &text[index + 1..]])
+    })
+}
+
 /// Returns `Greater` if `text` has more opening brackets than closing ones.
 fn compare_bracket_counts(text: &str) -> Ordering {
     text.matches(['(', '[', '{']).count().cmp(&text.matches([')', ']', '}']).count())
@@ -221,14 +235,16 @@ pub(super) fn check_compound_name(
         pieces.iter().any(|piece| is_term(piece))
             && pieces.iter().all(|piece| piece.is_empty() || is_number(piece) || is_term(piece))
     };
-    let is_product = text.strip_suffix(')').and_then(|text| text.split_once('(')).is_some_and(
-        |(factor, sum)| {
-            let is_coefficient = !factor.starts_with(char::is_alphabetic)
-                && (factor.is_empty() || is_number(factor));
-            (is_coefficient || sum.contains(is_operator) && is_term(factor))
-                && is_expression(&split_outside_brackets(sum, is_operator))
-        },
-    );
+    let is_factor = |piece: &str| {
+        !piece.starts_with(char::is_alphabetic) && (piece.is_empty() || is_number(piece))
+    };
+    let is_product = iterate_groups(&text).any(|[head, sum, tail]| {
+        let has_factors = match sum.contains(is_operator) {
+            true => (is_factor(head) || is_term(head)) && (tail.is_empty() || tail.starts_with('(') || is_term(tail)),
+            false => is_factor(head) && tail.is_empty(),
+        };
+        has_factors && is_expression(&split_outside_brackets(sum, is_operator))
+    });
     let is_call = text.strip_suffix(')').and_then(|text| text.split_once('(')).is_some_and(
         |(function, arguments)| {
             is_function(function)

@@ -21,6 +21,7 @@ use super::{
     decimal_sum::DecimalSum,
     draft::{Layout, ModelDraft},
     error::{ParseError, ParseResult, QUADRATIC, SCENARIOS, bail, try_push},
+    large_sides::{is_large_side, is_rounded_side},
     lines::LineReader,
     logic_draft::parse_set_order,
     text::{check_bounds, check_coefficient, is_keyword, normalize_bound},
@@ -215,6 +216,9 @@ impl LpParser<'_, '_> {
             _ if self.is_at_infinity() => INFINITY,
             _ => return self.lexer.reject_token("a number"),
         };
+        if is_rounded_side(self.lexer.get_text(), value) {
+            self.draft.rounded_rows.insert(self.draft.row_lower.len(), self.lexer.get_line_number());
+        }
         self.lexer.advance_token()?;
         Ok(sign * value)
     }
@@ -392,6 +396,9 @@ impl LpParser<'_, '_> {
         let upper = subtract_constant(interval.upper.unwrap_or(INFINITY));
         check_bounds(lower, upper, self.draft.row_names.get_name(row))?;
         (self.draft.row_lower[row], self.draft.row_upper[row]) = (lower, upper);
+        if constant.to_f64() != 0.0 && (is_large_side(lower) || is_large_side(upper)) {
+            self.draft.rounded_rows.insert(row, line_number);
+        }
         let precedes_unnamed_row = self.lexer.token != Token::Label && self.get_keyword().is_none();
         let differs_from_bound = self.terms.len() == 1 && interval.lower.is_some() && lower < 0.0;
         if is_named_bounds && (precedes_unnamed_row || differs_from_bound) {

@@ -20,6 +20,7 @@ use super::{
     draft::ModelDraft,
     error::{ParseError, ParseResult, bail, try_push},
     escapes::parse_escape_comment,
+    large_sides::{is_large_side, is_rounded_side},
     lines::LineReader,
     objectives::add_objective,
     text::{
@@ -318,6 +319,15 @@ impl MpsParser {
             }
             Err(_) => (None, self.resolve_row_values(fields)?),
         };
+        let is_rounded = |field: &&[u8]| parse_number(field).is_ok_and(|x| is_rounded_side(field, x));
+        for (row, value) in row_values.into_iter().flatten() {
+            if let RowTarget::Constraint(row) = row
+                && is_large_side(value)
+                && fields.iter().any(is_rounded)
+            {
+                self.draft.rounded_rows.insert(row, self.line_number);
+            }
+        }
         self.set_row_values(set_name, row_values)
     }
 
@@ -357,6 +367,9 @@ impl MpsParser {
         }
         let (lower, upper) = state.compute_bounds();
         (self.draft.row_lower[row], self.draft.row_upper[row]) = (lower, upper);
+        if state.range.is_some() && (is_large_side(lower) || is_large_side(upper)) {
+            self.draft.rounded_rows.insert(row, self.line_number);
+        }
         check_bounds(lower, upper, name)
     }
 
