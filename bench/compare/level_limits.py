@@ -37,7 +37,7 @@ def write_traffic_model(directory: Path, demand_count: int) -> Path:
 
 
 def write_leveled_model(directory: Path, model_path: Path, plan_path: Path) -> Path:
-    """Puts the sum of the continuous variables before the objective of the MPS file `model_path`."""
+    """Puts the sum of the continuous variables before the objective of an MPS file."""
     plan = dict(line.split()[:2] for line in plan_path.read_text().splitlines() if line.strip())
     lines, fixings, section, is_integer, last_name = [], [], "", False, ""
     for line in model_path.read_text().splitlines():

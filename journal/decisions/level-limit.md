@@ -32,7 +32,7 @@ That slack must stay within the earlier limit. Otherwise a big-M of 1e9 turned i
 **Integer values that need an allowance.** Falling back to the canonical sides would give every row its gain again, because of one inconsistent flow or one rounded fixing. A first stage minimizes the use of the allowances instead.
 
 **Wrong guess: the literal value is always near.** In a homogeneous system with long numbers (seed 1,000,111), the canonical optimum is 57 and its literal completion 11,767. Such allowances break no tie,
-so a gain of over 0.1% keeps them.
+so a gain of over 0.1% keeps them. That threshold first counted the largest cost too. A penalty of 1e9 on a margin of 1e-7 then raised a level from -2 to 98, in 6 of 9,000 seeds.
 
 **A plan at 0.** The refined LP can end at 3e-13 although a point at 0 exists, and rows amplified that limit to 0.7% of the cost. A worse optimum now counts only with a certificate, or from rational arithmetic.
 

@@ -115,7 +115,9 @@ class ExactSearch(ExactTableau):
         rows = [*(row.entries for row in model.list_rows()), dict(enumerate(model.costs))]
         super().__init__(rows, hint or [0.0] * len(model.names), time_limit_seconds)
         self._model, self._offset = model, Fraction(str(model.offset))
-        self._hint = {j: self.values[j] for j, is_integer in enumerate(model.is_integer) if is_integer}
+        self._hint = {
+            j: self.values[j] for j, is_integer in enumerate(model.is_integer) if is_integer
+        }
 
     def find_objective(self, box: Box, cutoff: float, minimum: float = -math.inf) -> float | None:
         """Returns the objective of a point of `box` below `cutoff`. None proves that it has none.

@@ -56,7 +56,9 @@ class LevelCompletion:
             if not all(model.is_integer[column] for column in entries)
         }
 
-    def compute_value(self, completion: JsonObject, tolerance: float | None, rounding_sign: int) -> float | None:
+    def compute_value(
+        self, completion: JsonObject, tolerance: float | None, rounding_sign: int
+    ) -> float | None:
         """Returns None if the integer values have no exact point. Raises TimeoutError.
 
         `tolerance` is the feasibility tolerance of the job. `rounding_sign` is the direction in
@@ -92,11 +94,13 @@ class LevelCompletion:
 
     def _is_tied(self, costs: dict[int, float], optimum: Fraction) -> bool:
         terms = [cost * self._values[column] for column, cost in costs.items()]
-        size = max([math.fsum(map(abs, terms)), *map(abs, costs.values())])
+        size = max(1.0, math.fsum(map(abs, terms)))
         return optimum <= math.fsum(terms) + MAX_TIE_GAIN * size
 
-    def _minimize_levels(self, limits: Limits, literal_limits: Limits, rounding_sign: int) -> list[Fraction] | None:
-        """Returns the optimum of each level within `limits`, at the least distance from the others."""
+    def _minimize_levels(
+        self, limits: Limits, literal_limits: Limits, rounding_sign: int
+    ) -> list[Fraction] | None:
+        """Returns the optima within `limits`, at the least distance from `literal_limits`."""
         column_count, rows = len(self._values), list(self._rows.values())
         variables = [*({column: 1.0} for column in range(column_count)), *rows]
         narrowed = [j for j, pair in enumerate(literal_limits) if pair != limits[j]]

@@ -6,7 +6,14 @@ from dataclasses import replace
 from fractions import Fraction
 from itertools import pairwise
 
-from .export import AuditError, DisputedClaimError, Export, JsonObject, get_optimality_tolerance, require
+from .export import (
+    AuditError,
+    DisputedClaimError,
+    Export,
+    JsonObject,
+    get_optimality_tolerance,
+    require,
+)
 from .level_completion import EarlierLevel, LevelCompletion
 from .model import MIN_INFINITE_SIDE, SOLUTION_TOLERANCE, Model, Row, compute_gcd, read_model
 

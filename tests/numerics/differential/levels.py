@@ -76,7 +76,7 @@ def compute_tolerance(value: Rational) -> Rational:
 
 def list_leading_faults(case: Case, expected: Result, job: Reply) -> Iterator[str]:
     """Compares the results of the first searches with the optima of the canonical model."""
-    objectives = [mpq(level["objective"]) for level in job["levels"] or [job]]
+    objectives = [mpq(level["objective"]) for level in job.get("levels") or [job]]
     *violations, first_objective = objectives[: len(objectives) - len(case.levels)]
     least = expected.total_violation
     if abs(sum(violations) - least) > max(mpq("1e-9"), least / 10**9) * 1.001:
@@ -96,7 +96,7 @@ def compare_levels(
     """Compares each level of the plan `values` with the exact lexicographic optimum."""
     violation = mpq((job["plan"] or {}).get("total_violation") or 0)
     levels = [Level({"": mpq(1)}), *case.levels]
-    reported = [mpq(level["objective"]) for level in job["levels"][:-1]]
+    reported = [mpq(level["objective"]) for level in job.get("levels", [])[:-1]]
     # The job has no level `violation` if no point can violate a relaxed row.
     reported[:0] = [mpq(0)] * (len(levels) - len(reported))
     # A violation has the rounding error of its rows.
@@ -124,7 +124,11 @@ def list_plan_faults(case: Case, reference: LevelOptima, job: Reply, values: Val
     faults = list(compare_levels(case, reference, job, values, is_tied=True))
     is_feasible = not (job["plan"] or {}).get("total_violation")
     # Such a plan can be better at an earlier level than any in the numbers of the file.
-    if faults and reference.is_literal and needs_allowances(case.model, create_options(case), values, is_feasible):
+    if (
+        faults
+        and reference.is_literal
+        and needs_allowances(case.model, create_options(case), values, is_feasible)
+    ):
         return list(compare_levels(case, reference, job, values, is_tied=False))
     return faults
 
@@ -139,7 +143,7 @@ def round_start(case: Case, values: Values, digit_count: int) -> Values:
 
 
 def list_case_faults(directory: Path, case: Case, expected: Expectation, seed: int) -> list[str]:
-    """Solves `case` without options, with a rounded start, and with one option that `seed` draws."""
+    """Solves `case` without options, with a rounded start, and with an option that `seed` draws."""
     random, path, reference = Random(seed), directory / "result.sol", expected.reference
     digit_count, optimum = random.choice([12, 14, 15, 17]), reference.objectives[-1]
     integer_names = [name for name, column in case.model.columns.items() if column.is_integer]

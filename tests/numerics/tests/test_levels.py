@@ -3,7 +3,13 @@
 import pytest
 
 from differential.levels import compute_expectation, list_case_faults
-from generators.levels import EXTENDED_BUILD_FUNCTIONS, FIRST_EXTENDED_SEED, generate_case, get_family, select_build_function
+from generators.levels import (
+    EXTENDED_BUILD_FUNCTIONS,
+    FIRST_EXTENDED_SEED,
+    generate_case,
+    get_family,
+    select_build_function,
+)
 
 # The other families have models without an optimum.
 SEEDS = [seed for seed in range(200) if get_family(seed) != "numerics_model"]

@@ -29,7 +29,8 @@ impl CompletionProblem {
 
     pub fn has_allowances(&self) -> bool {
         let LiteralSides { rows, columns, .. } = &self.literal_sides;
-        !columns.is_empty() || rows.first().is_some_and(|entry| entry.0 < self.get_first_limit_row())
+        !columns.is_empty()
+            || rows.first().is_some_and(|entry| entry.0 < self.get_first_limit_row())
     }
 }
 
@@ -102,10 +103,11 @@ impl JobModel {
         let first_limit_row = linear.row_count() - level_index;
         let violation: f64 = self.iterate_unpriced_sides().map(|(column, _)| values[column]).sum();
         // The violation of a feasible model is 0, also if the model needs its allowances.
-        let mut literal_sides = match self.is_violation_level(level_index) && violation <= MIN_VIOLATION {
-            true => LiteralSides::default(),
-            false => self.narrow_sides(submitted_sides, values),
-        };
+        let mut literal_sides =
+            match self.is_violation_level(level_index) && violation <= MIN_VIOLATION {
+                true => LiteralSides::default(),
+                false => self.narrow_sides(submitted_sides, values),
+            };
         literal_sides.rows.extend(self.iterate_literal_limits(level_index));
         let is_violation_excluded = level_index > 0
             && self.is_violation_level(0)
@@ -118,7 +120,13 @@ impl JobModel {
             unbounded_columns.extend((!is_fixed).then_some(column));
         }
         let problem = Problem { column_upper: column_upper.into(), ..linear.clone() };
-        Some(CompletionProblem { problem, literal_sides, levels, unbounded_columns, is_violation_excluded })
+        Some(CompletionProblem {
+            problem,
+            literal_sides,
+            levels,
+            unbounded_columns,
+            is_violation_excluded,
+        })
     }
 
     /// Returns the rows and columns of the linear model whose allowances a completion of `values` could use.
@@ -127,8 +135,11 @@ impl JobModel {
         // `--fix` and the rounding of integer rows can make a side tighter than the file's.
         let intersect_sides = |(index, lower, upper): (usize, f64, f64), sides: [f64; 2]| {
             let narrowed = [lower.max(sides[0]), upper.min(sides[1])];
-            (narrowed[0] <= narrowed[1] && narrowed != sides)
-                .then_some((index, narrowed[0], narrowed[1]))
+            (narrowed[0] <= narrowed[1] && narrowed != sides).then_some((
+                index,
+                narrowed[0],
+                narrowed[1],
+            ))
         };
         let plain_rows = (submitted_sides.rows.iter().copied())
             .filter(|entry| self.find_logical_constraint(entry.0).is_none());

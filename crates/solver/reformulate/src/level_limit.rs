@@ -87,7 +87,11 @@ pub(crate) fn compute_level_limit(
     let limit = add_margin(value, tolerance + margin);
     LevelLimit {
         // Rounding up would give the next completion a gain.
-        literal: if tolerance > 0.0 { (literal_value + tolerance).next_down() } else { literal_value },
+        literal: if tolerance > 0.0 {
+            (literal_value + tolerance).next_down()
+        } else {
+            literal_value
+        },
         canonical: if plan_activity - limit <= rounding_error { limit } else { plan_activity },
     }
 }

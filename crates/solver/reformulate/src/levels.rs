@@ -122,10 +122,14 @@ impl JobModel {
         let row = Row::from_side(level.entries.clone(), 1.0, f64::INFINITY);
         draft.add_row(format!("{} (level {})", level.name, level_index + 1), row);
         let mut next = draft.build_problem();
-        let limit = compute_level_limit(level, self.is_violation_level(level_index), &next, solution);
+        let limit =
+            compute_level_limit(level, self.is_violation_level(level_index), &next, solution);
         next.row_upper = problem.row_upper.iter().copied().chain([limit.canonical]).collect();
-        let limit_rows = (self.iterate_literal_limits(level_index))
-            .chain([(problem.row_count(), f64::NEG_INFINITY, limit.literal)]);
+        let limit_rows = (self.iterate_literal_limits(level_index)).chain([(
+            problem.row_count(),
+            f64::NEG_INFINITY,
+            limit.literal,
+        )]);
         Self {
             linear: Model { problem: next.round_integer_rows(), ..draft.model },
             mapping: self.mapping.clone(),

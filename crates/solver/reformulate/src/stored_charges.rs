@@ -20,7 +20,8 @@ impl JobModel {
         let (problem, sides) = (&self.linear.problem, &self.literal_sides);
         let mut constraints =
             (0..problem.row_count()).filter_map(|row| self.find_logical_constraint(row));
-        let thresholds = self.iterate_nonzero_flags().flat_map(|(_, flag)| problem.get_column(flag).values);
+        let thresholds =
+            self.iterate_nonzero_flags().flat_map(|(_, flag)| problem.get_column(flag).values);
         !self.get_levels().is_empty()
             && sides.conditional_rows.is_empty()
             && (constraints.any(|row| sides.find_row_sides(row).is_some())

@@ -41,9 +41,7 @@ mod sum_columns;
 mod task_context;
 mod witness;
 
-pub use completion::{
-    CompletedStart, complete_levels, complete_start, misses_side_by_rounding,
-};
+pub use completion::{CompletedStart, complete_levels, complete_start, misses_side_by_rounding};
 pub use conflict_message::explain_conflict;
 pub use duals::{DualSolution, compute_duals};
 pub use pool::{PoolConfig, SearchEvent, StartOutcome};

@@ -38,7 +38,10 @@ def test_product_of_indexed_name_becomes_column(directory, is_control, row, opti
     assert solve_model(directory, path)[0] in (optimum, REFUSED)
 
 
-@pytest.mark.parametrize("name", ["load(1-2)", "(1-2)other", "open(2)-open(1)", "a/(load(1))", "open(1)(2-3)", "open(1)(spare)"])
+@pytest.mark.parametrize(
+    "name",
+    ["load(1-2)", "(1-2)other", "open(2)-open(1)", "a/(load(1))", "open(1)(2-3)", "open(1)(spare)"],
+)
 def test_name_that_is_no_expression_stays_a_column(directory, name):
     path = directory / "model.lp"
     path.write_text(HEADER + MODEL.format(row=f"load(1) - {name} <= 4"))

@@ -4,7 +4,9 @@ import pytest
 
 from support.commands import run_shunter
 
-LP_MODEL = "Maximize\n count\nSubject To\n big: {row}\nBounds\n count <= {upper}\nGenerals\n count\nEnd\n"
+LP_MODEL = (
+    "Maximize\n count\nSubject To\n big: {row}\nBounds\n count <= {upper}\nGenerals\n count\nEnd\n"
+)
 MPS_MODEL = """NAME big
 OBJSENSE
  MAX

@@ -25,9 +25,10 @@ from support.http_api import encode_form
 from support.log_growth import grow_log
 from support.proxies import DelayProxy
 
-#: A snapshot needs a log of over twice the state, which grows with the running time of the job.
+#: A snapshot needs a log of over twice the state, which is about 200 KB.
 LOG_BYTES, FREE_BYTES = 700 << 10, 200 << 10
-SMALL_RESERVE_BYTES, LARGE_RESERVE_BYTES = 1024 << 10, 1536 << 10
+#: The state grows with the running time of the job, and from 256 KiB on the reserve is a step larger.
+SMALL_RESERVE_SIZES, LARGE_RESERVE_SIZES = [1024 << 10, 1280 << 10], [1536 << 10]
 FALLOCATE_DELAY_MS, ROUND_TRIP_SECONDS, SUBMIT_INTERVAL_SECONDS = 400, 0.3, 0.1
 
 
@@ -64,15 +65,15 @@ def test_reserve_resize_passes_space_check(request, directory, is_control):
         job_id = cluster.submit_job(small_path)
         grow_log(cluster, leader_id, job_id, LOG_BYTES)
 
-        def has_reserves(byte_count):
+        def has_reserves(sizes):
             files = (path / "space-reserve" for path in paths.values())
-            return all(f.exists() and f.stat().st_blocks * 512 == byte_count for f in files)
+            return all(f.exists() and f.stat().st_blocks * 512 in sizes for f in files)
 
         def submit_model():
             form = encode_form({"options": b"{}", "model": model})
             return cluster.api.send_request(leader_id, "POST", "/v1/jobs", *form)[1]
 
-        wait_until(lambda: has_reserves(LARGE_RESERVE_BYTES), 20, "reserves for the log")
+        wait_until(lambda: has_reserves(LARGE_RESERVE_SIZES), 20, "reserves for the log")
         for path in paths.values():
             limit_free_space(path, FREE_BYTES)
         for proxy in proxies:
@@ -83,7 +84,7 @@ def test_reserve_resize_passes_space_check(request, directory, is_control):
             def is_resize_finished():
                 if not is_control:
                     executor.submit(submit_model)
-                return has_reserves(SMALL_RESERVE_BYTES) or cluster.list_exited_replicas()
+                return has_reserves(SMALL_RESERVE_SIZES) or cluster.list_exited_replicas()
 
             wait_until(is_resize_finished, 30, "smaller reserves", SUBMIT_INTERVAL_SECONDS)
         require(b"too full" in first_reply.result(), f"no refusal: {first_reply.result()}")

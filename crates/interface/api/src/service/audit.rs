@@ -395,7 +395,8 @@ fn describe_level(
         json!([index, encode_number(lower), encode_number(upper)])
     };
     let completion = completion.map(|completion| {
-        let (sides, first_limit_row) = (&completion.literal_sides, completion.get_first_limit_row());
+        let (sides, first_limit_row) =
+            (&completion.literal_sides, completion.get_first_limit_row());
         let rows = sides.rows.iter().filter(|entry| entry.0 < first_limit_row);
         json!({
             "rows": Vec::from_iter(rows.map(encode_sides)),

@@ -438,17 +438,17 @@ mod tests {
         let (coordinator, members, _directory) = start_coordinator(5..=5).await;
         let service = Service::new(coordinator, members);
         let retire = |is_model_reusable| JobUpgrade::Retire { is_model_reusable };
-        for (sections, expected) in [
-            ("Generals\n hours duty\n", JobUpgrade::Keep),
-            ("Generals\n duty\n", retire(true)),
-        ] {
+        for (sections, expected) in
+            [("Generals\n hours duty\n", JobUpgrade::Keep), ("Generals\n duty\n", retire(true))]
+        {
             let text = format!(
                 "Minimize multi-objectives\n first: Priority=2\n hours\n cost: Priority=1\n duty\n\
                  Subject To\n hours - 8.166667 duty >= 0\n{sections}End\n"
             );
             let model = shunter_model::parse_model(text.as_bytes(), "model.lp", None).unwrap();
             let (options, start, fix, decomposition, variable_keys) = Default::default();
-            let submission = Submission { model, options, start, fix, decomposition, variable_keys };
+            let submission =
+                Submission { model, options, start, fix, decomposition, variable_keys };
             let job = service.submit_job(submission, None).await.unwrap();
             let record = service.read_record(JobId(job.job_id.parse().unwrap())).await.unwrap();
             assert_eq!(record.get_checked_rules(), Rules::Version5);

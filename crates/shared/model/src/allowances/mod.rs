@@ -19,8 +19,8 @@ mod summary;
 #[cfg(test)]
 mod tests;
 
-use rule::AllowanceRule;
 pub use digits::has_inexact_number;
+use rule::AllowanceRule;
 pub use rule::MAX_ALLOWANCE;
 use shunter_parallel::{ThreadPool, filter_map_indices};
 pub use summary::AllowanceSummary;

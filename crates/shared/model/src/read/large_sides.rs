@@ -28,16 +28,18 @@ impl ModelDraft {
             return Ok(());
         }
         let mut integer_magnitudes = vec![0.0; self.row_lower.len()];
-        for (row, column, value) in self.iterate_entries().filter(|entry| self.is_integer[entry.1]) {
+        for (row, column, value) in self.iterate_entries().filter(|entry| self.is_integer[entry.1])
+        {
             let extent = self.column_upper[column].abs().max(self.column_lower[column].abs());
             integer_magnitudes[row] += value.abs() * extent.min(EXACT_INTEGER_LIMIT);
         }
         // A number of a later section has the index of no row.
         for (&row, &line_number) in self.rounded_rows.range(..self.row_lower.len()) {
-            let is_reached = |side: &f64| {
-                is_large_side(*side) && side.abs() <= 2.0 * integer_magnitudes[row]
-            };
-            if let Some(side) = [self.row_lower[row], self.row_upper[row]].into_iter().find(is_reached) {
+            let is_reached =
+                |side: &f64| is_large_side(*side) && side.abs() <= 2.0 * integer_magnitudes[row];
+            if let Some(side) =
+                [self.row_lower[row], self.row_upper[row]].into_iter().find(is_reached)
+            {
                 let message = format!(
                     "row {} has a side of about {side:e}, which floating point cannot hold exactly \
                      above 2^53 (9e15); divide the row by a common factor, or shift or bound its \

@@ -1,8 +1,9 @@
 //! The optional lists at the end of a model blob.
 
 use shunter_model::{
-    Array, Condition, ConditionalAllowance, LiteralSides, Model, StatedConstraint, add_optional_lists, decode_literal_sides,
-    decode_row_blocks, decode_stated_constraints, decode_variable_keys, parse_model,
+    Array, Condition, ConditionalAllowance, LiteralSides, Model, StatedConstraint,
+    add_optional_lists, decode_literal_sides, decode_row_blocks, decode_stated_constraints,
+    decode_variable_keys, parse_model,
 };
 
 #[test]

@@ -127,10 +127,6 @@ fn violation_ranks_before_a_small_cost_on_a_large_value() {
     let text = "min x\nst\n link: x - 100000 y >= 0\n cover: y >= 1\nbin\n y\nend";
     let first_level = reformulate_text(text, &["cover"]).unwrap();
     assert_eq!(compute_optimum(&first_level), 0.0);
-    let solution = LevelSolution {
-        objective: 0.0,
-        values: &[2e5, 1.0, 0.0],
-        completion: None,
-    };
+    let solution = LevelSolution { objective: 0.0, values: &[2e5, 1.0, 0.0], completion: None };
     assert_eq!(compute_optimum(&first_level.build_next_level(0, solution)), 1e5);
 }

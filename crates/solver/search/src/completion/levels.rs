@@ -12,7 +12,10 @@ use super::{
     components::iterate_components,
     optimize_component,
 };
-use crate::{accurate_lp::{AccurateResult, Vertex, solve_rationally}, stored_result::read_thread_cpu_time};
+use crate::{
+    accurate_lp::{AccurateResult, Vertex, solve_rationally},
+    stored_result::read_thread_cpu_time,
+};
 
 /// Bounds the relative error of a sum in binary64.
 const ROUNDING_ERROR: f64 = 1e-15;
@@ -21,8 +24,7 @@ const ROUNDING_ERROR: f64 = 1e-15;
 const REFINED_ERROR: f64 = 1e-21;
 /// Makes a use of the allowances that matters far larger than the optimality tolerance.
 const ALLOWANCE_WEIGHT: f64 = (1u64 << 24) as f64;
-/// Allowances that improve a level by more than this fraction of its terms, or of its largest cost, break no tie:
-/// the plan needs them.
+/// Allowances that improve a level by more than this fraction of its terms, or of 1, break no tie: the plan needs them.
 const MAX_TIE_GAIN: f64 = 1e-3;
 
 /// The sides of a [`LexicographicProgram`]. No variant has the margins of earlier limits.
@@ -55,7 +57,13 @@ pub fn complete_levels(
         let program = LexicographicProgram::new(completion, values, sides);
         let completed = program.solve_stages(values, relative_slack, should_stop);
         let (is_solved, cpu_time) = (completed.is_some(), read_thread_cpu_time() - start);
-        tracing::debug!(?sides, relative_slack, is_solved, ?cpu_time, "completed the objective levels");
+        tracing::debug!(
+            ?sides,
+            relative_slack,
+            is_solved,
+            ?cpu_time,
+            "completed the objective levels"
+        );
         completed
     })
 }
@@ -109,13 +117,17 @@ impl LexicographicProgram {
             let columns = (literal_sides.columns.iter())
                 .map(|&(column, lower, upper)| (vec![(column, 1.0)], lower, upper));
             let level = add_elastic_rows(&mut builder, rows.chain(columns));
-            stages.push(Stage { literal_limit: f64::NEG_INFINITY, ..Stage::new(&mut builder, level) });
+            stages.push(Stage {
+                literal_limit: f64::NEG_INFINITY,
+                ..Stage::new(&mut builder, level)
+            });
         }
         for (row, level) in (first_limit_row..).zip(levels) {
             let mut stage = Stage::new(&mut builder, level.clone());
             if let Some(&limit) = problem.row_upper.get(row) {
                 stage.canonical_limit = limit;
-                stage.literal_limit = literal_sides.find_row_sides(row).map_or(limit, |sides| sides.1);
+                stage.literal_limit =
+                    literal_sides.find_row_sides(row).map_or(limit, |sides| sides.1);
             }
             if sides != Sides::Canonical {
                 stage.max_activity = compute_max_tied_activity(level, values);
@@ -135,7 +147,9 @@ impl LexicographicProgram {
         let (Self { mut problem, stages }, mut values) = (self, plan_values.to_vec());
         values.resize(problem.column_count(), 0.0);
         let (last_stage, earlier_stages) = stages.split_last()?;
-        let (is_rounded, mut is_within_limits) = (has_rounded_data(&problem), true);
+        let tolerances = earlier_stages.iter().map(|stage| stage.level.absolute_tolerance);
+        let is_rounded = has_rounded_data(&problem) || has_inexact_number(tolerances);
+        let mut is_within_limits = true;
         for stage in earlier_stages {
             let optimum = stage.find_optimum(&problem, values, should_stop)?;
             let slack = relative_slack * optimum.magnitude;
@@ -144,8 +158,10 @@ impl LexicographicProgram {
             values = optimum.values;
         }
         let mut optimum = last_stage.find_optimum(&problem, values, should_stop)?;
-        let (activity, mut attainable_activity) = (optimum.activity, optimum.activity + optimum.get_error());
-        if optimum.is_at_best_bounds || iterate_violations(&problem, &optimum.values).next().is_none()
+        let (activity, mut attainable_activity) =
+            (optimum.activity, optimum.activity + optimum.get_error());
+        if optimum.is_at_best_bounds
+            || iterate_violations(&problem, &optimum.values).next().is_none()
         {
             let ceiling = problem.compute_activity_ceiling(last_stage.row, &optimum.values);
             attainable_activity = attainable_activity.min(ceiling);
@@ -167,8 +183,7 @@ fn sum_terms(level: &ObjectiveLevel, values: &[f64]) -> DecimalSum {
 
 fn compute_max_tied_activity(level: &ObjectiveLevel, values: &[f64]) -> f64 {
     let terms = level.entries.iter().map(|&(column, cost)| (cost * values[column]).abs());
-    let size = level.entries.iter().map(|entry| entry.1.abs()).fold(terms.sum(), f64::max);
-    sum_terms(level, values).get_value() + MAX_TIE_GAIN * size
+    sum_terms(level, values).get_value() + MAX_TIE_GAIN * terms.sum::<f64>().max(1.0)
 }
 
 fn has_rounded_data(problem: &Problem) -> bool {

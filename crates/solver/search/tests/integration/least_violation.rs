@@ -23,7 +23,8 @@ fn solve_levels(text: &str) -> (Evaluation, u64) {
         let completion = job.build_completion_problem(level_index, &job.literal_sides, &values);
         let completion = completion.map(|lp| complete_levels(&lp, &values, &|| false).unwrap());
         let objective = result.objective.unwrap();
-        let solution = LevelSolution { objective, values: &values, completion: completion.as_ref() };
+        let solution =
+            LevelSolution { objective, values: &values, completion: completion.as_ref() };
         job = job.build_next_level(level_index, solution);
         level_index += 1;
     }

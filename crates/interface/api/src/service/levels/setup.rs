@@ -11,7 +11,9 @@ use shunter_client::{ApiError, ErrorCode};
 use shunter_ledger::{
     BlobHash, Incumbent, JobRecord, Level, LevelSetup, LevelSwitch, compare_level_values,
 };
-use shunter_model::{Array, Problem, add_optional_lists, decode_row_blocks, decode_solution, encode_solution};
+use shunter_model::{
+    Array, Problem, add_optional_lists, decode_row_blocks, decode_solution, encode_solution,
+};
 use shunter_reformulate::{CompletedLevel, JobModel, LevelSolution};
 use shunter_search::{complete_levels, complete_start};
 use shunter_transport::run_blocking;
@@ -186,7 +188,8 @@ impl Service {
         index: usize,
         values: Vec<f64>,
     ) -> Result<Option<CompletedLevel>, ApiError> {
-        let (submitted, model) = (self.load_model(record).await?, self.load_model_blob(model).await?);
+        let (submitted, model) =
+            (self.load_model(record).await?, self.load_model_blob(model).await?);
         let problem = model.linear.problem.clone();
         // Such a limit has no margin, and one that no exact point meets would make any plan optimal.
         let is_required =
@@ -215,7 +218,8 @@ impl Service {
                 row_blocks.resize(derived.linear.problem.row_count(), None);
             }
             let blob = derived.encode_blob_with_blocks(&row_blocks);
-            let blob = add_optional_lists(blob, &row_blocks, &derived.literal_sides, &Vec::new(), &[]);
+            let blob =
+                add_optional_lists(blob, &row_blocks, &derived.literal_sides, &Vec::new(), &[]);
             Ok::<_, ApiError>((shunter_model::compress_blob(blob).to_vec(), derived.linear.problem))
         };
         let (blob, problem) = run_blocking(build_model).await?;

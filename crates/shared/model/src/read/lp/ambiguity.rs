@@ -240,7 +240,10 @@ pub(super) fn check_compound_name(
     };
     let is_product = iterate_groups(&text).any(|[head, sum, tail]| {
         let has_factors = match sum.contains(is_operator) {
-            true => (is_factor(head) || is_term(head)) && (tail.is_empty() || tail.starts_with('(') || is_term(tail)),
+            true => {
+                (is_factor(head) || is_term(head))
+                    && (tail.is_empty() || tail.starts_with('(') || is_term(tail))
+            }
             false => is_factor(head) && tail.is_empty(),
         };
         has_factors && is_expression(&split_outside_brackets(sum, is_operator))

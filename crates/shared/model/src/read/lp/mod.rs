@@ -217,7 +217,9 @@ impl LpParser<'_, '_> {
             _ => return self.lexer.reject_token("a number"),
         };
         if is_rounded_side(self.lexer.get_text(), value) {
-            self.draft.rounded_rows.insert(self.draft.row_lower.len(), self.lexer.get_line_number());
+            self.draft
+                .rounded_rows
+                .insert(self.draft.row_lower.len(), self.lexer.get_line_number());
         }
         self.lexer.advance_token()?;
         Ok(sign * value)

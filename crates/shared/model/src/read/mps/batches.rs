@@ -74,7 +74,8 @@ fn split_chunks(mut text: &[u8]) -> impl Iterator<Item = &[u8]> {
 #[inline]
 fn scan_line(section: Section, line: &[u8]) -> Option<(ScannedLine<'_>, [&[u8]; 2])> {
     line.first().filter(|byte| byte.is_ascii_whitespace())?;
-    let parse_value = |field| parse_number(field).ok().filter(|&value| !is_rounded_side(field, value));
+    let parse_value =
+        |field| parse_number(field).ok().filter(|&value| !is_rounded_side(field, value));
     let row_values = LineKind::RowValues { repeats_name: false };
     let (kind, name, value_count, values, names) =
         match (section, Fields::split_free(line).as_slice()) {

@@ -319,7 +319,8 @@ impl MpsParser {
             }
             Err(_) => (None, self.resolve_row_values(fields)?),
         };
-        let is_rounded = |field: &&[u8]| parse_number(field).is_ok_and(|x| is_rounded_side(field, x));
+        let is_rounded =
+            |field: &&[u8]| parse_number(field).is_ok_and(|x| is_rounded_side(field, x));
         for (row, value) in row_values.into_iter().flatten() {
             if let RowTarget::Constraint(row) = row
                 && is_large_side(value)
