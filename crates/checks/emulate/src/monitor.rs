@@ -18,6 +18,7 @@ use crate::threads::Threads;
 pub struct Monitor {
     pub(crate) busy_thread_count: AtomicI64,
     pub(crate) node_count: AtomicU64,
+    pub(crate) cold_start_count: AtomicU64,
     pub(crate) searches: Mutex<Vec<Weak<Mutex<Threads>>>>,
     /// When each injected objective was discovered.
     discoveries: Mutex<BTreeMap<u64, Instant>>,
@@ -33,6 +34,11 @@ impl Monitor {
     /// Returns the evaluated nodes, whether or not they were committed.
     pub fn get_node_count(&self) -> u64 {
         self.node_count.load(Relaxed)
+    }
+
+    /// Returns the tasks that began without a hint, because their leaf came from the leader.
+    pub fn get_cold_start_count(&self) -> u64 {
+        self.cold_start_count.load(Relaxed)
     }
 
     /// Returns how many searches have started, including those that have ended.

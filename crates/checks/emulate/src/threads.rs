@@ -194,6 +194,7 @@ impl Threads {
         let selection = if is_depth_first { Selection::Newest } else { Selection::BestBound };
         let Some((task, hint)) = self.frontier.start_task(selection) else { return false };
         let region = hint.and_then(|hint| hint.downcast_ref().copied());
+        self.monitor.cold_start_count.fetch_add(u64::from(region.is_none()), Relaxed);
         let mut slice = Slice {
             task,
             region: region

@@ -44,6 +44,8 @@ pub struct TreeParameters {
     /// Whether the bounds are tight enough for a good incumbent to prune. The node count then
     /// depends on the order of the search, and each node costs processor time.
     pub has_pruning: bool,
+    /// The relative width of the error with which a bound predicts the logarithm of the size.
+    pub bound_noise: f64,
     /// What each worker spends before its first node. Racing variants take 0.3 to 1.7 times this.
     pub root_time: Duration,
     /// The share of the tree that stays one node until the rest is searched.
@@ -73,6 +75,7 @@ impl TreeParameters {
             max_node_time: Duration::from_millis(10),
             solution_count: 20,
             has_pruning: false,
+            bound_noise: 0.5,
             root_time: Duration::ZERO,
             gated_fraction: 0.0,
             presolved_bytes: 64,
@@ -219,12 +222,25 @@ impl SyntheticTree {
 
     /// Returns a valid bound that falls with the size of `region`, with noise.
     pub fn get_bound(&self, region: Region) -> f64 {
-        let noise = 0.75 + 0.5 * draw_uniform(self.parameters.seed, [4, region.start, region.end]);
+        let draw = draw_uniform(self.parameters.seed, [4, region.start, region.end]);
+        let noise = 1.0 + self.parameters.bound_noise * (draw - 0.5);
         let slack = (SLACK_PER_DOUBLING * noise * (region.count_points() as f64).log2()).floor();
         match self.find_best_point(region) {
             Some((_, objective)) if self.parameters.has_pruning => objective - slack,
             _ => self.get_optimum() - UNPRUNED_SLACK - slack,
         }
+    }
+
+    /// Returns the number of nodes that any search has to evaluate in order to prove `bound`.
+    pub fn count_nodes_below(&self, bound: f64) -> u64 {
+        let (mut regions, mut count) = (vec![self.get_region(&[])], 0);
+        while let Some(region) = regions.pop() {
+            if self.get_bound(region) < bound && region.count_points() > 1 {
+                count += 1;
+                regions.extend(region.split_at(self.choose_split_point(region)));
+            }
+        }
+        count
     }
 
     pub(crate) fn get_gated_region(&self) -> Region {

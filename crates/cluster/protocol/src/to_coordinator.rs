@@ -113,4 +113,12 @@ pub struct Load {
     pub lowest_bound: f64,
     /// The lowest depth of a queued node, or else of the latest assignment.
     pub lowest_depth: u32,
+    /// The bound of the nodes that the threads take next. Leaves with lower bounds would precede them.
+    #[serde(default)]
+    pub next_bound: Option<f64>,
+    /// The worker has `backlog_count` queued nodes up to this bound, which is more than it can start soon.
+    #[serde(default)]
+    pub backlog_bound: Option<f64>,
+    #[serde(default)]
+    pub backlog_count: u32,
 }

@@ -108,3 +108,33 @@ async fn open_nodes_stay_bounded_in_a_tree_that_is_too_large_to_finish() {
     assert_eq!(record.status, JobStatus::Running);
     assert!(record.open_node_count < 15 * config.open_node_budget, "{}", record.open_node_count);
 }
+
+/// A single frontier would have a share of about 0.9, and workers that keep their subtrees have 0.2.
+#[tokio::test(start_paused = true)]
+async fn workers_search_the_nodes_that_the_bound_waits_for() {
+    let shapes = std::env::var("SHUNTER_CLUSTER_SHAPE").map_or(vec![(8, 4), (24, 1)], |shape| {
+        let (worker_count, thread_count) = shape.split_once('x').unwrap();
+        vec![(worker_count.parse().unwrap(), thread_count.parse().unwrap())]
+    });
+    for (worker_count, thread_count) in shapes {
+        let mut cluster = Cluster::start(1, SchedulerConfig::default()).await;
+        cluster.add_workers(worker_count, thread_count);
+        let (node_seconds, seconds) = (0.4, 60.0);
+        let parameters = TreeParameters {
+            min_node_time: Duration::from_secs_f64(0.7 * node_seconds),
+            max_node_time: Duration::from_secs_f64(1.4 * node_seconds),
+            bound_noise: 0.0,
+            ..TreeParameters::new(1, 1 << 50)
+        };
+        let options = JobOptions { time_limit_seconds: Some(seconds), ..JobOptions::default() };
+        let (job_id, tree) = cluster.submit_tree(parameters, options).await;
+        let needed_count = tree.count_nodes_below(cluster.wait_for_end(job_id).await.bound);
+        let capacity = (worker_count * thread_count) as f64 * seconds / node_seconds;
+        let needed_share = needed_count as f64 / capacity;
+        let moved_share = cluster.backend.monitor.get_cold_start_count() as f64 / capacity;
+        println!(
+            "{worker_count}x{thread_count}: needed_share={needed_share:.3} moved_share={moved_share:.3}"
+        );
+        assert!(needed_share > 0.7 && moved_share < 0.2);
+    }
+}

@@ -78,9 +78,6 @@ impl Run {
         if load.open_node_count > 1 && self.searchers.searcher_count() > 1 {
             self.relay.request_hints(connection, context.now, context.outbox);
         }
-        if is_periodic {
-            self.assign_better_leaves(connection, context);
-        }
     }
 
     pub fn handle_resumption(

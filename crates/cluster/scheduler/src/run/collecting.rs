@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
 
 use shunter_protocol::ToWorker;
 
-use super::{Context, Run, searchers::ReleaseRequest};
+use super::{Context, Run, balancing::may_push_leaves, searchers::ReleaseRequest};
 use crate::ConnectionId;
 
 /// The pool keeps one bundle for this many workers, whatever the recent demand.
@@ -14,12 +14,6 @@ const RESERVE_FACTOR: usize = 4;
 /// A worker that runs out of work needs half of a frontier, which may be thousands of small nodes.
 /// See `journal/decisions/collecting.md`.
 const MAX_RELEASED_LEAVES: u32 = 1024;
-/// Without such demand, a release only moves the best leaves to workers with worse ones.
-const PUSHED_LEAVES_PER_THREAD: u32 = 16;
-const MAX_PUSHED_LEAVES: u32 = 64;
-/// A full receiver leaves its stacks open to search the pushed leaves, so each push adds open nodes.
-/// Above this multiple of the open node budget, the pool is refilled only for demand.
-const PUSH_BUDGET_FACTOR: u64 = 10;
 const MAX_BUNDLES_PER_RELEASE: u32 = 4;
 /// Bounds the releases under way, whose checkpoints grow with the donor's threads. More would only
 /// queue at the leader, and would come from lighter donors.
@@ -38,8 +32,12 @@ pub(super) struct Collector {
     reply_time: Duration,
     /// Without the limit [`MAX_REPLY_TIMEOUT`] on each reply.
     pub full_reply_time: Duration,
-    assignments_per_second: f64,
+    /// Those for a demand.
+    pub assignments_per_second: f64,
     assigned_count: usize,
+    /// The bundles that balancing has taken from the reserve, and that only a demand puts back. A refill halves
+    /// a frontier, and would be pushed at once again.
+    pushed_count: usize,
     is_size_turn: bool,
 }
 
@@ -51,6 +49,11 @@ impl Collector {
 
     pub fn record_assignment(&mut self) {
         self.assigned_count += 1;
+        self.pushed_count = self.pushed_count.saturating_sub(1);
+    }
+
+    pub fn record_push(&mut self, reserve_count: usize) {
+        self.pushed_count += usize::from(reserve_count > 0);
     }
 
     /// Returns the assignments per second.
@@ -74,13 +77,17 @@ impl Run {
         }
         let refill_seconds = (self.collector.reply_time + MIN_REPLY_TIMEOUT).as_secs_f64();
         let refill_demand = (self.collector.assignments_per_second * refill_seconds) as usize;
-        1 + searcher_count / WORKERS_PER_RESERVE_BUNDLE
-            + (RESERVE_FACTOR * refill_demand).min(searcher_count / 2)
+        let full_count = 1
+            + searcher_count / WORKERS_PER_RESERVE_BUNDLE
+            + (RESERVE_FACTOR * refill_demand).min(searcher_count / 2);
+        full_count.saturating_sub(self.collector.pushed_count)
     }
 
     pub(super) fn request_releases(&mut self, context: &mut Context) {
         self.expire_requests(context.now);
-        if self.searchers.searcher_count() < 2 {
+        let has_demand =
+            self.searchers.starved_count() > 0 || self.collector.assignments_per_second >= 1.0;
+        if self.searchers.searcher_count() < 2 || !(has_demand || may_push_leaves(context)) {
             return;
         }
         let supply = self.pool.bundle_count()
@@ -94,50 +101,45 @@ impl Run {
             .clamp(MIN_IN_FLIGHT_LIMIT, MAX_IN_FLIGHT_LIMIT);
         let mut deficit =
             demand.saturating_sub(supply).min(in_flight_limit.saturating_sub(in_flight_count));
-        let reply_timeout =
-            (2 * self.collector.reply_time).clamp(MIN_REPLY_TIMEOUT, MAX_REPLY_TIMEOUT);
-        let has_demand = self.searchers.starved_count() > 0 || !self.is_pool_stale(context.now);
-        let push_limit = PUSH_BUDGET_FACTOR * context.config.open_node_budget;
-        if !has_demand && context.tree.leaf_count() as u64 > push_limit {
-            return;
-        }
         while deficit > 0
-            && let Some(donor) = self.choose_donor(has_demand)
+            && let Some(donor) = self.choose_donor()
         {
             let share = deficit.div_ceil(self.searchers.donor_count()) as u32;
             let bundle_count = share.min(MAX_BUNDLES_PER_RELEASE);
-            let request = self.searchers.update_searcher(donor, |searcher| {
-                let leaf_count = match has_demand {
-                    true => MAX_RELEASED_LEAVES,
-                    false => {
-                        (PUSHED_LEAVES_PER_THREAD * searcher.thread_count).min(MAX_PUSHED_LEAVES)
-                    }
-                };
-                searcher.release_serial += 1;
-                searcher.release_request = Some(ReleaseRequest {
-                    sent_at: context.now,
-                    bundle_count,
-                    is_overdue: false,
-                    has_backup: false,
-                });
-                (searcher.release_serial, leaf_count)
-            });
-            let (serial, leaf_count) = request.expect("a donor is a searcher");
             deficit = deficit.saturating_sub(bundle_count as usize);
-            self.collector.reply_timeouts.push(Reverse((
-                context.now + reply_timeout,
-                donor,
-                serial,
-            )));
-            let heaviness = context.config.heaviness;
-            context.outbox.send_message(donor, ToWorker::Release { serial, leaf_count, heaviness });
+            self.request_release(donor, MAX_RELEASED_LEAVES, bundle_count, context);
         }
+    }
+
+    pub(super) fn request_release(
+        &mut self,
+        donor: ConnectionId,
+        leaf_count: u32,
+        bundle_count: u32,
+        context: &mut Context,
+    ) {
+        let serial = self.searchers.update_searcher(donor, |searcher| {
+            searcher.release_serial += 1;
+            searcher.release_request = Some(ReleaseRequest {
+                sent_at: context.now,
+                bundle_count,
+                is_overdue: false,
+                has_backup: false,
+            });
+            searcher.release_serial
+        });
+        let serial = serial.expect("a donor is a searcher");
+        let reply_timeout =
+            (2 * self.collector.reply_time).clamp(MIN_REPLY_TIMEOUT, MAX_REPLY_TIMEOUT);
+        self.collector.reply_timeouts.push(Reverse((context.now + reply_timeout, donor, serial)));
+        let heaviness = context.config.heaviness;
+        context.outbox.send_message(donor, ToWorker::Release { serial, leaf_count, heaviness });
     }
 
     /// Neither the bound nor the size of a frontier predicts its work on all trees, so they take
     /// turns. By bound alone, one small set of the best nodes is halved again and again.
-    fn choose_donor(&mut self, has_demand: bool) -> Option<ConnectionId> {
-        self.collector.is_size_turn = has_demand && !self.collector.is_size_turn;
+    fn choose_donor(&mut self) -> Option<ConnectionId> {
+        self.collector.is_size_turn = !self.collector.is_size_turn;
         let largest = self.searchers.find_largest_donor().filter(|_| self.collector.is_size_turn);
         largest.or_else(|| self.searchers.find_heaviest_donor())
     }

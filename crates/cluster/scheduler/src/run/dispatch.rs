@@ -1,15 +1,11 @@
 //! Hands pooled leaves to workers.
 
-use std::time::Duration;
-
 use shunter_protocol::{LeafSet, ToWorker};
 use shunter_tree::{LeafId, SubtreeNode};
 
 use super::{Context, Run, searchers::Demand, suspects::Treatment};
 use crate::{ConnectionId, exposure::find_farthest_connection};
 
-/// While demand takes the best bundles more often than this, pushing them only adds transfers.
-const STALE_POOL_AGE: Duration = Duration::from_millis(500);
 /// When all replies are late, the leader is the straggler, and backups would only add to its load.
 const STRAGGLER_REPLY_FACTOR: u32 = 8;
 /// Bounds the backups of one maintenance interval, for a stall that no reply has revealed yet.
@@ -41,30 +37,8 @@ impl Run {
                 }
                 return;
             }
-            self.dispatched_at = context.now;
             self.collector.record_assignment();
             if !self.start_race(connection, &leaves, context) {
-                self.assign_leaves(connection, leaves, context);
-            }
-        }
-    }
-
-    pub(super) fn is_pool_stale(&self, now: Duration) -> bool {
-        now >= self.dispatched_at + STALE_POOL_AGE
-    }
-
-    /// Gives a busy worker the pooled leaves that are better than all of its own. Otherwise they
-    /// would hold the global bound down until some worker runs out of work.
-    pub(super) fn assign_better_leaves(&mut self, connection: ConnectionId, context: &mut Context) {
-        let Some(searcher) = self.searchers.get_searcher(connection) else { return };
-        if self.is_pool_stale(context.now)
-            && !searcher.is_racing
-            && searcher.load.is_root_solved
-            && searcher.load.lowest_bound.is_finite()
-        {
-            let (leaf_count, bound) = (searcher.thread_count as usize, searcher.load.lowest_bound);
-            let leaves = self.take_leaves(leaf_count, leaf_count, bound.next_down(), context);
-            if !leaves.is_empty() {
                 self.assign_leaves(connection, leaves, context);
             }
         }
@@ -166,7 +140,7 @@ impl Run {
                 }
                 depth
             });
-            (load.idle_thread_count, load.prefetch_count) = (0, 0);
+            (load.idle_thread_count, load.prefetch_count, load.next_bound) = (0, 0, None);
             searcher.assigned_at = context.now;
             searcher.assignment_count += 1;
             searcher.assignment_count
@@ -183,7 +157,7 @@ impl Run {
 
     /// Takes bundles with a bound up to `max_bound`, until it has `leaf_count` leaves or
     /// `bundle_count` bundles. It sets suspects aside.
-    fn take_leaves(
+    pub(super) fn take_leaves(
         &mut self,
         leaf_count: usize,
         mut bundle_count: usize,

@@ -1,5 +1,6 @@
 //! The tree search of one run: who holds which leaf, and how leaves move between workers.
 
+mod balancing;
 mod checkpoints;
 mod collecting;
 mod dispatch;
@@ -60,8 +61,6 @@ pub(crate) struct Run {
     /// Covers the time until the ledger has committed a quarantine.
     quarantined_leaves: BTreeSet<LeafId>,
     pub relay: Relay,
-    /// When the pool last served a demand.
-    dispatched_at: Duration,
     reconciliation: Reconciliation,
 }
 
@@ -80,7 +79,6 @@ impl Run {
             isolated_leaves: BTreeSet::new(),
             quarantined_leaves: BTreeSet::new(),
             relay: Relay::default(),
-            dispatched_at: now,
             reconciliation: Reconciliation::new(config, is_inherited, now),
         }
     }
@@ -182,6 +180,7 @@ impl Run {
         self.advance_race(context);
         self.dispatch_leaves(context);
         self.request_releases(context);
+        self.balance_bounds(context);
     }
 
     /// After a restart of the tree, revokes all leaves of the old one and pools the new root.

@@ -82,6 +82,16 @@ impl Searcher {
             && !self.is_racing
     }
 
+    fn get_backlog_bound(&self) -> Option<f64> {
+        self.load.backlog_bound.filter(|_| self.is_donor())
+    }
+
+    fn get_next_bound(&self) -> Option<f64> {
+        self.load
+            .next_bound
+            .filter(|_| self.load.is_root_solved && !self.is_racing && !self.is_straggler)
+    }
+
     fn is_large_donor(&self) -> bool {
         self.is_donor()
             && self.load.open_node_count / self.thread_count.max(1) >= LARGE_NODE_COUNT_PER_THREAD
@@ -105,6 +115,8 @@ pub(super) struct Searchers {
     donors: BTreeSet<DonorKey>,
     /// The donors with a large frontier, by its size.
     large_donors: BTreeSet<(u32, ConnectionId)>,
+    by_backlog_bound: BTreeSet<(OrderedFloat<f64>, ConnectionId)>,
+    by_next_bound: BTreeSet<(OrderedFloat<f64>, ConnectionId)>,
     /// Workers with idle threads.
     starved_count: usize,
     thread_count: usize,
@@ -119,6 +131,8 @@ impl Searchers {
             by_demand: BTreeSet::new(),
             donors: BTreeSet::new(),
             large_donors: BTreeSet::new(),
+            by_backlog_bound: BTreeSet::new(),
+            by_next_bound: BTreeSet::new(),
             starved_count: 0,
             thread_count: 0,
             expected_bundle_count: 0,
@@ -156,7 +170,15 @@ impl Searchers {
             )
         };
         let (old_demand, old_donor, old_large_donor, old_expected_count) = get_keys(searcher);
+        let get_bound_keys = |searcher: &Searcher| {
+            [searcher.get_backlog_bound(), searcher.get_next_bound()]
+                .map(|bound| Some((OrderedFloat(bound?), connection)))
+        };
+        let [old_backlog, old_next] = get_bound_keys(searcher);
         let result = update(searcher);
+        let [new_backlog, new_next] = get_bound_keys(searcher);
+        replace_key(&mut self.by_backlog_bound, old_backlog, new_backlog);
+        replace_key(&mut self.by_next_bound, old_next, new_next);
         let (new_demand, new_donor, new_large_donor, new_expected_count) = get_keys(searcher);
         let count_starved = |key: Option<(Demand, _, _)>| {
             usize::from(key.is_some_and(|key| key.0 < Demand::Prefetch))
@@ -207,6 +229,16 @@ impl Searchers {
     /// Returns the donor with the most open nodes, unless its frontier is small.
     pub fn find_largest_donor(&self) -> Option<ConnectionId> {
         self.large_donors.last().map(|&(_, connection)| connection)
+    }
+
+    /// Returns the donor whose backlog has the lowest bound, with that bound.
+    pub fn find_best_backlog(&self) -> Option<(f64, ConnectionId)> {
+        self.by_backlog_bound.first().map(|&(bound, connection)| (bound.0, connection))
+    }
+
+    /// Iterates over the workers that would search a better leaf at once, by descending next bound.
+    pub fn iter_receivers(&self) -> impl Iterator<Item = (f64, ConnectionId)> {
+        self.by_next_bound.iter().rev().map(|&(bound, connection)| (bound.0, connection))
     }
 
     pub fn searcher_count(&self) -> usize {

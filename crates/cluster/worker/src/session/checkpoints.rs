@@ -12,7 +12,7 @@ use shunter_tree::{
 };
 use tokio::time::Instant;
 
-use super::{ReleaseRequest, Session};
+use super::{ReleaseRequest, Session, demand::get_bound_report_interval};
 use crate::Search;
 
 pub(super) const INVENTORY_INTERVAL: Duration = Duration::from_secs(60);
@@ -44,6 +44,7 @@ struct Inspection {
     is_blocked: bool,
     /// The queue is empty, and the running tasks may have nodes to share.
     has_only_running_nodes: bool,
+    running_count: usize,
 }
 
 impl<S: Search> Session<S> {
@@ -62,7 +63,9 @@ impl<S: Search> Session<S> {
             mut load,
             is_blocked,
             has_only_running_nodes,
+            running_count,
         } = inspection;
+        self.demand.record_running_count(running_count);
         let has_released =
             checkpoint.as_ref().is_some_and(|(taken, _)| !taken.released_leaves.is_empty());
         let is_drained = load.open_node_count == 0;
@@ -108,8 +111,16 @@ impl<S: Search> Session<S> {
             now + (age / 8).min(MAX_POLL_INTERVAL).max(shortest)
         });
         // Whatever ends a blockage triggers an inspection, so times that have passed need no timer.
-        let times =
-            [Some(self.checkpoint_at), report_at, release_at, poll_at, self.shutdown_flush_limit];
+        let bounds_at = (!is_drained && report_at.is_none())
+            .then(|| now + get_bound_report_interval(&self.pacing));
+        let times = [
+            Some(self.checkpoint_at),
+            bounds_at,
+            report_at,
+            release_at,
+            poll_at,
+            self.shutdown_flush_limit,
+        ];
         let future_times = times.into_iter().flatten().filter(|&time| time > now);
         self.inspect_at = future_times.fold(now + self.pacing.checkpoint_interval, Instant::min);
         self.inspected_at = now;
@@ -171,6 +182,7 @@ impl<S: Search> Session<S> {
             load,
             is_blocked,
             has_only_running_nodes,
+            running_count: frontier.running_count(),
         })
     }
 
@@ -262,6 +274,7 @@ impl<S: Search> Session<S> {
 
         self.statistics += self.search.take_statistics();
         let mut statistics = std::mem::take(&mut self.statistics);
+        self.demand.record_nodes(statistics.node_count, now);
         if self.raced_leaf.is_some() && self.gap_sequence.is_none() {
             // A racer's nodes count only if its tree wins or ends the job.
             self.statistics.node_count = std::mem::take(&mut statistics.node_count);

@@ -11,6 +11,16 @@ const SHORT_ASSIGNMENT: Duration = Duration::from_millis(20);
 /// Leaves that last longer than this make a round trip negligible.
 const LONG_ASSIGNMENT: Duration = Duration::from_millis(500);
 const MAX_PREFETCH_COUNT: u32 = 1024;
+/// A backlog has more nodes than the worker evaluates in this time, and than twice its running ones.
+const BACKLOG_DURATION: Duration = Duration::from_millis(500);
+/// Without this margin on the latter, a quarter of the nodes of one-thread workers would move.
+const BACKLOG_MARGIN: usize = 3;
+/// Keeps the lock of the frontier short.
+const MAX_BACKLOG_COUNT: usize = 1024;
+/// A change of the next bound or of the backlog is reported after this many load intervals.
+const BOUND_REPORT_FACTOR: u32 = 20;
+/// The weight of the latest inspection in the mean count of running nodes.
+const RUNNING_COUNT_WEIGHT: f64 = 0.2;
 
 pub(super) struct DemandTracker {
     pub assignment_count: u32,
@@ -24,6 +34,14 @@ pub(super) struct DemandTracker {
     /// What the leader believes. `None` before the first report on a connection.
     believed: Option<Load>,
     reported_at: Instant,
+    /// Below the thread count where other tasks have some of the threads.
+    mean_running_count: f64,
+    nodes_per_second: f64,
+    counted_at: Instant,
+}
+
+pub(super) fn get_bound_report_interval(pacing: &Pacing) -> Duration {
+    BOUND_REPORT_FACTOR * pacing.load_interval
 }
 
 impl DemandTracker {
@@ -37,6 +55,9 @@ impl DemandTracker {
             prefetch_target: 0,
             believed: None,
             reported_at: now,
+            mean_running_count: 0.0,
+            nodes_per_second: 0.0,
+            counted_at: now,
         }
     }
 
@@ -63,11 +84,28 @@ impl DemandTracker {
         self.believed = Some(Load { open_node_count: 1, is_root_solved, ..Load::default() });
     }
 
+    /// `node_count` nodes were evaluated since the previous call.
+    pub fn record_nodes(&mut self, node_count: u64, now: Instant) {
+        let duration = now - std::mem::replace(&mut self.counted_at, now);
+        self.nodes_per_second = node_count as f64 / duration.max(BACKLOG_DURATION).as_secs_f64();
+    }
+
     pub fn measure_load(&self, frontier: &Frontier, thread_count: u32, now: Instant) -> Load {
         let queued_count = frontier.queued_count() as u32;
         let open_node_count = queued_count + frontier.running_count() as u32;
         let is_low = queued_count <= self.prefetch_target / 2 && self.is_prefetching(now);
+        let get_bound = |rank: usize| Some(frontier.iter_queued_nodes().nth(rank)?.bound);
+        let evaluated_count = (self.nodes_per_second * BACKLOG_DURATION.as_secs_f64()) as usize;
+        let backlog_rank = evaluated_count
+            .min(MAX_BACKLOG_COUNT.min(queued_count as usize / 2))
+            .max((2.0 * self.mean_running_count).round() as usize + BACKLOG_MARGIN);
+        let has_tree_thread = self.mean_running_count >= 0.5;
         Load {
+            next_bound: get_bound(self.mean_running_count as usize / 2)
+                .or(Some(f64::MAX))
+                .filter(|_| has_tree_thread),
+            backlog_bound: get_bound(backlog_rank).filter(|_| open_node_count > thread_count),
+            backlog_count: backlog_rank as u32 + 1,
             assignment_count: self.assignment_count,
             finished_release_serial: 0,
             is_root_solved: false,
@@ -78,6 +116,11 @@ impl DemandTracker {
             lowest_bound: frontier.get_lowest_bound(),
             lowest_depth: self.assigned_depth,
         }
+    }
+
+    pub fn record_running_count(&mut self, running_count: usize) {
+        self.mean_running_count +=
+            RUNNING_COUNT_WEIGHT * (running_count as f64 - self.mean_running_count);
     }
 
     pub fn record_report(&mut self, load: Load, now: Instant) {
@@ -99,7 +142,9 @@ impl DemandTracker {
         } else if needs_leaves(load) != needs_leaves(believed) || has_raised_race_bound {
             Some(self.reported_at + pacing.load_interval)
         } else {
-            None
+            let get_bounds = |load: Load| (load.next_bound, load.backlog_bound);
+            (get_bounds(load) != get_bounds(believed))
+                .then(|| self.reported_at + get_bound_report_interval(pacing))
         }
     }
 

@@ -35,7 +35,7 @@ const FIRST_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a requested checkpoint waits for threads that are inside a node.
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(30);
 /// A full frontier searches depth-first, and would never branch the best leaves of the cluster that
-/// the leader pushes to it. Each push therefore makes room for this many nodes per thread.
+/// the leader pushes to it. Each push to it therefore makes room for this many nodes per thread.
 const OPEN_NODES_PER_PUSH: u64 = 128;
 /// Bounds that room, as a multiple of the leader's limit. A limit below one push is that of a large
 /// cluster, whose open nodes would prolong its ramp-down, so there the multiple is 1.
@@ -419,7 +419,8 @@ impl<S: Search> Session<S> {
         self.is_connected.then_some(self.poll_sharing_timeout().unwrap_or(timeout).min(timeout))
     }
 
-    fn configure_search(&self) {
+    /// Returns those of a depth-first and of a best-first engine.
+    fn compute_open_node_limits(&self) -> [u64; 2] {
         let limit_per_thread = u64::from(self.pacing.open_node_limit_per_thread);
         let limit = limit_per_thread * u64::from(self.thread_count);
         let factor =
@@ -427,8 +428,11 @@ impl<S: Search> Session<S> {
         let limit = limit + self.extra_open_node_count.min(factor * limit);
         let best_first_limit =
             u64::from(self.pacing.best_first_limit_per_thread) * u64::from(self.thread_count);
-        let best_first_limit =
-            limit.max(best_first_limit + self.extra_open_node_count.min(best_first_limit));
+        [limit, limit.max(best_first_limit + self.extra_open_node_count.min(best_first_limit))]
+    }
+
+    fn configure_search(&self) {
+        let [limit, best_first_limit] = self.compute_open_node_limits();
         self.search.set_open_node_limits(limit as usize, best_first_limit as usize);
         self.job.objective.inspect(|&objective| self.search.set_incumbent(objective, None));
     }
@@ -439,8 +443,12 @@ impl<S: Search> Session<S> {
             .with_frontier(|frontier| frontier.queued_count() + frontier.running_count());
         self.search.set_racing_variant(racing_variant.unwrap_or(0));
         let is_push = open_count > self.thread_count as usize;
+        let is_full = open_count as u64 >= self.compute_open_node_limits()[0];
         self.extra_open_node_count = match is_push {
-            true => self.extra_open_node_count + OPEN_NODES_PER_PUSH * u64::from(self.thread_count),
+            true => {
+                self.extra_open_node_count
+                    + u64::from(is_full) * OPEN_NODES_PER_PUSH * u64::from(self.thread_count)
+            }
             false => 0,
         };
         self.configure_search();
