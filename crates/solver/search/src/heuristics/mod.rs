@@ -9,6 +9,7 @@ mod jump;
 mod locks;
 mod neighbourhood;
 mod propagation;
+mod rounding;
 mod rounding_ties;
 mod tabu;
 
@@ -28,7 +29,7 @@ use self::{
 };
 pub(crate) use self::{
     incumbent_completion::register_incumbent_completion, neighbourhood::NeighbourhoodSizes,
-    rounding_ties::register_tie_search,
+    rounding::submit_rounded_solution, rounding_ties::register_tie_search,
 };
 use crate::{
     pool::{Heuristic, Shared},

@@ -7,10 +7,12 @@ use shunter_dense::{
 };
 use shunter_engine::SearchContext;
 use shunter_model::Problem;
-use shunter_relax::CertifiedBound;
+use shunter_relax::{CertifiedBound, LpStatus};
 use shunter_tree::Statistics;
 
 use super::{
+    cuts::separate_local_cuts,
+    exchange::estimate_gap,
     model::{RootInput, RootModel},
     special::{Fallback, create_special_formulation},
 };
@@ -24,6 +26,8 @@ use crate::{
 const SUB_MIP_PROOF_WORK: f64 = 3_000.0;
 const SEQUENTIAL_PROOF_WORK: f64 = 20_000.0;
 const CONCURRENT_PROOF_WORK: f64 = 300_000.0;
+/// A mixed problem keeps its cuts if they close this fraction of its gap.
+const MIN_CUT_GAIN: f64 = 0.4;
 /// Within the dense engine's integrality tolerance, an integer column with this multiple of another column's
 /// coefficient relaxes its row by many units of that column.
 const MIN_BIG_M_RATIO: f64 = 1e5;
@@ -55,6 +59,13 @@ pub(super) fn select_without_lp(
     } else if is_suitable_without_cuts(problem) {
         // The sparse root decides whether a problem without a finite bound is unbounded.
         attempt_proof(context, problem, 0.0)?;
+        let is_mixed = !super::dense_guard::is_pure_binary(input);
+        if is_mixed
+            && !context.shared.settings.limits_engine_work
+            && are_cuts_strong(context, input)
+        {
+            return None;
+        }
         heuristics::register_lp_free_heuristics(context.shared, problem, &input.columns);
         return Some(start_dense_search(context, problem, input, None));
     } else if !is_applicable(problem) {
@@ -73,6 +84,24 @@ pub(super) fn select_without_lp(
     let work_limit = if is_limited { SUB_MIP_PROOF_WORK } else { SEQUENTIAL_PROOF_WORK };
     (attempt_proof(context, problem, work_limit)? == CertifiedBound::INFEASIBLE)
         .then(|| create_dense_formulation(context.shared, problem, input, None))
+}
+
+/// Returns whether a few rounds of cuts close much of the gap that a short dense search leaves. Dense rows of
+/// binary columns give weak cuts, but the rounding of a mixed row can be worth millions of nodes.
+fn are_cuts_strong(context: &mut ThreadContext, input: &RootInput) -> bool {
+    let bound = attempt_proof(context, &input.presolved.problem, SEQUENTIAL_PROOF_WORK);
+    let mut relaxation = input.create_relaxation();
+    if bound == Some(CertifiedBound::INFEASIBLE)
+        || context.shared.settings.cut_round_limit == 0
+        || relaxation.solve_lp(context) != LpStatus::Optimal
+    {
+        return false;
+    }
+    let start = relaxation.lp.get_objective_value();
+    let is_refuted = separate_local_cuts(context, input, &mut relaxation).is_err();
+    context.add_work(relaxation.take_work());
+    let gain = relaxation.lp.get_objective_value() - start;
+    is_refuted || gain >= MIN_CUT_GAIN * estimate_gap(context.get_threshold(), start, gain)
 }
 
 /// Times a large coefficient, the tolerance of a continuous bound decides feasibility, and single

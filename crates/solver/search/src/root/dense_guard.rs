@@ -22,15 +22,19 @@ const FIRST_WORK_LIMIT: f64 = 20_000.0;
 /// A longer attempt would hold a thread for too long without a checkpoint.
 const MAX_ATTEMPT_COUNT: u64 = 9;
 
-/// Schedules the attempts, except for a pure binary problem, on which the choice is reliable.
-pub(super) fn register_attempts(shared: &Shared, input: &RootInput) {
+pub(super) fn is_pure_binary(input: &RootInput) -> bool {
     let problem = &input.presolved.problem;
     let is_binary = |column: usize| {
         problem.is_integer[column]
             && problem.column_upper[column] - problem.column_lower[column] <= 1.0
             || input.presolved.cardinality_column == Some(column)
     };
-    if shared.settings.uses_auxiliary_searches && !(0..problem.column_count()).all(is_binary) {
+    (0..problem.column_count()).all(is_binary)
+}
+
+/// Schedules the attempts, except for a pure binary problem, on which the choice is reliable.
+pub(super) fn register_attempts(shared: &Shared, input: &RootInput) {
+    if shared.settings.uses_auxiliary_searches && !is_pure_binary(input) {
         let attempts =
             Arc::new(GeneralAttempts { input: input.clone(), is_done: AtomicBool::new(false) });
         shared.update_state(|state| state.heuristics.register_heuristic(attempts));

@@ -268,6 +268,7 @@ fn improve_incumbent(
     heuristics::register_lp_heuristics(context.shared, &root);
     let mut fractionals = Vec::new();
     root.relaxation.collect_fractionals(INTEGRALITY_TOLERANCE, &mut fractionals);
+    heuristics::submit_rounded_solution(context, &root.relaxation, &fractionals);
     let columns = fractionals.iter().map(|entry| root.columns.get_full_column(entry.column));
     context.shared.lock_state().heuristics.record_fractional_columns(&Vec::from_iter(columns));
     // The point of an integral LP has been submitted, and its dives and neighbourhoods only repeat it.
