@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use shunter_relax::{RayColumns, Simplex};
 
-use crate::{Cut, CutKind, CutPool, Separator};
+use crate::{Cut, CutKind, CutPool, Separator, separator::SIMPLEX_SELECTION};
 
 /// Serves all nodes of one root, on any thread.
 pub struct NodeSeparator {
@@ -12,21 +12,41 @@ pub struct NodeSeparator {
     ray_columns: RayColumns,
 }
 
+/// The kinds that are found together. Detecting a network would take longer than a round.
+const GROUPS: [&[CutKind]; NodeSeparator::GROUP_COUNT] = [
+    &[CutKind::ImpliedBound, CutKind::Clique, CutKind::Cycle],
+    &[CutKind::MixedIntegerRounding, CutKind::KnapsackCover, CutKind::FlowCover],
+    &[CutKind::ZeroHalf],
+    &[CutKind::Gomory],
+];
+
 impl NodeSeparator {
+    pub const GROUP_COUNT: usize = 4;
+
+    /// Returns the index of the group of separators that has found `cut`.
+    pub fn get_group(cut: &Cut) -> usize {
+        GROUPS
+            .iter()
+            .position(|kinds| kinds.contains(&cut.kind))
+            .expect("a node has no other kinds")
+    }
+
     /// `root` has the rows of the model, without cuts.
     pub fn new(root: Separator<'static>, ray_columns: RayColumns) -> Self {
         Self { root, ray_columns }
     }
 
-    /// Returns a selection of cuts for the optimal solution of `simplex`, and the estimated microseconds.
-    /// They hold wherever its rows and bounds do. It may have further rows and bounded integer columns
+    /// Returns a selection of cuts for the optimal solution of `simplex` from the groups with `is_due`,
+    /// and the estimated microseconds of each group.
+    /// The cuts hold wherever its rows and bounds do. It may have further rows and bounded integer columns
     /// after those of the root. `rotation` varies where the separators start.
     pub fn separate_cuts(
         &self,
         simplex: &mut Simplex,
+        is_due: [bool; Self::GROUP_COUNT],
         rotation: usize,
         should_stop: &dyn Fn() -> bool,
-    ) -> (Vec<Cut>, f64) {
+    ) -> (Vec<Cut>, [f64; Self::GROUP_COUNT]) {
         let (root, problem) = (&self.root, simplex.get_problem());
         let column_count = problem.column_count();
         let mut separator = Separator {
@@ -43,11 +63,19 @@ impl NodeSeparator {
         };
         separator.is_integral.extend(&problem.is_integer[root.is_integral.len()..]);
         separator.magnitudes.resize(column_count, f64::INFINITY);
-        // Detecting a network would take longer than the round.
-        let kinds = CutKind::ALL.into_iter().filter(|&kind| kind != CutKind::Network).collect();
-        let mut cuts = separator.choose_cuts(simplex, kinds, should_stop);
+        let (mut cuts, mut works) = (Vec::new(), [0.0; Self::GROUP_COUNT]);
+        for group in (0..Self::GROUP_COUNT).filter(|&group| is_due[group]) {
+            cuts.extend(separator.separate_cuts(
+                simplex,
+                GROUPS[group].iter().copied().collect(),
+                should_stop,
+            ));
+            works[group] = std::mem::take(&mut separator.work);
+        }
+        let point = separator.create_point(simplex.get_problem(), simplex);
+        let mut cuts = separator.select_cuts(cuts, &point, SIMPLEX_SELECTION);
         cuts.retain(|cut| self.ray_columns.allows_cut(cut.get_vector()));
-        (cuts, separator.work)
+        (cuts, works)
     }
 }
 
@@ -95,7 +123,8 @@ mod tests {
             if simplex.solve(&Limits::default()) != LpStatus::Optimal {
                 continue;
             }
-            let (cuts, _) = separator.separate_cuts(&mut simplex, seed as usize, &|| false);
+            let (cuts, _) =
+                separator.separate_cuts(&mut simplex, [true; _], seed as usize, &|| false);
             cut_count += cuts.len();
             for code in 0..VALUE_COUNT.pow(COLUMN_COUNT as u32) {
                 let get_value = |column| (code / VALUE_COUNT.pow(column) % VALUE_COUNT) as f64;

@@ -22,8 +22,8 @@ pub use factor::set_factorization_stop;
 pub use reduced_costs::{ReducedCosts, Tightening};
 pub use shunter_propagate::{ImpliedBounds, get_representation_error, get_rounding_error_factor};
 pub use simplex::{
-    ApproximateSolver, ApproximateSolverFactory, Basis, Certificate, Limits, LockstepProber,
-    LpStatus, ProbeResult, Simplex, State,
+    ApproximateSolver, ApproximateSolverFactory, Basis, Certificate, GainEstimator, Limits,
+    LockstepProber, LpStatus, ProbeResult, Simplex, State,
 };
 pub use summation::{CompensatedSum, PlainSum, ProductSum};
 pub use zero_cost_rays::RayColumns;

@@ -48,7 +48,7 @@ pub use pool::{PoolConfig, SearchEvent, StartOutcome};
 pub use prepare::{PrepareOptions, Prepared, prepare, prepare_reformulated, prepare_with_blocks};
 pub use repetition::RegionResult;
 pub use search_pool::SearchPool;
-pub use settings::{NodeCuts, Settings};
+pub use settings::{FirstOrderProbes, NodeCuts, Settings};
 use shunter_propagate as domain;
 pub use solve::{SolveOptions, SolveResult, SolveStatus, solve};
 pub use stored_result::{

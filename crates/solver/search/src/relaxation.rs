@@ -16,7 +16,7 @@ use crate::{
 /// The estimated microseconds per matrix entry that propagation reads.
 const PROPAGATION_ENTRY_WORK: f64 = 0.004;
 
-const CYCLES_PER_MICROSECOND: f64 = 3000.0;
+pub(crate) const CYCLES_PER_MICROSECOND: f64 = 3000.0;
 
 /// A value closer to an integer is left to rounding. The acceptance test decides whether that worked.
 pub(crate) const INTEGRALITY_TOLERANCE: f64 = 1e-6;

@@ -15,6 +15,13 @@ define_switch!(SUM_BRANCHING, "tree.sum_branching", true, "Branching on sums of 
 define_switch!(PASSES, "tree.passes", true, "Depth-first passes over a full frontier");
 define_switch!(DUAL_PROOFS, "tree.dual_proofs", true, "Propagation of the duals of pruned nodes");
 define_switch!(CONFLICTS, "tree.conflicts", true, "Conflict analysis of infeasible nodes");
+define_switch!(
+    FIRST_ORDER_PROBES,
+    "tree.first_order_probes",
+    true,
+    "Strong branching by a first-order method"
+);
+define_switch!(DEFERRAL, "tree.deferral", true, "Strict best-first order for expensive nodes");
 define_switch!(TOP_PROBING, "tree.top_probing", true, "More strong branching at the first nodes");
 
 /// Whether the nodes of the general engine change the cuts of their LP.
@@ -25,6 +32,18 @@ pub enum NodeCuts {
     /// While a node costs several times as much as a change of its rows.
     WhereExpensive,
     /// For tests on small models, where it costs far more than it gains (`journal/decisions/node-cuts.md`).
+    Always,
+}
+
+/// Whether strong branching ranks its candidates by a first-order method.
+#[derive(Clone, Copy, Debug, PartialEq, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FirstOrderProbes {
+    Never,
+    /// While it predicts the gains of solved children better than their first pivots do.
+    WhereAccurate,
+    /// For tests on small models, whose children take so few pivots that it only loses
+    /// (`journal/decisions/first-order-probes.md`).
     Always,
 }
 
@@ -59,6 +78,10 @@ pub struct Settings {
     /// A subtree gets its own presolve and cuts after this multiple of their cost was spent in it.
     pub local_root_work_factor: Option<f64>,
     pub node_cuts: NodeCuts,
+    /// With node LPs above these estimated microseconds, no thread plunges, and a node returns to the queue
+    /// after its LP unless it is still the best one.
+    pub expensive_node_work: Option<f64>,
+    pub first_order_probes: FirstOrderProbes,
     /// Whether the general engine selects sums of columns to branch on.
     pub branches_on_sums: bool,
     /// Whether passes under an artificial cutoff raise the bound of a full frontier.
@@ -120,6 +143,11 @@ impl Default for Settings {
             uses_restarts: RESTARTS.is_on(),
             local_root_work_factor: LOCAL_ROOTS.is_on().then_some(6.0),
             node_cuts: if NODE_CUTS.is_on() { NodeCuts::WhereExpensive } else { NodeCuts::Never },
+            expensive_node_work: DEFERRAL.is_on().then_some(10_000.0),
+            first_order_probes: match FIRST_ORDER_PROBES.is_on() {
+                true => FirstOrderProbes::WhereAccurate,
+                false => FirstOrderProbes::Never,
+            },
             branches_on_sums: SUM_BRANCHING.is_on(),
             uses_passes: PASSES.is_on(),
             uses_dual_proofs: DUAL_PROOFS.is_on(),
@@ -147,6 +175,8 @@ impl Settings {
         Self {
             deep_plunge_share: 1.0,
             node_cuts: NodeCuts::Never,
+            expensive_node_work: None,
+            first_order_probes: FirstOrderProbes::Never,
             branches_on_sums: false,
             uses_conflict_search: false,
             uses_auxiliary_searches: false,

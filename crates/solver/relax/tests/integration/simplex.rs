@@ -4,7 +4,7 @@
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use shunter_model::{Problem, ProblemBuilder, SparseVector};
-use shunter_relax::{Limits, LockstepProber, LpStatus, Simplex, State, Tightening};
+use shunter_relax::{GainEstimator, Limits, LockstepProber, LpStatus, Simplex, State, Tightening};
 
 const INFINITY: f64 = f64::INFINITY;
 
@@ -333,6 +333,37 @@ fn lockstep_children_match_sequential_solves() {
         optimal_count > 200 && pruned_count > 100,
         "{optimal_count} optimal, {pruned_count} pruned"
     );
+}
+
+#[test]
+fn first_order_estimates_converge_to_the_gains_of_the_children() {
+    let mut errors = [0.0; 2];
+    for seed in 0..20 {
+        let mut random = Random::seed_from_u64(seed);
+        let mut parent = Simplex::new(&generate_crew_problem(&mut random, 40, 400));
+        let objective = solve_and_verify(&mut parent);
+        let children = list_children(&parent, &mut random);
+        let slices: Vec<&[Tightening]> = children.iter().map(|child| child.as_slice()).collect();
+        // With this typical gain no column is omitted.
+        let estimator = GainEstimator::new(&mut parent, 10.0, 0.3);
+        let estimates = [20, 2000].map(|count| estimator.estimate_gains(&parent, &slices, count));
+        for (index, tightenings) in children.iter().enumerate() {
+            let mut child = parent.clone();
+            tightenings
+                .iter()
+                .for_each(|fix| child.set_column_bounds(fix.column, fix.lower, fix.upper));
+            let gain = solve_and_verify(&mut child) - objective;
+            if gain.is_finite() {
+                (0..2).for_each(|run| errors[run] += (estimates[run][index] - gain).abs());
+                assert!(
+                    (estimates[1][index] - gain).abs() < 0.02 * (1.0 + gain),
+                    "seed {seed}: {} for {gain}",
+                    estimates[1][index]
+                );
+            }
+        }
+    }
+    assert!(errors[1] < 0.1 * errors[0], "{errors:?}");
 }
 
 #[test]

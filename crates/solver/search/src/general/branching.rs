@@ -3,7 +3,8 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use rand::Rng;
-use shunter_engine::{Request, SearchContext};
+use rustc_hash::FxHashSet;
+use shunter_engine::SearchContext;
 use shunter_relax::{CertifiedBound, State};
 use shunter_tree::Side;
 
@@ -11,9 +12,13 @@ use super::{
     history::{Forecast, History, ScoreWeights},
     lockstep::GroupProber,
     mobility::estimate_gain_factors,
-    probing::{Child, Outcome, Prober, SharedProbes, WarmStart},
+    probing::{Child, WarmStart},
+    strong_branching::{
+        Candidate, Findings, MIN_SHARED_WORK, ProbePlan, StrongBranching, has_free_threads,
+    },
 };
 use crate::{
+    FirstOrderProbes,
     domain::Infeasible,
     learning::ConflictActivity,
     pool::{Shared, ThreadContext},
@@ -44,8 +49,6 @@ const SPARSE_FULL_PROBING_FACTOR: f64 = 2.5;
 const MOBILITY_ITERATION_COUNT: f64 = 30.0;
 /// Without strong branching, a candidate without samples has to promise much more than the others.
 const UNPROBED_GAIN_FACTOR: f64 = 0.3;
-/// Cheaper strong branching, in estimated microseconds per node, is not worth a copy of the LP.
-const MIN_SHARED_WORK: f64 = 1000.0;
 /// Beyond this fraction of zero reduced costs, branches rarely change the objective. Strong branching
 /// is then skipped, and the other scores get the factor below.
 pub(super) const MAX_DUAL_DEGENERACY: f64 = 0.96;
@@ -82,8 +85,8 @@ pub(super) struct Brancher {
     mean_node_iteration_count: f64,
     /// The weight of the next node in that mean. The first nodes of a thread have more.
     mean_weight: f64,
-    /// The candidates for strong branching, by descending score.
-    ranking: Vec<(f64, Fractional)>,
+    /// `(score, gain factor, candidate)` for strong branching, by descending score.
+    ranking: Vec<(f64, Option<f64>, Fractional)>,
     /// `None` if the processor cannot probe in lockstep.
     lockstep: Option<GroupProber>,
 }
@@ -97,7 +100,7 @@ impl Brancher {
             shared: shared.clone(),
             tie_break_seed: context.random.random::<u64>() | 1,
             strong_iteration_credit: credit / (shared.thread_count as f64).sqrt(),
-            mean_node_iteration_count: 25.0,
+            mean_node_iteration_count: shared.signals.node_iteration_count.load(),
             mean_weight: 0.5,
             ranking: Vec::new(),
             weights: ScoreWeights::default(),
@@ -107,11 +110,18 @@ impl Brancher {
     }
 
     pub fn record_node_lp(&mut self, iteration_count: u64) {
+        if iteration_count > MAX_LOCKSTEP_ITERATION_COUNT as u64 {
+            self.shared.calibration.lock().record_node_lp(iteration_count);
+        }
         self.add_top_credit(TOP_ITERATION_RATIO * iteration_count as f64);
         self.strong_iteration_credit += STRONG_ITERATION_RATIO * (iteration_count + 2) as f64;
         self.mean_node_iteration_count +=
             self.mean_weight * (iteration_count as f64 - self.mean_node_iteration_count);
         self.mean_weight = MEAN_WEIGHT.max(self.mean_weight / (1.0 + self.mean_weight));
+    }
+
+    pub fn get_mean_iteration_count(&self) -> f64 {
+        self.mean_node_iteration_count
     }
 
     /// Chooses among `fractionals`. `state` is the node's LP state, which is restored afterwards.
@@ -140,7 +150,7 @@ impl Brancher {
         self.is_top_node = depth < TOP_DEPTH && !is_degenerate && self.can_afford_top_probing();
         // Threads without a node probe for free.
         let has_helpers = !is_degenerate
-            && self.shared.signals.idle_count.load(Relaxed) > 0
+            && has_free_threads(&self.shared)
             && self.mean_node_iteration_count * relaxation.get_iteration_work() > MIN_SHARED_WORK;
         let is_dense = relaxation.lp.get_inverse_density() >= FULL_PROBING_DENSITY;
         let density_factor = if is_dense { 1.0 } else { SPARSE_FULL_PROBING_FACTOR };
@@ -156,11 +166,10 @@ impl Brancher {
                 (false, false) => 0,
             };
         let overall = self.history.get_overall_estimate();
-        let mut best = Best {
+        let mut best = Candidate {
             score: f64::NEG_INFINITY,
             fractional: fractionals[0],
-            child_bounds: [CertifiedBound::TRIVIAL; 2],
-            child_starts: [None, None],
+            children: [Child::UNKNOWN; 2],
         };
         self.ranking.clear();
         let is_unreliable = |&&fractional: &&Fractional| {
@@ -186,31 +195,75 @@ impl Brancher {
             }
             let score = self.compute_score(fractional, &forecast, activity);
             if forecast.get_sample_count() < reliability {
-                self.ranking.push((score, fractional));
+                self.ranking.push((
+                    score,
+                    factors.as_ref().map(|factors| factors[index]),
+                    fractional,
+                ));
             } else if score > best.score {
                 (best.score, best.fractional) = (score, fractional);
             }
         }
         if !self.ranking.is_empty() {
             self.ranking.sort_unstable_by(|first, second| second.0.total_cmp(&first.0));
-            let work = relaxation.get_work();
-            let plan = self.plan_probes(uses_lockstep, depth);
-            let is_tightened =
-                self.branch_strongly(relaxation, state, plan, &mut best, activity, context);
+            // Equal factors mean equal rows of the tableau, up to their sign.
+            let mut seen = FxHashSet::default();
+            let is_distinct = |(_, factor, fractional): &&(f64, Option<f64>, Fractional)| {
+                let distance = fractional.get_distance(fractional.get_nearest_side());
+                factor.is_none_or(|factor| {
+                    seen.insert([factor, distance].map(|value| (value as f32).to_bits() >> 6))
+                })
+            };
+            let candidates =
+                Vec::from_iter(self.ranking.iter().filter(is_distinct).map(|entry| entry.2));
+            let (work, plan) = (relaxation.get_work(), self.plan_probes(uses_lockstep, depth));
+            let (mut lockstep, iteration_work) =
+                (self.lockstep.take(), relaxation.get_iteration_work());
+            let findings = StrongBranching {
+                shared: &self.shared,
+                history: &self.history,
+                lockstep: lockstep.as_mut(),
+                relaxation,
+                state,
+                context,
+                plan,
+                compute_score: &|fractional, gains| {
+                    let mut forecast =
+                        self.history.get_forecast(fractional, self.history.get_overall_estimate());
+                    forecast.gains = gains;
+                    self.compute_score(fractional, &forecast, activity)
+                },
+                findings: Findings::default(),
+            }
+            .probe_candidates(&candidates, best.score);
+            self.lockstep = lockstep;
             let iteration_count =
-                (relaxation.get_work() - work) / relaxation.get_iteration_work() + 2.0;
+                (relaxation.get_work() - work - findings.exact_work) / iteration_work + 2.0;
             if self.is_top_node {
                 self.add_top_credit(-iteration_count);
             } else if !is_probing_fully {
                 self.strong_iteration_credit -= iteration_count;
             }
-            if is_tightened? {
+            findings
+                .changes
+                .iter()
+                .try_for_each(|&change| relaxation.domain.apply_change(change))?;
+            if !findings.changes.is_empty() {
+                if let Some(state) = findings.restart.map(|start| self.adopt_warm_start(start)) {
+                    relaxation.lp.restore_state(&state);
+                }
                 return Ok(None);
             }
+            best = findings.best.filter(|probed| probed.score > best.score).unwrap_or(best);
+            best.children
+                .iter_mut()
+                .for_each(|child| child.bound = child.bound.max(findings.node_bound));
         }
-        let Best { fractional, child_bounds, child_starts, .. } = best;
+        let Candidate { fractional, children, .. } = best;
+        let child_bounds = children.each_ref().map(|child| child.bound);
         let child_starts =
-            child_starts.map(|start| start.map(|start| self.adopt_warm_start(start)));
+            children.map(|child| child.start.map(|start| self.adopt_warm_start(start)));
+        self.shared.signals.node_iteration_count.store(self.mean_node_iteration_count.round());
         let first_side = self.history.get_forecast(fractional, overall).choose_first_side();
         Ok(Some(Choice { fractional, first_side, child_bounds, child_starts }))
     }
@@ -267,129 +320,12 @@ impl Brancher {
             iteration_limit: (2.0 * mean).clamp(10.0, max_iteration_count) as u64,
             lookahead: self.get_racing_factors().1 * lookahead,
             records_sums: depth < TOP_DEPTH,
+            has_stages: match self.shared.settings.first_order_probes {
+                FirstOrderProbes::Never => false,
+                // The first node cannot know how long its children take.
+                FirstOrderProbes::WhereAccurate => mean > max_iteration_count || depth == 0,
+                FirstOrderProbes::Always => true,
+            },
         }
-    }
-
-    /// Returns whether the probed `fractional` replaced `best`.
-    fn update_best(
-        &self,
-        best: &mut Best,
-        fractional: Fractional,
-        children: [Child; 2],
-        activity: &ConflictActivity,
-    ) -> bool {
-        let mut forecast =
-            self.history.get_forecast(fractional, self.history.get_overall_estimate());
-        forecast.gains = children.each_ref().map(|child| child.gain);
-        let score = self.compute_score(fractional, &forecast, activity);
-        let is_better = score > best.score;
-        if is_better {
-            let child_bounds = children.each_ref().map(|child| child.bound);
-            *best = Best {
-                score,
-                fractional,
-                child_bounds,
-                child_starts: children.map(|child| child.start),
-            };
-        }
-        is_better
-    }
-
-    /// Probes `ranking` and updates `best`. Returns whether it tightened the domain.
-    fn branch_strongly(
-        &mut self,
-        relaxation: &mut Relaxation,
-        state: &State,
-        ProbePlan { uses_lockstep, iteration_limit, lookahead, records_sums }: ProbePlan,
-        best: &mut Best,
-        activity: &ConflictActivity,
-        context: &mut dyn SearchContext,
-    ) -> Result<bool, Infeasible> {
-        let (history, objective) = (self.history.clone(), relaxation.lp.get_objective_value());
-        let prober = Prober { history, objective, iteration_limit, uses_lockstep };
-        let candidates: Vec<Fractional> =
-            self.ranking.iter().map(|&(_, fractional)| fractional).collect();
-        let mut groups = candidates.chunks(prober.get_group_size());
-        let work = (candidates.len().min(LOOKAHEAD) as u64 * prober.iteration_limit) as f64
-            * relaxation.get_iteration_work();
-        let idle_count =
-            if work > MIN_SHARED_WORK { self.shared.signals.idle_count.load(Relaxed) } else { 0 };
-        let mut shared_probes = (idle_count > 0).then(|| {
-            SharedProbes::offer(&self.shared, &prober, relaxation, state, candidates.clone())
-        });
-        let (mut failure_count, mut node_bound, mut changes) =
-            (0, CertifiedBound::TRIVIAL, Vec::new());
-        let mut restart = None;
-        let lookahead = lookahead + idle_count * prober.get_group_size();
-        while failure_count < lookahead && changes.len() <= idle_count / 2 {
-            let lockstep = self.lockstep.as_mut().filter(|_| uses_lockstep);
-            let results = match &mut shared_probes {
-                Some(probes) => probes.take_results(relaxation, lockstep, context),
-                None => groups
-                    .next()
-                    .map(|group| prober.probe_group(relaxation, state, group, lockstep, context)),
-            };
-            let Some(results) = results else { break };
-            for (fractional, children) in results {
-                failure_count += 1;
-                match children {
-                    Outcome::Pruned { side, start }
-                        if records_sums && self.history.is_sum(fractional.column) =>
-                    {
-                        *best = Best::from_pruned_side(fractional, side, start);
-                        return Ok(false);
-                    }
-                    Outcome::Pruned { side, start } => {
-                        changes.push(fractional.get_change(side.get_opposite()));
-                        restart = start.or(restart);
-                    }
-                    Outcome::Open(children) => {
-                        node_bound = node_bound.max(children[0].bound.min(children[1].bound));
-                        if self.update_best(best, fractional, children, activity) {
-                            failure_count = 0;
-                        }
-                    }
-                }
-            }
-            if context.poll_request() == Request::Stop {
-                break;
-            }
-        }
-        best.child_bounds = best.child_bounds.map(|bound| bound.max(node_bound));
-        changes.iter().try_for_each(|&change| relaxation.domain.apply_change(change))?;
-        if let Some(state) = restart.map(|start| self.adopt_warm_start(start)) {
-            relaxation.lp.restore_state(&state);
-        }
-        Ok(!changes.is_empty())
-    }
-}
-
-#[derive(Clone, Copy)]
-struct ProbePlan {
-    uses_lockstep: bool,
-    /// For each child.
-    iteration_limit: u64,
-    /// The probes end after this many candidates without a better one.
-    lookahead: usize,
-    /// Whether a sum with a pruned side becomes the branch. Only the path keeps its bound in other
-    /// processes and under other roots (`journal/decisions/class-cuts.md`).
-    records_sums: bool,
-}
-
-/// The candidate with the highest score so far.
-struct Best {
-    score: f64,
-    fractional: Fractional,
-    child_bounds: [CertifiedBound; 2],
-    child_starts: [Option<WarmStart>; 2],
-}
-
-impl Best {
-    /// `start` belongs to the other side.
-    fn from_pruned_side(fractional: Fractional, side: Side, start: Option<WarmStart>) -> Self {
-        let (mut child_bounds, mut child_starts) = ([CertifiedBound::TRIVIAL; 2], [None, None]);
-        child_bounds[side as usize] = CertifiedBound::INFEASIBLE;
-        child_starts[side.get_opposite() as usize] = start;
-        Self { score: f64::INFINITY, fractional, child_bounds, child_starts }
     }
 }

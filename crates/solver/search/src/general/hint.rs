@@ -5,13 +5,14 @@ use std::sync::{Arc, Weak};
 use shunter_relax::Basis;
 use shunter_tree::Branch;
 
-use super::{CutList, sums::SumLayout};
+use super::{CutList, node_cuts::EvictableCuts, sums::SumLayout};
 use crate::{
     domain::BoundChange, relaxation::Fractional, restriction::Restriction, root::LocalRoot,
 };
 
 /// The bound changes of a node and its ancestors. Open nodes share the links that they have in
 /// common. The changes stay valid because the cutoff never rises.
+#[derive(Default)]
 pub(super) struct ChangeChain {
     pub changes: Box<[BoundChange]>,
     pub parent: Option<Arc<ChangeChain>>,
@@ -49,19 +50,29 @@ pub(crate) struct NodeHint {
     /// The sum columns of `basis`.
     pub(super) sums: Arc<SumLayout>,
     /// The last rows of `basis`. `None` stands for the cuts of `root`.
-    pub(super) cuts: Option<Arc<CutList>>,
+    pub(super) cuts: Option<Arc<EvictableCuts>>,
     pub(super) basis: Basis,
     /// They name a sum by its id.
     pub(super) changes: Arc<ChangeChain>,
     pub(super) point: Option<BranchingPoint>,
+    /// Whether `basis` is the node's own optimal one, because the node was deferred after its LP.
+    pub(super) is_solved: bool,
 }
 
 impl NodeHint {
     /// Returns whether the basis and the cuts apply. With its own cuts, a node also fits the later
-    /// generations of its root.
+    /// generations of its root, until they are evicted.
     pub(super) fn fits_root(&self, root: &Arc<LocalRoot>) -> bool {
-        self.root.as_ptr() == Arc::as_ptr(root)
-            || (self.cuts.is_some() && Arc::ptr_eq(&self.columns, &root.model.columns))
+        match &self.cuts {
+            Some(cuts) => {
+                Arc::ptr_eq(&self.columns, &root.model.columns) && cuts.get_list().is_some()
+            }
+            None => self.root.as_ptr() == Arc::as_ptr(root),
+        }
+    }
+
+    pub(super) fn get_cuts(&self) -> Option<Arc<CutList>> {
+        self.cuts.as_ref()?.get_list()
     }
 
     /// Returns the changes in `columns`, those of another root.

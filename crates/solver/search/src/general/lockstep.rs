@@ -7,7 +7,7 @@ use shunter_relax::{CertifiedBound, LockstepProber, LpStatus, State, Tightening}
 use shunter_tree::Side;
 
 use super::probing::{Child, Outcome, ProbeResult, Prober, WarmStart};
-use crate::relaxation::{Fractional, Relaxation};
+use crate::relaxation::{CYCLES_PER_MICROSECOND, Fractional, Relaxation};
 
 /// Each candidate has two children.
 pub(super) const GROUP_SIZE: usize = LockstepProber::BATCH_SIZE / 2;
@@ -22,8 +22,6 @@ const MIN_WARM_START_ITERATION_COUNT: u64 = 8;
 
 /// A lane that fails after this many pivots still ranks its candidate.
 const MIN_ESTIMATE_ITERATION_COUNT: u64 = 10;
-
-const CYCLES_PER_MICROSECOND: f64 = 3000.0;
 
 /// What one lane established about its child.
 enum Verdict {
@@ -85,14 +83,7 @@ impl GroupProber {
         group: &[Fractional],
         context: &mut dyn SearchContext,
     ) -> Vec<ProbeResult> {
-        let mut results = Vec::new();
-        let mut open = Vec::new();
-        for &fractional in group {
-            match self.propagate_children(prober, relaxation, fractional, 2 * open.len()) {
-                Ok(()) => open.push(fractional),
-                Err(side) => results.push((fractional, Outcome::Pruned { side, start: None })),
-            }
-        }
+        let (open, mut results) = prober.propagate_group(relaxation, group, &mut self.children);
         let estimates = self.solve_children(prober, relaxation, 2 * open.len(), context);
         let (mut unresolved, threshold) = (Vec::new(), context.get_threshold());
         for (index, &fractional) in open.iter().enumerate() {
@@ -157,40 +148,6 @@ impl GroupProber {
         });
         let gain = (estimate.objective - prober.objective).max(0.0);
         Verdict::Open(Child { gain, bound: CertifiedBound::TRIVIAL, start })
-    }
-
-    /// Stores the changes of both children from `first_child` on, or returns the infeasible side.
-    fn propagate_children(
-        &mut self,
-        prober: &Prober,
-        relaxation: &mut Relaxation,
-        fractional: Fractional,
-        first_child: usize,
-    ) -> Result<(), Side> {
-        let (domain, is_integer) = (&mut relaxation.domain, &relaxation.problem.is_integer);
-        for side in Side::BOTH {
-            let trail_length = domain.get_trail_length();
-            let propagation = prober.propagate_child(domain, fractional, side);
-            let changes = domain.iter_changes(trail_length..domain.get_trail_length());
-            let child = &mut self.children[first_child + side as usize];
-            child.clear();
-            child.extend(changes.filter(|change| is_integer[change.column as usize]).map(
-                |change| {
-                    let (lower, upper) = if change.is_upper {
-                        (f64::NEG_INFINITY, change.value)
-                    } else {
-                        (change.value, f64::INFINITY)
-                    };
-                    Tightening { column: change.column as usize, lower, upper }
-                },
-            ));
-            domain.backtrack(trail_length);
-            if propagation.is_err() {
-                prober.history.record_outcome(fractional.column, side, true);
-                return Err(side);
-            }
-        }
-        Ok(())
     }
 
     fn solve_children(

@@ -3,6 +3,7 @@
 mod accurate_node;
 mod basis_cache;
 mod branching;
+mod calibration;
 mod dispatch;
 mod hint;
 mod history;
@@ -17,20 +18,22 @@ mod probing;
 mod regions;
 mod root_probing;
 mod stack;
+mod strong_branching;
 mod sums;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use shunter_engine::{NodeEngine, NodeResult, SearchContext};
-use shunter_relax::CertifiedBound;
+use shunter_relax::{Basis, CertifiedBound};
 use shunter_tree::{Decision, Hint, Side};
 
 pub(crate) use self::{
     basis_cache::BasisCache,
+    calibration::Calibration,
     dispatch::Dispatcher,
     hint::NodeHint,
     kernel::KernelSchedule,
-    node_cuts::RootCuts,
+    node_cuts::{CutMemory, RootCuts},
     root_probing::{Shard, probe_root},
     sums::{SumLayout, SumTable},
 };
@@ -38,7 +41,7 @@ use self::{
     basis_cache::{NodeKey, compute_node_key},
     branching::Brancher,
     dispatch::Workspace,
-    hint::BranchingPoint,
+    hint::{BranchingPoint, ChangeChain},
     history::History,
     node_cuts::CutList,
     plunge::PlungeLimit,
@@ -179,7 +182,7 @@ impl GeneralEngine {
                 > self.plunge.compute_bound_limit(queued_bound, threshold);
         // Only the first node of a task gets new cuts.
         let awaits_cuts = self.cut_work > 0.0 && !self.plunge.is_deep();
-        self.stack.get_depth() > 0 && (is_behind || awaits_cuts)
+        self.stack.get_depth() > 0 && (is_behind || awaits_cuts || self.is_node_expensive())
     }
 
     fn check_witness(&self, result: &NodeResult, threshold: f64) {
@@ -197,15 +200,44 @@ impl GeneralEngine {
     /// Leaves the current node open, with the hint of its parent.
     fn postpone_node(&mut self) -> NodeResult {
         let hint = match self.stack.get_depth().checked_sub(1) {
-            Some(depth) => Some(self.stack.export_hint(
-                depth,
-                self.entry.origin.map(|(_, side)| side),
-                &self.relaxation,
-                (&self.root, &self.sums.layout, &self.cuts),
-            ) as Hint),
+            Some(depth) => {
+                Some(self.export_child_hint(depth, self.entry.origin.map(|(_, side)| side)))
+            }
             None => self.task_hint.clone(),
         };
         NodeResult::postpone_node(self.entry.bound, hint)
+    }
+
+    /// Leaves the solved first node of the task open, with its own basis.
+    fn defer_node(&mut self) -> NodeResult {
+        self.has_ended_plunge = true;
+        let hint = self.create_hint(self.relaxation.lp.get_basis(), self.stack.get_task_changes());
+        NodeResult::postpone_node(
+            self.entry.bound,
+            Some(Arc::new(NodeHint { is_solved: true, ..hint })),
+        )
+    }
+
+    fn export_child_hint(&mut self, parent_depth: usize, side: Option<Side>) -> Hint {
+        let (basis, changes) =
+            self.stack.export_start(parent_depth, side, &self.relaxation, &self.sums.layout);
+        let point = self.stack.get_frame(parent_depth).point;
+        Arc::new(NodeHint { point, ..self.create_hint(basis, changes) })
+    }
+
+    fn create_hint(&self, basis: Basis, changes: Arc<ChangeChain>) -> NodeHint {
+        let register_cuts =
+            |cuts| self.shared.cut_memory.register_cuts(cuts, self.entry.bound.get_value());
+        NodeHint {
+            root: Arc::downgrade(&self.root),
+            columns: self.root.model.columns.clone(),
+            sums: self.sums.layout.clone(),
+            cuts: self.cuts.clone().map(register_cuts),
+            basis,
+            changes,
+            point: None,
+            is_solved: false,
+        }
     }
 }
 
@@ -295,11 +327,6 @@ impl NodeEngine for GeneralEngine {
     }
 
     fn export_hint(&mut self, parent_depth: usize, decision: Decision) -> Option<Hint> {
-        Some(self.stack.export_hint(
-            parent_depth,
-            Some(decision.side),
-            &self.relaxation,
-            (&self.root, &self.sums.layout, &self.cuts),
-        ))
+        Some(self.export_child_hint(parent_depth, Some(decision.side)))
     }
 }

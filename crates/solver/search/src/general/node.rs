@@ -42,6 +42,9 @@ impl GeneralEngine {
                 LpStatus::Interrupted => return Ok(self.postpone_node()),
                 _ => return self.decide_accurately(context),
             }
+            if std::mem::take(&mut self.advance.is_deferred) {
+                return Ok(self.defer_node());
+            }
             let trail_length = self.relaxation.domain.get_trail_length();
             self.relaxation.fix_by_reduced_costs(context.get_threshold())?;
             if self.relaxation.is_solution_cut_off(trail_length) {
@@ -80,7 +83,9 @@ impl GeneralEngine {
         let status = self.relaxation.solve_lp(context);
         let iteration_count = self.relaxation.lp.get_iteration_count() - iteration_count
             + std::mem::take(&mut self.advance.iteration_count);
-        self.brancher.record_node_lp(iteration_count);
+        if !std::mem::take(&mut self.advance.is_resumed) {
+            self.brancher.record_node_lp(iteration_count);
+        }
         self.plunge.record_iterations(iteration_count);
         let objective =
             self.advance.objective.take().unwrap_or(self.relaxation.lp.get_objective_value());

@@ -10,7 +10,7 @@ use std::{
 };
 
 use shunter_engine::{Request, SearchContext};
-use shunter_relax::{CertifiedBound, LpStatus, State};
+use shunter_relax::{CertifiedBound, GainEstimator, LpStatus, State, Tightening};
 use shunter_tree::Side;
 
 use super::{
@@ -20,7 +20,7 @@ use super::{
 use crate::{
     domain::{Domain, Infeasible},
     pool::{Shared, SharedStep, ThreadContext},
-    relaxation::{Fractional, INTEGRALITY_TOLERANCE, Relaxation},
+    relaxation::{CYCLES_PER_MICROSECOND, Fractional, INTEGRALITY_TOLERANCE, Relaxation},
 };
 
 /// While it waits for another thread's result, the owner checks for a stop request this often.
@@ -35,6 +35,10 @@ pub(super) struct Child {
     pub gain: f64,
     pub bound: CertifiedBound,
     pub start: Option<WarmStart>,
+}
+
+impl Child {
+    pub const UNKNOWN: Self = Self { gain: 0.0, bound: CertifiedBound::TRIVIAL, start: None };
 }
 
 /// The basis that strong branching reached in a child.
@@ -61,12 +65,21 @@ pub(super) type ProbeResult = (Fractional, Outcome);
 pub(super) struct Prober {
     pub history: History,
     pub objective: f64,
+    /// For each child.
     pub iteration_limit: u64,
-    pub uses_lockstep: bool,
+    pub method: Method,
+}
+
+/// How the gain of a child is found.
+#[derive(Clone)]
+pub(super) enum Method {
+    Simplex,
+    Lockstep,
+    FirstOrder(Arc<GainEstimator>),
 }
 
 impl Prober {
-    /// Probes `group`: in lockstep if `lockstep` is given, and else one by one.
+    /// Probes at most [`Self::get_group_size`] candidates. `lockstep` is `None` on a processor without it.
     pub fn probe_group(
         &self,
         relaxation: &mut Relaxation,
@@ -75,9 +88,14 @@ impl Prober {
         lockstep: Option<&mut GroupProber>,
         context: &mut dyn SearchContext,
     ) -> Vec<ProbeResult> {
-        match lockstep {
-            Some(lockstep) => lockstep.probe_group(self, relaxation, state, group, context),
-            None => group
+        match (&self.method, lockstep) {
+            (Method::FirstOrder(estimator), _) => {
+                self.estimate_group(estimator, relaxation, group, context.get_threshold())
+            }
+            (Method::Lockstep, Some(lockstep)) => {
+                lockstep.probe_group(self, relaxation, state, group, context)
+            }
+            _ => group
                 .iter()
                 .map(|&candidate| self.probe_candidate(relaxation, state, candidate, context))
                 .collect(),
@@ -85,11 +103,105 @@ impl Prober {
     }
 
     pub fn get_group_size(&self) -> usize {
-        if self.uses_lockstep { GROUP_SIZE } else { 1 }
+        match self.method {
+            Method::Simplex => 1,
+            Method::Lockstep => GROUP_SIZE,
+            Method::FirstOrder(_) => GainEstimator::BATCH_SIZE / 2,
+        }
+    }
+
+    /// Returns the estimated microseconds for `candidate_count` candidates that reach the iteration limit.
+    pub fn estimate_work(&self, relaxation: &Relaxation, candidate_count: usize) -> f64 {
+        let iteration_work = match &self.method {
+            Method::FirstOrder(estimator) => {
+                let cycles = estimator.estimate_iteration_cycles() / self.get_group_size();
+                cycles as f64 / CYCLES_PER_MICROSECOND
+            }
+            _ => relaxation.get_iteration_work(),
+        };
+        (candidate_count as u64 * self.iteration_limit) as f64 * iteration_work
+    }
+
+    fn estimate_group(
+        &self,
+        estimator: &GainEstimator,
+        relaxation: &mut Relaxation,
+        group: &[Fractional],
+        threshold: f64,
+    ) -> Vec<ProbeResult> {
+        let mut tightenings = vec![Vec::new(); 2 * group.len()];
+        let (open, mut results) = self.propagate_group(relaxation, group, &mut tightenings);
+        let children = Vec::from_iter(tightenings[..2 * open.len()].iter().map(Vec::as_slice));
+        let gains = estimator.estimate_gains(&relaxation.lp, &children, self.iteration_limit);
+        relaxation.add_work(self.estimate_work(relaxation, self.get_group_size()));
+        for (fractional, gains) in open.into_iter().zip(gains.chunks(2)) {
+            let children = Side::BOTH.map(|side| {
+                let gain = gains[side as usize].min(threshold - self.objective);
+                self.history.record_gain(fractional, side, gain);
+                Child { gain, ..Child::UNKNOWN }
+            });
+            results.push((fractional, Outcome::Open(children)));
+        }
+        results
+    }
+
+    /// Returns the candidates of `group` whose children both survive propagation, and the results of the
+    /// others. The changes of those children go to `tightenings`, in the same order.
+    pub fn propagate_group(
+        &self,
+        relaxation: &mut Relaxation,
+        group: &[Fractional],
+        tightenings: &mut [Vec<Tightening>],
+    ) -> (Vec<Fractional>, Vec<ProbeResult>) {
+        let (mut open, mut results) = (Vec::new(), Vec::new());
+        for &fractional in group {
+            match self.propagate_children(
+                relaxation,
+                fractional,
+                &mut tightenings[2 * open.len()..],
+            ) {
+                Ok(()) => open.push(fractional),
+                Err(side) => results.push((fractional, Outcome::Pruned { side, start: None })),
+            }
+        }
+        (open, results)
+    }
+
+    /// Stores the changes of both children in `tightenings`, or returns the infeasible side.
+    fn propagate_children(
+        &self,
+        relaxation: &mut Relaxation,
+        fractional: Fractional,
+        tightenings: &mut [Vec<Tightening>],
+    ) -> Result<(), Side> {
+        let (domain, is_integer) = (&mut relaxation.domain, &relaxation.problem.is_integer);
+        for side in Side::BOTH {
+            let trail_length = domain.get_trail_length();
+            let propagation = self.propagate_child(domain, fractional, side);
+            let changes = domain.iter_changes(trail_length..domain.get_trail_length());
+            let child = &mut tightenings[side as usize];
+            child.clear();
+            child.extend(changes.filter(|change| is_integer[change.column as usize]).map(
+                |change| {
+                    let (lower, upper) = if change.is_upper {
+                        (f64::NEG_INFINITY, change.value)
+                    } else {
+                        (change.value, f64::INFINITY)
+                    };
+                    Tightening { column: change.column as usize, lower, upper }
+                },
+            ));
+            domain.backtrack(trail_length);
+            if propagation.is_err() {
+                self.history.record_outcome(fractional.column, side, true);
+                return Err(side);
+            }
+        }
+        Ok(())
     }
 
     /// Applies the branch to `domain`. The caller backtracks.
-    pub fn propagate_child(
+    fn propagate_child(
         &self,
         domain: &mut Domain,
         fractional: Fractional,
@@ -192,7 +304,7 @@ impl SharedStep for Batch {
     fn run_part(&self, context: &mut ThreadContext) {
         context.columns = Some(self.prober.history.columns.clone());
         let mut relaxation = self.relaxation.clone();
-        let mut lockstep = GroupProber::new().filter(|_| self.prober.uses_lockstep);
+        let mut lockstep = GroupProber::new();
         while !context.has_queued_work()
             && let Some(group) = self.claim_group()
         {
@@ -238,29 +350,26 @@ impl SharedProbes {
         Self { shared: shared.clone(), batch, results, missing_count }
     }
 
-    /// Returns the results of a finished group, or else computes or awaits one. `None` ends the batch.
-    pub fn take_results(
+    /// Returns a group for the owner if the batch `is_open`, and otherwise withdraws the unclaimed ones.
+    pub fn claim_group(&mut self, is_open: bool) -> Option<&[Fractional]> {
+        while let Some(group) = self.batch.claim_group() {
+            self.missing_count -= 1;
+            if is_open {
+                return Some(group);
+            }
+        }
+        None
+    }
+
+    /// Returns the results of a group that another thread has claimed. `None` ends the batch.
+    pub fn wait_for_results(
         &mut self,
-        relaxation: &mut Relaxation,
-        lockstep: Option<&mut GroupProber>,
         context: &mut dyn SearchContext,
     ) -> Option<Vec<ProbeResult>> {
         self.missing_count = self.missing_count.checked_sub(1)?;
-        if let Ok(results) = self.results.try_recv() {
-            return Some(results);
-        }
-        if let Some(group) = self.batch.claim_group() {
-            return Some(self.batch.prober.probe_group(
-                relaxation,
-                &self.batch.state,
-                group,
-                lockstep,
-                context,
-            ));
-        }
         while context.poll_request() != Request::Stop {
-            if let Ok(result) = self.results.recv_timeout(STOP_POLL_INTERVAL) {
-                return Some(result);
+            if let Ok(results) = self.results.recv_timeout(STOP_POLL_INTERVAL) {
+                return Some(results);
             }
         }
         None

@@ -7,7 +7,7 @@ use shunter_relax::{LpStatus, State};
 
 use super::{
     history::History,
-    probing::{Outcome, Prober},
+    probing::{Method, Outcome, Prober},
 };
 use crate::{
     domain::{BoundChange, Infeasible},
@@ -48,7 +48,7 @@ pub(crate) fn probe_root(
         history: History::new(Arc::clone(&context.shared.pseudocosts), root),
         objective: relaxation.lp.get_objective_value(),
         iteration_limit: ITERATION_LIMIT,
-        uses_lockstep: false,
+        method: Method::Simplex,
     };
     relaxation.collect_fractionals(INTEGRALITY_TOLERANCE, &mut fractionals);
     relaxation.take_work();

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use shunter_relax::{Basis, CertifiedBound, State};
 use shunter_tree::Side;
 
-use super::hint::{BranchingPoint, ChangeChain, NodeHint};
-use super::{CutList, sums::SumLayout};
-use crate::{domain::BoundChange, relaxation::Relaxation, root::LocalRoot};
+use super::hint::{BranchingPoint, ChangeChain};
+use super::sums::SumLayout;
+use crate::{domain::BoundChange, relaxation::Relaxation};
 
 /// The memory for saved factorizations. Shallower frames fall back on their basis.
 const STATE_BUDGET_BYTES: usize = 32 << 20;
@@ -104,13 +104,14 @@ impl NodeStack {
         }
     }
 
-    pub fn export_hint(
+    /// Returns the basis and the changes for the child on `side` of the frame at `depth`.
+    pub fn export_start(
         &mut self,
         depth: usize,
         side: Option<Side>,
         relaxation: &Relaxation,
-        (root, sums, cuts): (&Arc<LocalRoot>, &Arc<SumLayout>, &Option<Arc<CutList>>),
-    ) -> Arc<NodeHint> {
+        sums: &SumLayout,
+    ) -> (Basis, Arc<ChangeChain>) {
         let linked_count = self.frames[..=depth].partition_point(|frame| frame.changes.is_some());
         for index in linked_count..=depth {
             let (start, parent) = match index.checked_sub(1).map(|index| &self.frames[index]) {
@@ -123,19 +124,14 @@ impl NodeStack {
                 .collect();
             self.frames[index].changes = Some(Arc::new(ChangeChain { changes, parent }));
         }
-        let Frame { basis, changes, point, child_starts, .. } = &self.frames[depth];
+        let Frame { basis, changes, child_starts, .. } = &self.frames[depth];
         let basis = side
             .and_then(|side| child_starts[side as usize].as_ref())
             .map_or_else(|| basis.clone(), |state| state.get_basis());
-        let changes = changes.clone().expect("the frames up to `depth` are linked");
-        Arc::new(NodeHint {
-            root: Arc::downgrade(root),
-            columns: root.model.columns.clone(),
-            sums: sums.clone(),
-            cuts: cuts.clone(),
-            basis,
-            changes,
-            point: *point,
-        })
+        (basis, changes.clone().expect("the frames up to `depth` are linked"))
+    }
+
+    pub fn get_task_changes(&self) -> Arc<ChangeChain> {
+        self.task_changes.clone().unwrap_or_default()
     }
 }

@@ -210,6 +210,8 @@ pub(crate) struct Signals {
     pub racing_variant: AtomicUsize,
     /// The simplex iterations that strong branching at the top of a tree may still spend.
     pub top_probing_credit: AtomicFloat,
+    /// The mean pivots of a node LP in the thread that solved one last.
+    pub node_iteration_count: AtomicFloat,
     /// The lowest bound of a queued node, or infinity if the frontier is too full for a switch.
     pub queued_bound: AtomicFloat,
     /// The queued jobs, and the queued nodes once tasks can start.
@@ -269,6 +271,8 @@ pub(crate) struct Shared {
     pub neighbourhood_sizes: NeighbourhoodSizes,
     pub proof_roots: ProofRoots,
     pub kernels: KernelSchedule,
+    pub calibration: Mutex<crate::general::Calibration>,
+    pub cut_memory: crate::general::CutMemory,
     pub signals: Arc<Signals>,
     pub wakeup: Condvar,
     pub reservation_changed: Condvar,
@@ -341,6 +345,7 @@ impl Shared {
             has_sources: AtomicBool::new(false),
             racing_variant: AtomicUsize::new(0),
             top_probing_credit: AtomicFloat::new(0.0),
+            node_iteration_count: AtomicFloat::new(25.0),
             queued_bound: AtomicFloat::new(f64::INFINITY),
             available_work_count: AtomicUsize::new(0),
             has_shared_step: AtomicBool::new(false),
@@ -364,6 +369,8 @@ impl Shared {
             neighbourhood_sizes: NeighbourhoodSizes::default(),
             proof_roots: ProofRoots::default(),
             kernels: KernelSchedule::default(),
+            calibration: Mutex::default(),
+            cut_memory: Default::default(),
             signals: Arc::new(signals),
             wakeup: Condvar::new(),
             reservation_changed: Condvar::new(),

@@ -8,7 +8,8 @@ use rand::{Rng, SeedableRng, seq::index::sample};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_search::{
-    NodeCuts, PrepareOptions, Settings, SolveOptions, SolveStatus, Witness, prepare, solve,
+    FirstOrderProbes, NodeCuts, PrepareOptions, Settings, SolveOptions, SolveStatus, Witness,
+    prepare, solve,
 };
 
 const COLUMN_COUNT: usize = 36;
@@ -35,7 +36,7 @@ fn generate_problem(seed: u64) -> Problem {
 }
 
 #[test]
-fn local_roots_node_cuts_and_conflicts_keep_the_optimum() {
+fn local_roots_node_cuts_probes_deferral_and_conflicts_keep_the_optimum() {
     let stop = AtomicBool::new(false);
     let mut node_count = 0;
     for seed in 0..std::env::var("SHUNTER_SEED_COUNT").map_or(48, |count| count.parse().unwrap()) {
@@ -53,6 +54,11 @@ fn local_roots_node_cuts_and_conflicts_keep_the_optimum() {
         let settings = Settings {
             local_root_work_factor: Some(0.001),
             node_cuts: if seed / 2 % 2 == 0 { NodeCuts::Always } else { NodeCuts::Never },
+            expensive_node_work: (seed / 4 % 2 == 0).then_some(0.0),
+            first_order_probes: match seed / 8 % 2 {
+                0 => FirstOrderProbes::Always,
+                _ => FirstOrderProbes::WhereAccurate,
+            },
             heuristic_share: [0.0, 0.06, 3.0][seed as usize % 3],
             searches_neighbourhoods: false,
             uses_special_engines: false,

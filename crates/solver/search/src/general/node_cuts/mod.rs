@@ -5,6 +5,7 @@
 //! only in its subtree, so nothing is learned from an LP that has one, and it never leaves the process.
 
 mod list;
+mod memory;
 mod schedule;
 #[cfg(test)]
 mod tests;
@@ -13,13 +14,16 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rustc_hash::FxHashSet;
-use shunter_cuts::NodeSeparator;
+use shunter_cuts::{Cut, NodeSeparator};
 use shunter_engine::SearchContext;
 use shunter_relax::{LpStatus, RayColumns};
 
-pub(crate) use self::list::{CutList, CutRow};
 pub(super) use self::schedule::CutSchedule;
 use self::{list::replace_lp_rows, schedule::RoundResult};
+pub(crate) use self::{
+    list::{CutList, CutRow},
+    memory::{CutMemory, EvictableCuts},
+};
 use super::{GeneralEngine, regions::get_memory_budget};
 use crate::{pool::ThreadContext, root::RootModel};
 
@@ -96,27 +100,33 @@ impl GeneralEngine {
     /// Runs rounds of cuts on the solved first node of a task. Returns the status of its last solve.
     pub(super) fn run_cut_rounds(&mut self, context: &mut ThreadContext) -> LpStatus {
         let (root_cuts, schedule) = (self.get_root_cuts(), self.schedules.clone());
-        let mut should_separate = schedule.cuts.is_separation_due(get_memory_budget(&self.shared));
-        let mut status = LpStatus::Optimal;
+        self.shared.cut_memory.evict_cuts(get_memory_budget(&self.shared));
+        let (mut is_due, mut status) = (schedule.cuts.select_groups(), LpStatus::Optimal);
         for round in 0..MAX_ROUND_COUNT {
-            let (start_work, objective) =
-                (self.relaxation.get_work(), self.relaxation.lp.get_objective_value());
+            let objective = self.relaxation.lp.get_objective_value();
             let mut rows = self.list_violated_rows(&root_cuts.list);
-            if should_separate {
-                let rotation = usize::from(context.random.random::<u16>());
-                let should_stop = || context.should_stop();
-                let (cuts, work) = root_cuts.separator.separate_cuts(
-                    &mut self.relaxation.lp,
-                    rotation,
-                    &should_stop,
-                );
-                self.relaxation.add_work(work);
-                let (layout, total_bytes) = (&self.sums.layout, &schedule.cuts.total_bytes);
-                let create_row = |cut| Arc::new(CutRow::from_local_cut(cut, layout, total_bytes));
-                rows.extend(cuts.into_iter().map(create_row));
+            let (mut cuts, mut works) = Default::default();
+            if is_due.contains(&true) {
+                let (rotation, lp) =
+                    (usize::from(context.random.random::<u16>()), &mut self.relaxation.lp);
+                (cuts, works) = root_cuts
+                    .separator
+                    .separate_cuts(lp, is_due, rotation, &|| context.should_stop());
+                self.relaxation.add_work(works.iter().sum());
             }
-            let has_rows = !rows.is_empty();
-            if has_rows {
+            let values = self.relaxation.lp.get_column_values();
+            let describe_cut = |cut: &Cut| {
+                (NodeSeparator::get_group(cut), cut.compute_violation(values), cut.indices.len())
+            };
+            let descriptions = Vec::from_iter(cuts.iter().map(describe_cut));
+            let (layout, total_bytes) = (&self.sums.layout, &self.shared.cut_memory.total_bytes);
+            rows.extend(
+                cuts.into_iter()
+                    .map(|cut| Arc::new(CutRow::from_local_cut(cut, layout, total_bytes))),
+            );
+            let entry_count: usize = rows.iter().map(|row| row.count_entries()).sum();
+            let start_work = self.relaxation.get_work();
+            if !rows.is_empty() {
                 self.exchange_cuts(&root_cuts.list, rows);
                 self.check_witness_cuts(context.get_threshold());
                 status = self.relaxation.solve_lp(context);
@@ -126,13 +136,20 @@ impl GeneralEngine {
                 LpStatus::Infeasible | LpStatus::ObjectiveLimit => f64::INFINITY,
                 _ => 0.0,
             };
-            let result = RoundResult {
-                relative_gain: gain
-                    / self.shared.pseudocosts.get_mean_gain().max(1e-9 * (1.0 + objective.abs())),
-                work: self.relaxation.get_work() - start_work,
-            };
-            should_separate = should_separate && schedule.cuts.record_round(result, round == 0);
-            if status != LpStatus::Optimal || !has_rows || !should_separate {
+            let relative_gain =
+                gain / self.shared.pseudocosts.get_mean_gain().max(1e-9 * (1.0 + objective.abs()));
+            // A cut has its dual times its violation of the gain, and its entries of the work for the LP.
+            let entry_work = (self.relaxation.get_work() - start_work) / entry_count.max(1) as f64;
+            let (duals, mut shares) = (self.relaxation.lp.get_row_duals(), [0.0; _]);
+            for ((group, violation, length), dual) in
+                descriptions.into_iter().rev().zip(duals.iter().rev())
+            {
+                shares[group] += violation * dual.abs() + f64::MIN_POSITIVE;
+                works[group] += entry_work * length as f64;
+            }
+            let result = RoundResult { is_due, relative_gain, shares, works };
+            is_due = schedule.cuts.record_round(result, round == 0);
+            if status != LpStatus::Optimal || entry_count == 0 || !is_due.contains(&true) {
                 break;
             }
         }

@@ -47,11 +47,14 @@ fn inherited_local_cuts_keep_the_optimum() {
             {
                 let hint = formulation.import_task(&task).ok().and_then(|(_, hint)| hint);
                 let hint = hint.and_then(|hint| hint.downcast_ref::<NodeHint>());
-                if let Some(cuts) = hint.and_then(|hint| hint.cuts.as_ref()) {
+                if let Some(cuts) = hint.and_then(NodeHint::get_cuts) {
                     local_count += cuts.rows.iter().filter(|row| row.is_local()).count();
                     sum_count += cuts.iter_sum_ids().count();
                 }
                 frontier.return_task(task.id, f64::NEG_INFINITY, task.hint);
+            }
+            if seed % 3 == 0 {
+                shared.cut_memory.evict_cuts(0);
             }
         }
         let state = shared.lock_state();
