@@ -14,6 +14,8 @@ const STEPS_PER_ROW: usize = 20;
 /// Rounding errors accumulate, so the tableau is reset after this many pivots for each row.
 const RESET_PIVOTS_PER_ROW: usize = 50;
 const POLL_INTERVAL: usize = 256;
+/// For the work clock. Pricing and the ratio test take about 1 ns for each column and row.
+const PIVOT_ENTRIES_PER_NANOSECOND: usize = 4;
 
 /// The variables are the columns, followed by the activities.
 pub struct Tableau {
@@ -86,6 +88,7 @@ impl Tableau {
         add_multiple(costs, pivot_row, factor);
         std::mem::swap(&mut self.basic[leaving], &mut self.nonbasic[entering]);
         self.pivot_count += 1;
+        shunter_clock::count_work(column.len() * width / PIVOT_ENTRIES_PER_NANOSECOND);
     }
 }
 
@@ -119,6 +122,7 @@ fn run_simplex(
         Vec::from_iter(tableau.basic.iter().map(|&variable| ranges[variable]));
     let (mut value, mut column, mut pivot_row) = (0.0, vec![(0, 0.0); row_count], Vec::new());
     for step_count in 1..STEPS_PER_ROW * row_count + width {
+        shunter_clock::count_work(row_count + width);
         // The low bits of a nonnegative gain hold its index, so that the maximum is vectorized.
         let mut best_key = 0;
         for (index, ((cost, lower), upper)) in
