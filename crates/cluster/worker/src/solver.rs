@@ -283,6 +283,7 @@ impl Search for SolverSearch {
     fn set_team(&self, team: &Team) {
         if let Some(job) = self.get_job() {
             job.set_audited(team.is_audited);
+            job.set_latest_formats(team.rules >= shunter_ledger::Rules::Version6);
             job.record_bound(team.root_bound);
         }
         self.pool.set_assignment(team.assignment);

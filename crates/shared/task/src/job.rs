@@ -109,6 +109,7 @@ struct JobState {
     has_unpublished_state: ByKind<bool>,
     is_state_requested: ByKind<bool>,
     is_audited: bool,
+    has_latest_formats: bool,
     offer: Option<BoundOffer>,
     spare_memory_bytes: u64,
     tree_shortage: Option<(u64, u64)>,
@@ -318,6 +319,11 @@ impl Job {
         self.state.lock().states[kind].clone()
     }
 
+    /// Returns false during a rolling upgrade, while a state has to be readable for version 0.4.0.
+    pub fn has_latest_formats(&self) -> bool {
+        self.state.lock().has_latest_formats
+    }
+
     /// Returns whether certificates have to include what the audit export shows.
     pub fn is_audited(&self) -> bool {
         self.state.lock().is_audited
@@ -351,6 +357,7 @@ impl Job {
             has_unpublished_state: ByKind::default(),
             is_state_requested: ByKind::default(),
             is_audited: false,
+            has_latest_formats: true,
             offer: None,
             spare_memory_bytes: u64::MAX,
             tree_shortage: None,
@@ -422,6 +429,10 @@ impl Job {
 
     pub fn has_state_request(&self) -> bool {
         self.state.lock().is_state_requested.values().any(|&is_requested| is_requested)
+    }
+
+    pub fn set_latest_formats(&self, has_latest_formats: bool) {
+        self.state.lock().has_latest_formats = has_latest_formats;
     }
 
     pub fn set_audited(&self, is_audited: bool) {

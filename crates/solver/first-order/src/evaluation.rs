@@ -32,6 +32,16 @@ pub struct Evaluation {
 }
 
 impl Evaluation {
+    /// Before the first run on a problem.
+    pub const UNKNOWN: Self = Self {
+        primal_objective: f64::INFINITY,
+        dual_objective: f64::NEG_INFINITY,
+        lagrangian: f64::INFINITY,
+        primal_residual: f64::INFINITY,
+        dual_residual: f64::INFINITY,
+        componentwise_residual: f64::INFINITY,
+    };
+
     /// Returns the largest of the residuals, the relative duality gap and the squared componentwise
     /// residual.
     pub fn get_relative_error(&self) -> f64 {

@@ -48,15 +48,23 @@ impl Locality {
 
     /// Row `k` of `problem` is row `old_rows[k]` of the previous one, or goes beside one of its columns.
     pub fn replace_rows(&mut self, problem: &Problem, old_rows: &[Option<usize>]) {
-        let get_rank = |(row, old_row): (usize, &Option<usize>)| {
-            let columns = problem.get_row(row).indices;
-            let column_rank = columns
-                .get(columns.len() / 2)
-                .map_or(0, |&column| self.column_ranks[column as usize]);
-            old_row.map_or(column_rank, |old_row| self.row_ranks[old_row])
+        let get_rank = |(row, old_row): (usize, &Option<usize>)| match old_row {
+            Some(old_row) => self.row_ranks[*old_row],
+            None => {
+                let columns = problem.get_row(row).indices;
+                let column = columns.get(columns.len() / 2);
+                column.map_or(0, |&column| self.column_ranks[column as usize])
+            }
         };
         self.row_ranks = old_rows.iter().enumerate().map(get_rank).collect();
-        self.rows = (0..old_rows.len() as u32).collect();
-        self.rows.sort_by_cached_key(|&row| self.row_ranks[row as usize]);
+        // A counting sort, because the ranks are below the first row count.
+        let mut starts = vec![0; self.row_ranks.iter().max().map_or(0, |&rank| rank as usize + 2)];
+        self.row_ranks.iter().for_each(|&rank| starts[rank as usize + 1] += 1);
+        (1..starts.len()).for_each(|rank| starts[rank] += starts[rank - 1]);
+        self.rows.resize(old_rows.len(), 0);
+        for (row, &rank) in (0..).zip(&self.row_ranks) {
+            self.rows[starts[rank as usize] as usize] = row;
+            starts[rank as usize] += 1u32;
+        }
     }
 }

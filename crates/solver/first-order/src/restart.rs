@@ -44,6 +44,11 @@ impl RestartPolicy {
         if self.previous_error.is_finite() { self.previous_error } else { self.initial_error }
     }
 
+    /// Keeps the primal weight and its damping.
+    pub fn reset_errors(&mut self) {
+        *self = Self { weight_exponent: self.weight_exponent, ..Self::new(self.primal_weight) };
+    }
+
     pub fn start_epoch(&mut self, measures: &StepMeasures) {
         (self.initial_error, self.previous_error) = (measures.fixed_point_error, f64::INFINITY);
     }

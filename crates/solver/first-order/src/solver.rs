@@ -69,47 +69,23 @@ pub struct FirstOrderSolver {
 impl FirstOrderSolver {
     /// Creates a solver at the point nearest to 0.
     pub fn new(problem: &Problem) -> Self {
-        Self::from_parts(
-            problem,
-            Executor::default(),
-            || Locality::new(problem),
-            |_| Preconditioner::new(problem),
-        )
-    }
-
-    /// Builds the parts concurrently: a cut loop rebuilds them about every 1,000 iterations.
-    fn from_parts(
-        problem: &Problem,
-        executor: Executor,
-        build_locality: impl FnOnce() -> Locality + Send,
-        build_preconditioner: impl FnOnce(&Executor) -> Preconditioner + Send,
-    ) -> Self {
-        let (locality, certification) =
-            executor.join(build_locality, || Certification::new(problem));
-        let preconditioner = build_preconditioner(&executor);
+        let preconditioner = Preconditioner::new(problem);
         let mut solver = Self {
             problem: problem.clone(),
             lower: problem.column_lower.to_vec(),
             upper: problem.column_upper.to_vec(),
-            executor,
-            locality,
+            executor: Executor::default(),
+            locality: Locality::new(problem),
             working_set: WorkingSet::default(),
             iteration: Iteration::default(),
             policy: RestartPolicy::new(preconditioner.estimate_primal_weight(problem)),
             preconditioner,
             anchor: Point::new(problem),
             current: Point::new(problem),
-            evaluation: Evaluation {
-                primal_objective: f64::INFINITY,
-                dual_objective: f64::NEG_INFINITY,
-                lagrangian: f64::INFINITY,
-                primal_residual: f64::INFINITY,
-                dual_residual: f64::INFINITY,
-                componentwise_residual: f64::INFINITY,
-            },
+            evaluation: Evaluation::UNKNOWN,
             is_modified: true,
             iteration_count: 0,
-            certification,
+            certification: Certification::new(problem),
             is_certified: false,
             best_duals: (f64::NEG_INFINITY, Vec::new()),
             has_periodic_certification: true,
@@ -124,31 +100,25 @@ impl FirstOrderSolver {
     /// that also meet the removed rows, as all points of interest do when those are cuts.
     pub fn replace_rows(&mut self, problem: &Problem, old_rows: &[Option<usize>]) {
         assert_eq!(old_rows.len(), problem.row_count(), "expected one entry per new row");
-        let duals: Vec<f64> =
-            old_rows.iter().map(|row| row.map_or(0.0, |row| self.current.duals[row])).collect();
-        let build_locality = || {
-            let mut locality = self.locality.clone();
-            locality.replace_rows(problem, old_rows);
-            locality
-        };
-        let new = Self::from_parts(
-            problem,
-            std::mem::take(&mut self.executor),
-            build_locality,
-            |executor| {
-                let mut preconditioner = self.preconditioner.clone();
-                preconditioner.replace_rows(executor, problem, old_rows);
-                preconditioner
-            },
-        );
-        let old = std::mem::replace(self, new);
-        self.certification.inherit_state(&old.certification);
-        (self.lower, self.upper) = (old.lower, old.upper);
-        self.has_periodic_certification = old.has_periodic_certification;
-        (self.policy.primal_weight, self.iteration_count) =
-            (old.policy.primal_weight, old.iteration_count);
-        self.policy.weight_exponent = old.policy.weight_exponent;
-        self.set_iterate(&old.current.primal, &duals);
+        let Self { executor, locality, preconditioner, current, anchor, .. } = self;
+        let ((), mut certification) = executor
+            .join(|| locality.replace_rows(problem, old_rows), || Certification::new(problem));
+        preconditioner.replace_rows(executor, problem, old_rows);
+        let old_duals = std::mem::replace(&mut current.duals, vec![0.0; old_rows.len()]);
+        fill_values(executor, &mut current.duals, |row| {
+            let dual = old_rows[row].map_or(0.0, |old_row| old_duals[old_row]);
+            project(dual, get_dual_range(problem, row))
+        });
+        for values in [&mut current.activities, &mut anchor.duals, &mut anchor.activities] {
+            values.clear();
+            values.resize(old_rows.len(), 0.0);
+        }
+        certification.inherit_state(&self.certification);
+        (self.problem, self.certification) = (problem.clone(), certification);
+        (self.working_set, self.iteration) = Default::default();
+        self.policy.reset_errors();
+        (self.evaluation, self.best_duals.0) = (Evaluation::UNKNOWN, f64::NEG_INFINITY);
+        (self.is_modified, self.is_certified) = (true, false);
     }
 
     /// Keeps a certification from solving an LP over the rows of the unbounded columns, which polls no

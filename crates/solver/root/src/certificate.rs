@@ -37,11 +37,8 @@ impl RootCertificate {
     pub fn decode_payload(payload: &[u8], model: &Problem) -> Option<Self> {
         let packed: PackedCertificate =
             postcard::from_bytes(payload.strip_prefix(&FORMAT_TAG)?).ok()?;
-        let problem = append_cuts(
-            &Default::default(),
-            model,
-            &Vec::from_iter(packed.cuts.iter().map(PackedCut::unpack_cut)),
-        );
+        let problem =
+            append_cuts(model, &Vec::from_iter(packed.cuts.iter().map(PackedCut::unpack_cut)));
         let model_rows = accumulate_differences(&packed.row_differences).map(|row| row as usize);
         let rows = model_rows.chain(model.row_count()..problem.row_count());
         let mut multipliers = vec![0.0; problem.row_count()];

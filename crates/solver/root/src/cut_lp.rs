@@ -8,7 +8,7 @@ use shunter_first_order::FirstOrderSolver;
 use shunter_model::Problem;
 
 use crate::{
-    cut_rows::{append_cuts, divide_indices},
+    cut_rows::{append_cuts, map_indices, update_rows},
     method_scores::CutOrigin,
 };
 
@@ -31,10 +31,22 @@ fn compute_idle_weight(mut weights: Vec<f64>) -> f64 {
     quartile.next_down().min(IDLE_WEIGHT_SHARE * mean)
 }
 
+/// Cuts with equal keys count as duplicates.
+fn compute_key(cut: &Cut) -> u64 {
+    cut.compute_hash().wrapping_add((cut.upper * 1e6).round() as i64 as u64)
+}
+
+fn retain_flagged<Value>(values: &mut Vec<Value>, flags: &[bool]) {
+    let mut flags = flags.iter();
+    values.retain(|_| flags.next() == Some(&true));
+}
+
 pub struct CutLp {
     pub model: Problem,
     /// The solver's rows after the model's.
     pub cuts: Arc<Vec<Arc<Cut>>>,
+    /// By cut, from [`compute_key`].
+    keys: Vec<u64>,
     /// By cut, until its method has been credited.
     pub origins: Vec<Option<CutOrigin>>,
     pub solver: FirstOrderSolver,
@@ -48,7 +60,7 @@ impl CutLp {
         // The solver gives added rows the step sizes of cuts.
         let mut solver = FirstOrderSolver::new(model);
         if !cuts.is_empty() {
-            let problem = append_cuts(&Default::default(), model, &cuts);
+            let problem = append_cuts(model, &cuts);
             let old_rows =
                 (0..problem.row_count()).map(|row| (row < model.row_count()).then_some(row));
             solver.replace_rows(&problem, &Vec::from_iter(old_rows));
@@ -56,6 +68,7 @@ impl CutLp {
         Self {
             model: model.clone(),
             solver,
+            keys: cuts.iter().map(compute_key).collect(),
             origins: vec![None; cuts.len()],
             cuts: Arc::new(cuts.into_iter().map(Arc::new).collect()),
             pool: CutPool::default(),
@@ -70,6 +83,9 @@ impl CutLp {
 
     /// Returns the most that cut `index` changes a reduced cost, over its cost in an iteration.
     fn compute_weight(&self, index: usize) -> f64 {
+        if self.get_cut_dual(index) == 0.0 {
+            return 0.0;
+        }
         let values = self.solver.get_problem().get_row(self.model.row_count() + index).values;
         let largest = values.iter().fold(0.0, |largest, value| value.abs().max(largest));
         self.get_cut_dual(index) * largest / (values.len() + MAX_SHORT_LENGTH) as f64
@@ -82,29 +98,20 @@ impl CutLp {
 
     /// Returns `get_value` of the index of each cut, computed on the threads of the solver.
     pub fn map_cuts<Value: Send>(&self, get_value: impl Fn(usize) -> Value + Sync) -> Vec<Value> {
-        self.map_indices(self.cuts.len(), get_value)
-    }
-
-    fn map_indices<Value: Send>(
-        &self,
-        count: usize,
-        get_value: impl Fn(usize) -> Value + Sync,
-    ) -> Vec<Value> {
-        let executor = self.solver.get_executor();
-        let parts = executor
-            .map(divide_indices(executor, count), |range| Vec::from_iter(range.map(&get_value)));
-        parts.into_iter().flatten().collect()
+        map_indices(self.solver.get_executor(), self.cuts.len(), get_value)
     }
 
     /// Returns whether cut `index` is active, or is cheap and likely to become active again.
     pub fn is_cut_useful(&self, index: usize) -> bool {
-        let cut = &self.cuts[index];
+        let (problem, row) = (self.solver.get_problem(), self.model.row_count() + index);
+        let (entries, values) = (problem.get_row(row), self.solver.get_primal_values());
         let is_nearly_tight = || {
-            let slack = -cut.compute_violation(self.solver.get_primal_values());
-            cut.values.iter().any(|value| slack < MAX_RELATIVE_SLACK * value.abs())
+            let activity: f64 = entries.iter().map(|(column, value)| value * values[column]).sum();
+            let slack = problem.row_upper[row] - activity;
+            entries.values.iter().any(|value| slack < MAX_RELATIVE_SLACK * value.abs())
         };
         self.compute_weight(index) > self.idle_weight
-            || cut.indices.len() <= MAX_SHORT_LENGTH && is_nearly_tight()
+            || entries.len() <= MAX_SHORT_LENGTH && is_nearly_tight()
     }
 
     /// Adds the distinct `new_cuts`. Removes and returns the useless cuts after the first `kept_count`.
@@ -113,32 +120,31 @@ impl CutLp {
         kept_count: usize,
         new_cuts: Vec<(Cut, Option<CutOrigin>)>,
     ) -> Vec<Arc<Cut>> {
-        let compute_key =
-            |cut: &Cut| cut.compute_hash().wrapping_add((cut.upper * 1e6).round() as i64 as u64);
-        let kept_keys = self.map_cuts(|index| {
-            (index < kept_count || self.is_cut_useful(index))
-                .then(|| compute_key(&self.cuts[index]))
-        });
-        let new_keys = self.map_indices(new_cuts.len(), |index| compute_key(&new_cuts[index].0));
-        let mut keys = FxHashSet::default();
-        keys.reserve(kept_keys.len() + new_keys.len());
-        let mut old_rows: Vec<_> = (0..self.model.row_count()).map(Some).collect();
-        let (mut cuts, mut removed_cuts) = (Vec::new(), Vec::new());
-        let old_cuts = Arc::unwrap_or_clone(std::mem::take(&mut self.cuts));
-        for (index, (cut, key)) in old_cuts.into_iter().zip(kept_keys).enumerate() {
-            if let Some(key) = key {
-                keys.insert(key);
-                cuts.push((cut, self.origins[index]));
-                old_rows.push(Some(self.model.row_count() + index));
-            } else {
-                removed_cuts.push(cut);
+        let is_kept = self.map_cuts(|index| index < kept_count || self.is_cut_useful(index));
+        let executor = self.solver.get_executor();
+        let new_keys =
+            map_indices(executor, new_cuts.len(), |index| compute_key(&new_cuts[index].0));
+        let (first_cut_row, mut removed_cuts) = (self.model.row_count(), Vec::new());
+        let kept_cut_rows = (first_cut_row..).zip(&is_kept).filter(|entry| *entry.1);
+        let kept_rows =
+            Vec::from_iter((0..first_cut_row).chain(kept_cut_rows.map(|entry| entry.0)));
+        retain_flagged(&mut self.keys, &is_kept);
+        retain_flagged(&mut self.origins, &is_kept);
+        let (cuts, mut flags) = (Arc::make_mut(&mut self.cuts), is_kept.iter());
+        removed_cuts.extend(cuts.extract_if(.., |_| flags.next() == Some(&false)));
+        let mut known_keys = FxHashSet::default();
+        known_keys.reserve(self.keys.len() + new_keys.len());
+        known_keys.extend(self.keys.iter().copied());
+        for ((cut, origin), key) in new_cuts.into_iter().zip(new_keys) {
+            if known_keys.insert(key) {
+                cuts.push(Arc::new(cut));
+                self.keys.push(key);
+                self.origins.push(origin);
             }
         }
-        let distinct_cuts = new_cuts.into_iter().zip(new_keys).filter(|entry| keys.insert(entry.1));
-        cuts.extend(distinct_cuts.map(|((cut, origin), _)| (Arc::new(cut), origin)));
-        let (cuts, origins) = cuts.into_iter().unzip();
-        (self.cuts, self.origins) = (Arc::new(cuts), origins);
-        let problem = append_cuts(self.solver.get_executor(), &self.model, &self.cuts);
+        let added_cuts = &cuts[kept_rows.len() - first_cut_row..];
+        let problem = update_rows(executor, self.solver.get_problem(), &kept_rows, added_cuts);
+        let mut old_rows = Vec::from_iter(kept_rows.into_iter().map(Some));
         old_rows.resize(problem.row_count(), None);
         self.solver.replace_rows(&problem, &old_rows);
         removed_cuts

@@ -4,43 +4,61 @@ use std::{borrow::Borrow, ops::Range};
 
 use shunter_cuts::Cut;
 use shunter_first_order::Executor;
-use shunter_model::{Problem, SparseMatrix};
+use shunter_model::{Problem, SparseMatrix, SparseVector};
 
-/// Each cut is multiplied by [`Cut::get_integer_scale`], because the engine packs small integers.
-pub fn append_cuts(
-    executor: &Executor,
-    model: &Problem,
-    cuts: &[impl Borrow<Cut> + Sync],
-) -> Problem {
+const REMOVED_ROW: u32 = u32::MAX;
+
+/// Returns `model` with `cuts` as further rows.
+pub fn append_cuts(model: &Problem, cuts: &[impl Borrow<Cut> + Sync]) -> Problem {
     if cuts.is_empty() {
         return model.clone();
     }
-    let first_cut_row = model.row_count();
-    let measure_cuts = |range: Range<usize>| {
-        let cuts = cuts[range].iter().map(Borrow::<Cut>::borrow);
-        Vec::from_iter(cuts.map(|cut| (cut.indices.len(), cut.get_integer_scale(), cut.upper)))
+    update_rows(&Executor::default(), model, &Vec::from_iter(0..model.row_count()), cuts)
+}
+
+/// Returns the problem with the ascending `kept_rows` of `old`, followed by `cuts`. The kept entries are copied
+/// in their order, so only the new ones are transposed. Each cut is multiplied by [`Cut::get_integer_scale`],
+/// because the engine packs small integers.
+pub fn update_rows(
+    executor: &Executor,
+    old: &Problem,
+    kept_rows: &[usize],
+    cuts: &[impl Borrow<Cut> + Sync],
+) -> Problem {
+    let first_cut_row = kept_rows.len();
+    let measure_cut = |index: usize| {
+        let cut: &Cut = cuts[index].borrow();
+        (cut.indices.len(), cut.get_integer_scale(), cut.upper)
     };
-    let measures = executor.map(divide_indices(executor, cuts.len()), measure_cuts).concat();
-    let lengths = (0..first_cut_row).map(|row| model.get_row(row).len());
+    let measures = map_indices(executor, cuts.len(), measure_cut);
+    let lengths = kept_rows.iter().map(|&row| old.get_row(row).len());
     let lengths = lengths.chain(measures.iter().map(|measure| measure.0));
     let rows = build_matrix(executor, lengths, |part| {
         for row in part.vectors.clone() {
-            let (entries, scale) = match row.checked_sub(first_cut_row) {
-                Some(index) => (cuts[index].borrow().get_vector(), measures[index].1),
-                None => (model.get_row(row), 1.0),
-            };
-            entries.iter().for_each(|(column, value)| part.push_entry(row, column, scale * value));
+            match row.checked_sub(first_cut_row) {
+                Some(index) => {
+                    part.copy_vector(row, cuts[index].borrow().get_vector(), measures[index].1)
+                }
+                None => part.copy_vector(row, old.get_row(kept_rows[row]), 1.0),
+            }
         }
     });
-    let mut lengths = Vec::from_iter(model.columns.starts.windows(2).map(|pair| pair[1] - pair[0]));
-    rows.indices[model.nonzero_count()..].iter().for_each(|&column| lengths[column as usize] += 1);
-    // Each thread reads all cuts, and writes only its own columns.
-    let columns = build_matrix(executor, lengths.iter().map(|&length| length as usize), |part| {
+    let mut new_rows = vec![REMOVED_ROW; old.row_count()];
+    (0..).zip(kept_rows).for_each(|(new_row, &row)| new_rows[row] = new_row);
+    let mut lengths = map_indices(executor, old.column_count(), |column| {
+        let old_rows = old.get_column(column).indices.iter();
+        old_rows.filter(|&&row| new_rows[row as usize] != REMOVED_ROW).count()
+    });
+    let cut_columns = &rows.indices[rows.starts[first_cut_row] as usize..];
+    cut_columns.iter().for_each(|&column| lengths[column as usize] += 1);
+    // Each thread reads all new cuts, and writes only its own columns.
+    let columns = build_matrix(executor, lengths.into_iter(), |part| {
         for column in part.vectors.clone() {
-            model
-                .get_column(column)
-                .iter()
-                .for_each(|(row, value)| part.push_entry(column, row, value));
+            for (row, value) in old.get_column(column).iter() {
+                if new_rows[row] != REMOVED_ROW {
+                    part.push_entry(column, new_rows[row] as usize, value);
+                }
+            }
         }
         for row in first_cut_row..rows.vector_count() {
             let entries = rows.get_vector(row);
@@ -51,20 +69,32 @@ pub fn append_cuts(
             }
         }
     });
-    let cut_sides = measures.iter().map(|(_, scale, upper)| scale * upper);
+    let [lower, upper] =
+        [&old.row_lower, &old.row_upper].map(|sides| kept_rows.iter().map(|&row| sides[row]));
     Problem {
-        row_lower: (model.row_lower.iter().copied())
-            .chain(cuts.iter().map(|_| f64::NEG_INFINITY))
-            .collect(),
-        row_upper: model.row_upper.iter().copied().chain(cut_sides).collect(),
+        row_lower: lower.chain(cuts.iter().map(|_| f64::NEG_INFINITY)).collect(),
+        row_upper: upper.chain(measures.iter().map(|(_, scale, upper)| scale * upper)).collect(),
         columns,
         rows,
-        ..model.clone()
+        ..old.clone()
     }
 }
 
+/// Returns `get_value` of each index below `count`.
+pub fn map_indices<Value: Send>(
+    executor: &Executor,
+    count: usize,
+    get_value: impl Fn(usize) -> Value + Sync,
+) -> Vec<Value> {
+    let parts = executor
+        .map(divide_indices(executor, count), |range| Vec::from_iter(range.map(&get_value)));
+    let mut values = Vec::with_capacity(count);
+    parts.into_iter().for_each(|mut part| values.append(&mut part));
+    values
+}
+
 /// Returns one range of `0..count` for each thread.
-pub fn divide_indices(executor: &Executor, count: usize) -> impl Iterator<Item = Range<usize>> {
+fn divide_indices(executor: &Executor, count: usize) -> impl Iterator<Item = Range<usize>> {
     let size = count.div_ceil(executor.get_thread_count()).max(1);
     (0..count).step_by(size).map(move |start| start..count.min(start + size))
 }
@@ -79,6 +109,14 @@ struct MatrixPart<'a> {
 }
 
 impl MatrixPart<'_> {
+    fn copy_vector(&mut self, vector: usize, entries: SparseVector, scale: f64) {
+        let start = self.cursors[vector - self.vectors.start] as usize;
+        self.indices[start..][..entries.len()].copy_from_slice(entries.indices);
+        for (target, value) in self.values[start..].iter_mut().zip(entries.values) {
+            *target = scale * value;
+        }
+    }
+
     fn push_entry(&mut self, vector: usize, index: usize, value: f64) {
         let cursor = &mut self.cursors[vector - self.vectors.start];
         (self.indices[*cursor as usize], self.values[*cursor as usize]) = (index as u32, value);
@@ -141,7 +179,9 @@ mod tests {
         for thread_count in [1, 3, 12] {
             let mut executor = Executor::default();
             executor.set_thread_count(thread_count);
-            assert_eq!(append_cuts(&executor, &model, &cuts), expected);
+            // The old problem has the cuts 0, 7, 1, 2, 8 and 3.
+            let old = append_cuts(&model, &[0, 7, 1, 2, 8, 3].map(|index| &cuts[index]));
+            assert_eq!(update_rows(&executor, &old, &[0, 1, 3, 4, 6], &cuts[4..]), expected);
         }
     }
 }

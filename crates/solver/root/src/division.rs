@@ -10,7 +10,7 @@ use shunter_model::Problem;
 use crate::cut_lp::CutLp;
 
 /// The rows of a region. More threads get smaller regions, and then overlapping ones.
-const MIN_REGION_SIZE: usize = 1500;
+const MIN_REGION_SIZE: usize = 500;
 const MAX_REGION_SIZE: usize = 4000;
 /// Regions overlap only once each would get this many threads, because all their cuts slow the whole LP.
 const THREADS_PER_OVERLAPPING_REGION: f64 = 3.0;
@@ -155,8 +155,8 @@ mod tests {
             divider.list_region_sizes(&model, capacity, 1)
         };
         assert_eq!(list_sizes(&divider, 0.0), [4000]);
-        assert_eq!(list_sizes(&divider, 24.0), [1500]);
-        assert_eq!(list_sizes(&divider, 900.0), [1500, 4000, 1500]);
+        assert_eq!(list_sizes(&divider, 24.0), [500]);
+        assert_eq!(list_sizes(&divider, 900.0), [500, 4000, 500]);
         divider.record_cuts(&model, 180);
         assert_eq!(list_sizes(&divider, 900.0).len(), 5);
     }

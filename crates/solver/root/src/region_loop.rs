@@ -25,7 +25,7 @@ use crate::{
 /// In these rounds, each region starts with the base methods. Later, their scores decide.
 const BASE_ROUND_COUNT: usize = 1;
 const SLACK_TOLERANCE: f64 = 0.05;
-const ITERATIONS_PER_STEP: u64 = 500;
+const ITERATIONS_PER_STEP: u64 = 300;
 /// A step starts further methods until they have taken this multiple of the time of its LP.
 const SEPARATION_FACTOR: f64 = 3.0;
 /// A loop ends after this many steps in a row without a cut, or this part of its limit, and frees its threads.

@@ -28,6 +28,7 @@ use crate::{
     packing::encode_payload,
     schedule::RoundLength,
     snapshot::RootSnapshot,
+    snapshot_format_4,
 };
 
 /// The first-order solver gains nothing from a thread with fewer matrix entries.
@@ -395,8 +396,11 @@ impl RelaxSource {
             let successor_job_seconds =
                 self.get_job_seconds() + state.pacer.record_state(Instant::now(), paced_seconds);
             root.get_solver().get_executor().spawn_task(move || {
-                let payload =
-                    encode_payload(&RootSnapshot { successor_job_seconds, ..finish_snapshot() });
+                let snapshot = RootSnapshot { successor_job_seconds, ..finish_snapshot() };
+                let payload = match job.has_latest_formats() {
+                    true => encode_payload(&snapshot),
+                    false => snapshot_format_4::encode_snapshot(snapshot),
+                };
                 byte_count.store(payload.len(), Relaxed);
                 job.publish_state(TaskKind::Relax, bound, payload);
             });

@@ -71,12 +71,12 @@ pub enum RoundLength {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RoundSchedule {
     /// The bound after each completed round.
-    history: Vec<f64>,
+    pub history: Vec<f64>,
     iteration_limit: u64,
     effort: u32,
     extension_count: u32,
     /// After each completed round.
-    primal_objectives: Vec<f64>,
+    pub primal_objectives: Vec<f64>,
     /// Of the current round. At 0, separation is due.
     pub remaining_iteration_count: u64,
 }

@@ -42,7 +42,7 @@ impl RootSnapshot {
     /// `model` is the presolved problem that the snapshot was taken of.
     pub fn build_relaxation(&self, model: &Problem) -> RootRelaxation {
         RootRelaxation {
-            problem: append_cuts(&Default::default(), model, &self.unpack_cuts()),
+            problem: append_cuts(model, &self.unpack_cuts()),
             values: self.iterate.values.unpack_vector(),
             duals: self.iterate.duals.unpack_vector(),
             round_count: self.schedule.get_round_count(),
@@ -95,6 +95,24 @@ mod tests {
     use std::process::Command;
 
     use super::*;
+
+    #[test]
+    fn snapshot_of_version_0_4_0_is_readable() {
+        let archive = concat!(
+            env!("CARGO_MANIFEST_DIR"),
+            "/../../../tests/regressions/tests/promises/data/released_0_4_0.tar.xz"
+        );
+        let name =
+            "coordinator-1/blob-dd425808a8359a5364100d274facc5fc7a4f837f754d694c98b7fd1c98b3f624";
+        let payload = Command::new("tar").args(["-xOf", archive, name]).output().unwrap().stdout;
+        let snapshot = RootSnapshot::decode_state(&payload).unwrap();
+        assert_eq!(snapshot.bound, 218387.81378727392);
+        assert!(!snapshot.cuts.is_empty() && snapshot.schedule.get_round_count() > 0);
+        // Only the effort and the 17 * 3 scores differ, and the old state ends with the time of its successor.
+        let encoded = snapshot_format_4::encode_snapshot(snapshot);
+        let common_count = payload.iter().zip(&encoded).take_while(|(old, new)| old == new).count();
+        assert!(common_count + 1000 > payload.len() && encoded.len() + 8 == payload.len());
+    }
 
     #[test]
     fn snapshot_of_commit_d1d5aa71_is_readable() {

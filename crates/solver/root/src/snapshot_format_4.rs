@@ -1,7 +1,8 @@
-//! The frozen reader of the positional root state, which versions 0.3.0 and 0.4.0 have stored. Never change
-//! the types of this module.
+//! The positional root state of versions 0.3.0 and 0.4.0. It is written only during a rolling upgrade. Never
+//! change the types of this module.
 
-use serde::Deserialize;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use shunter_cuts::PackedCut;
 
 use crate::{
@@ -12,8 +13,9 @@ use crate::{
 
 const FORMAT_VERSION: u8 = 4;
 const METHOD_COUNT: usize = 17;
+const INITIAL_ITERATION_LIMIT: u64 = 600;
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Snapshot {
     cuts: Vec<PackedCut>,
     values: PackedVector,
@@ -23,12 +25,12 @@ struct Snapshot {
     bound: f64,
     objective_limit: f64,
     bounds: Vec<f64>,
-    _iteration_limit: u64,
-    _effort: u32,
-    _extension_count: u32,
+    iteration_limit: u64,
+    effort: u32,
+    extension_count: u32,
     primal_objectives: Vec<f64>,
     remaining_iteration_count: u64,
-    _method_scores: [[f64; METHOD_COUNT]; 3],
+    method_scores: [[f64; METHOD_COUNT]; 3],
 }
 
 /// Returns `None` unless `payload` has this format. The scores of the methods are measured again.
@@ -54,4 +56,26 @@ pub fn decode_snapshot(payload: &[u8]) -> Option<RootSnapshot> {
         successor_job_seconds: 0.0,
         fixings: Default::default(),
     })
+}
+
+/// The schedule has its initial effort, and the methods have no scores.
+pub fn encode_snapshot(snapshot: RootSnapshot) -> Bytes {
+    let RootSnapshot { cuts, iterate, bound, objective_limit, schedule, .. } = snapshot;
+    let old = Snapshot {
+        cuts,
+        values: iterate.values,
+        duals: iterate.duals,
+        primal_weight: iterate.primal_weight,
+        step_adaptations: iterate.step_adaptations,
+        bound,
+        objective_limit,
+        bounds: schedule.history,
+        iteration_limit: INITIAL_ITERATION_LIMIT,
+        effort: 1,
+        extension_count: 0,
+        primal_objectives: schedule.primal_objectives,
+        remaining_iteration_count: schedule.remaining_iteration_count,
+        method_scores: Default::default(),
+    };
+    postcard::to_extend(&old, vec![FORMAT_VERSION]).expect("postcard supports the type").into()
 }

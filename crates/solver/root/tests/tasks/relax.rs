@@ -312,3 +312,17 @@ fn fixings_of_the_combiner_follow_the_threshold_and_reach_other_processes() {
         assert!(fixings.bounds.len() > 100, "{} columns", fixings.bounds.len());
     }
 }
+
+#[test]
+fn state_has_the_format_of_0_4_0_until_the_cluster_is_upgraded() {
+    let presolved = generate_presolved(RAIL_ARGUMENTS);
+    let [mut first, mut second] = [(); 2].map(|()| Process::new(&presolved, true));
+    first.job.set_latest_formats(false);
+    first.run_tasks(2);
+    let state = first.take_state(1).unwrap();
+    assert_eq!(state.payload[0], 4);
+    second.job.set_state(TaskKind::Relax, state);
+    second.run_tasks(2);
+    assert_eq!(second.get_round_count(), 4);
+    assert!(shunter_encoding::is_tagged(&second.take_state(2).unwrap().payload));
+}
