@@ -56,3 +56,5 @@ Every run ends on a plateau at -284,336.3, which is 88 below the optimum. These 
 | The sum of the duty costs, which are multiples of 40 | It is integral on the plateau |
 
 So no single split of this family explains the rest, and more nodes of this kind will not prove bab6.
+
+That plateau was later closed by [decision diagrams](path-networks.md), whose count columns made it necessary to give the classes weights.

@@ -4,38 +4,44 @@ import math
 from collections import defaultdict
 from fractions import Fraction
 
-from .model import Box, Model
+from .decimals import convert_decimal, scale_row
+from .model import Box, Model, count_digits
+
+#: Longer costs can lie beside the lattice of the threshold.
+MAX_COST_DIGIT_COUNT = 9
 
 
 def count_points(model: Model, box: Box, threshold: float, step_limit: int) -> int | None:
     """Counts the points strictly below `threshold`, or returns None beyond `step_limit` steps.
 
-    It also returns None unless the columns are bounded and all coefficients are integers.
+    It also returns None unless the columns are bounded integers, and the costs are short.
     """
     if box.is_empty():
         return 0
     if not all(model.is_integer) or not all(map(math.isfinite, box.lower + box.upper)):
         return None
-    columns, row_lower, row_upper = model.columns, model.row_box.lower, model.row_box.upper
     if threshold == -math.inf:
         return 0
+    rows = [scale_row(row) for row in model.list_rows()]
     if threshold < math.inf:
-        objective_row = len(row_lower)
-        columns = [
-            [*c, (objective_row, cost)] for c, cost in zip(columns, model.costs, strict=True)
-        ]
-        row_lower = [*row_lower, -math.inf]
-        row_upper = [*row_upper, math.ceil(Fraction(threshold) - Fraction(model.offset)) - 1]
-    if any(coefficient % 1 for column in columns for _, coefficient in column):
-        return None
+        if any(count_digits(cost) > MAX_COST_DIGIT_COUNT for cost in model.costs if cost % 1):
+            return None
+        costs = [convert_decimal(cost) for cost in model.costs]
+        scale = math.lcm(*(cost.denominator for cost in costs))
+        limit = math.ceil(scale * (Fraction(threshold) - convert_decimal(model.offset))) - 1
+        rows.append((dict(enumerate(int(scale * cost) for cost in costs)), -math.inf, limit))
     domains = [
         range(math.ceil(lower), math.floor(upper) + 1)
         for lower, upper in zip(box.lower, box.upper, strict=True)
     ]
     if not all(domains):
         return 0
-    integer_columns = [[(row, int(value)) for row, value in column] for column in columns]
-    return count_assignments(integer_columns, domains, Box(row_lower, row_upper), step_limit)
+    columns: list[list[tuple[int, int]]] = [[] for _ in domains]
+    for row, (entries, _, _) in enumerate(rows):
+        for column, coefficient in entries.items():
+            columns[column].append((row, coefficient))
+    row_box = Box([row[1] for row in rows], [row[2] for row in rows])
+    return count_assignments(columns, domains, row_box, step_limit)
 
 
 def count_assignments(

@@ -7,9 +7,10 @@ from dataclasses import dataclass
 from fractions import Fraction
 
 from .claims import Check
+from .decimals import convert_decimal, scale_row
 from .export import JsonObject, require
 from .model import Model, Row
-from .rewrite import Network, Rewrite, convert_decimal, require_binary_columns, scale_row
+from .rewrite import Network, Rewrite, require_binary_columns
 
 #: The ascending classes of the columns that are 1.
 Label = tuple[int, ...]
@@ -201,7 +202,8 @@ def check_crew(rewrite: Rewrite, record: JsonObject, block: Block, start: int) -
         expected = {row: unit * convert_decimal(value) for row, value in entries.items()}
         actual = {} if index is None else columns[index].entries
         is_equal = expected == {row: convert_decimal(value) for row, value in actual.items()}
-        require(is_equal, f"column {column} differs from its count column")
+        is_zero = index is None and rewrite.model.box.upper[column] < 1
+        require(is_equal or is_zero, f"column {column} differs from its count column")
     first_column = rewrite.first_column + start
     class_rows = [Row(0, 0, {first_column + index: -1}) for index in range(len(classes))]
     node_rows = [Row(int(node == 0), int(node == 0), {}) for node in range(sink)]

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from fractions import Fraction
 
 from .claims import Check
+from .decimals import convert_decimal, scale_row
 from .export import JsonObject, require
 from .model import Model, Row
 from .network_projection import list_live_arcs
@@ -13,10 +14,8 @@ from .rewrite import (
     Network,
     NewColumn,
     Rewrite,
-    convert_decimal,
     iterate_bits,
     require_binary_columns,
-    scale_row,
 )
 
 #: The coefficients of a row whose activity is at most a limit of 0 or 1, and that limit.

@@ -49,7 +49,10 @@ def check_model(model: Model, seed: int) -> tuple[int, list[Failure]]:
     variants = [] if failures else list_variants(seed, plain, job, solution)
     is_padded = Random(f"padding {seed}").random() < LARGE_PADDING_PROBABILITY
     if variants and seed >= FIRST_STRUCTURE_SEED:
-        variant, trial = Random(f"audit {seed}").choice([("plain", plain), *variants])
+        # The checker cannot count the points below a cutoff if a cost has many digits.
+        has_short_costs = all(column.cost * 10**6 % 1 == 0 for column in model.columns.values())
+        choices = [pair for pair in variants if has_short_costs or pair[0] != "count_with_cutoff"]
+        variant, trial = Random(f"audit {seed}").choice([("plain", plain), *choices])
         variants.append((f"audited_{variant}", replace(trial, is_audited=True, padding=Model())))
         variants.append(("pool", replace(plain, pool_size=3)))
     elif variants and seed >= FIRST_LARGE_VALUE_SEED and is_padded:

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from generators import accounting, large_values, planning, planted, rounded, structures
+from generators import accounting, large_values, networks, planning, planted, rounded, structures
 from generators.builder import Builder
 from oracle.model import Model
 from oracle.mps import parse_mps
@@ -53,6 +53,9 @@ STRUCTURE_BUILD_FUNCTIONS: list[Callable[[Builder], None]] = [
     structures.build_consist_connections,
     structures.build_licensed_consists,
     structures.build_line_plan,
+    networks.build_track_network,
+    networks.build_train_paths,
+    networks.build_crew_roster,
 ]
 
 
