@@ -125,6 +125,15 @@ pub enum ClusterCommand {
         #[command(flatten)]
         cluster: ClusterFile,
     },
+    /// Create a job that continues an exported one, and print its id
+    Import {
+        file: PathBuf,
+        /// The attempts with one id create one job
+        #[arg(long, value_name = "ID")]
+        request_id: Option<String>,
+        #[command(flatten)]
+        cluster: ClusterFile,
+    },
     /// Show the core-hours of each user, and of the largest jobs
     Usage {
         /// Only this user
@@ -222,6 +231,8 @@ pub enum ExportCommand {
         #[arg(long, value_name = "FILE")]
         output: Option<PathBuf>,
     },
+    /// Write a job with its plan, bound and open tree to a file that `import` reads
+    Export(crate::job_files::ExportArguments),
     /// Export the committed refinements of a job that was submitted with --audit
     Audit {
         #[command(flatten)]

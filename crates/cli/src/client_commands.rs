@@ -72,6 +72,9 @@ pub async fn run_command(command: ClusterCommand, output: Output) -> CommandResu
             let usage = create_client(&cluster.path)?.get_usage(&query).await?;
             output.print_result(&usage, &describe_usage(&usage))
         }
+        ClusterCommand::Import { file, request_id, cluster } => {
+            crate::job_files::run_import(&file, &request_id, &cluster.path, output).await
+        }
         ClusterCommand::Token(command) => crate::tokens::run_command(command, output).await,
         ClusterCommand::Solution { target, solution: path } => {
             let solution = create_client(&target.cluster.path)?.get_solution(&target.job).await?;
@@ -129,7 +132,7 @@ fn name_new_job(mut error: ApiError, job: &JobStatus) -> ApiError {
 
 /// Calls `write` with `request_id`, or with a random one. A stop signal makes its outcome unknown, unless the
 /// reply follows soon. Also returns the token that the signals cancel.
-async fn send_write<T>(
+pub async fn send_write<T>(
     request_id: &Option<String>,
     write: impl AsyncFnOnce(&str) -> Result<T, ApiError>,
 ) -> Result<(T, CancellationToken), ApiError> {

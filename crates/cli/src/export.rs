@@ -21,7 +21,7 @@ use crate::{
 /// Denotes the latest run of a local solve.
 const LOCAL_SOLVE_JOB_ID: &str = "1";
 
-enum Source {
+pub enum Source {
     Cluster(Client),
     Directory(Box<Service>),
 }
@@ -59,6 +59,7 @@ pub async fn run_command(command: ExportCommand, output: Output) -> CommandResul
             let path = path.unwrap_or_else(|| format!("job-{}.html", target.job).into());
             write_export(Export::Report, target, &path, output).await
         }
+        ExportCommand::Export(arguments) => crate::job_files::run_export(arguments, output).await,
         ExportCommand::Audit { target, output: path } => {
             write_export(Export::Audit, target, &path, output).await
         }
@@ -66,7 +67,7 @@ pub async fn run_command(command: ExportCommand, output: Output) -> CommandResul
 }
 
 /// Also returns the job id.
-async fn open_source(
+pub async fn open_source(
     ExportTarget { mut job, cluster, data_dir }: ExportTarget,
 ) -> Result<(Source, String), ApiError> {
     let Some(directory) = data_dir else {

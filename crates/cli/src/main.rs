@@ -14,6 +14,7 @@ mod embedded;
 mod explanations;
 mod export;
 mod file_commands;
+mod job_files;
 mod logging;
 mod membership;
 mod node;

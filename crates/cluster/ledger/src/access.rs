@@ -118,7 +118,10 @@ impl Ledger {
         let Token { user, role, limits, .. } =
             self.tokens.find_valid_token(hash).ok_or(LedgerError::InvalidToken)?;
         let (required_role, changed_id) = match operation {
-            Operation::CreateToken { .. } | Operation::RevokeToken(_) => (Role::Admin, None),
+            // An import is trusted with its bound, its owner and its priority.
+            Operation::CreateToken { .. } | Operation::RevokeToken(_) | Operation::Import(_) => {
+                (Role::Admin, None)
+            }
             Operation::Submit(job) => (Role::Submitter, job.resumed_job.or(job.replaced_job)),
             Operation::Change { job, .. }
             | Operation::Resubmit { job, .. }

@@ -64,6 +64,9 @@ impl Action {
             Self::UpgradeJob(..) | Self::RetireJob(_) | Self::RecordReplicaAddition(_) => {
                 Rules::Version5.get_cluster_version()
             }
+            Self::Request(request) if matches!(request.operation, Operation::Import(_)) => {
+                Rules::Version6.get_cluster_version()
+            }
             _ if self.uses_token_limits() => Rules::Version6.get_cluster_version(),
             _ if self.uses_plan_order() => Rules::Version5.get_cluster_version(),
             _ if self.uses_new_relations() => Rules::Version5.get_cluster_version(),

@@ -276,6 +276,8 @@ pub enum LedgerError {
     NotOwner { job: JobId, user: String },
     #[error("priority is {priority}; the API token allows at most {max_priority}")]
     PriorityTooHigh { priority: i32, max_priority: i32 },
+    #[error("the state of the imported job does not decode")]
+    InvalidImport,
     #[error("this token has been created before; use a new random one")]
     TokenExists,
     #[error("the cluster has reached its limit of {0} tokens")]

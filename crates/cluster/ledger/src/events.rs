@@ -90,6 +90,7 @@ impl Ledger {
                     },
                 )]
             }
+            Operation::Import(_) => vec![(JobId(self.submitted_count + 1), EventKind::Submitted)],
             Operation::Cancel(id) if is_active(id) => vec![(id, EventKind::Cancelled)],
             Operation::Delete(id) => vec![(id, EventKind::Deleted)],
             _ => Vec::new(),

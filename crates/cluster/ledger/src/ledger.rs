@@ -294,6 +294,7 @@ impl Ledger {
                 };
                 self.tokens.create_token(hash, token).map(|()| Reply::Done)
             }
+            Operation::Import(job) => self.import_job(job).map(Reply::Submitted),
             Operation::RevokeToken(hash) => {
                 self.tokens.revoke_token(hash, unix_ms);
                 Ok(Reply::Done)

@@ -58,6 +58,7 @@ pub enum Operation {
         limits: crate::TokenLimits,
     },
     RevokeToken(BlobHash),
+    Import(crate::ImportedJob),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -150,6 +151,7 @@ impl Operation {
                     .collect()
             }
             Self::Change { start, .. } => start.iter().flat_map(CheckedStart::list_blobs).collect(),
+            Self::Import(job) => job.blobs.clone(),
             Self::Resubmit { start, .. } => start.list_blobs(),
             Self::Cancel(_)
             | Self::Delete(_)

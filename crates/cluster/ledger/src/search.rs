@@ -31,6 +31,8 @@ pub struct Search {
     pub(crate) next_sequences: BTreeMap<WorkerId, u64>,
     /// The epoch in which the objective level began, or 0 for the first. It is part of every leaf id.
     pub(crate) level_epoch: u64,
+    /// The root of a tree that began in another job, whose identity its leaf ids have.
+    pub(crate) imported_root_id: Option<LeafId>,
 }
 
 /// Why a job begins another search. That decides what the new search inherits.
@@ -57,6 +59,7 @@ impl Default for Search {
             lowest_cutoff: f64::INFINITY,
             next_sequences: BTreeMap::new(),
             level_epoch: 0,
+            imported_root_id: None,
         }
     }
 }
@@ -137,7 +140,7 @@ impl Job {
         if self.search.level_epoch > 0 {
             bytes.extend(self.search.level_epoch.to_le_bytes());
         }
-        Some(LeafId::derive_root(&bytes))
+        Some(self.search.imported_root_id.unwrap_or_else(|| LeafId::derive_root(&bytes)))
     }
 
     pub(crate) fn apply_batches(

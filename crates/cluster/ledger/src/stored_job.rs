@@ -37,6 +37,8 @@ struct StoredJob<'a> {
     next_sequences: Cow<'a, BTreeMap<WorkerId, u64>>,
     #[serde(default)]
     level_epoch: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    imported_root_id: Option<LeafId>,
     #[serde(default)]
     suspended_levels: Cow<'a, BTreeMap<usize, Job>>,
 }
@@ -64,6 +66,7 @@ impl Serialize for Job {
             lowest_cutoff,
             next_sequences,
             level_epoch,
+            imported_root_id,
         } = search;
         let stored = StoredJob {
             record: Cow::Borrowed(record),
@@ -81,6 +84,7 @@ impl Serialize for Job {
             lowest_cutoff: *lowest_cutoff,
             next_sequences: Cow::Borrowed(next_sequences),
             level_epoch: *level_epoch,
+            imported_root_id: *imported_root_id,
             suspended_levels: Cow::Borrowed(suspended_levels),
         };
         stored.serialize(serializer)
@@ -101,6 +105,7 @@ impl<'de> Deserialize<'de> for Job {
                 lowest_cutoff: stored.lowest_cutoff,
                 next_sequences: stored.next_sequences.into_owned(),
                 level_epoch: stored.level_epoch,
+                imported_root_id: stored.imported_root_id,
             },
             history: stored.history.into_owned(),
             log: stored.log.into_owned(),

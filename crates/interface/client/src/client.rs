@@ -260,6 +260,26 @@ impl Client {
         self.read_job(job_id, "/audit", |request| request).await
     }
 
+    pub async fn export_job(&self, job_id: &str) -> Result<Bytes, ApiError> {
+        self.read_job(job_id, "/export", |request| request).await
+    }
+
+    /// Creates a job from the result of [`Self::export_job`], and returns when it is durable.
+    pub async fn import_job(&self, file: Bytes, request_id: &str) -> Result<JobStatus, ApiError> {
+        let (path, attach_file) =
+            ("/v1/imports", |request: RequestBuilder| request.body(file.clone()));
+        let body =
+            self.deliver_write(Method::POST, path, None, Some(request_id), attach_file).await?;
+        let job: JobStatus = decode_reply(&body, path)?;
+        self.known_jobs.record_job(&job.job_id, &job);
+        Ok(job)
+    }
+
+    /// Returns a client for which each job id denotes the job that has it now.
+    pub fn forget_jobs(&self) -> Self {
+        Self { router: self.router.clone(), known_jobs: Arc::default() }
+    }
+
     pub async fn cancel_job(
         &self,
         job_id: &str,

@@ -326,3 +326,30 @@ pub async fn get_audit(
     let export = Body::from_stream(service.export_audit(&job_id).await?);
     Ok(([(header::CONTENT_TYPE, "application/jsonl")], export).into_response())
 }
+
+/// Export a job with its model, solutions, bound, root state and open tree.
+#[utoipa::path(get, path = "/v1/jobs/{job_id}/export",
+    responses((status = OK, body = String, content_type = "application/octet-stream")))]
+pub async fn export_job(
+    Extension(service): Extension<Service>,
+    Path(job_id): Path<String>,
+) -> Result<Response, ErrorResponse> {
+    let file = Body::from_stream(service.export_job(&job_id).await?);
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], file).into_response())
+}
+
+/// Create a job that continues an exported one. The reply comes when the job is durable.
+#[utoipa::path(post, path = "/v1/imports", params(RequestId),
+    request_body(content = String, content_type = "application/octet-stream"),
+    responses((status = OK, body = JobStatus)))]
+pub async fn import_job(
+    Extension(service): Extension<Service>,
+    RequestId(request_id): RequestId,
+    request: Request,
+) -> JsonResult<JobStatus> {
+    let memory = service.get_reservation();
+    let file =
+        super::upload::receive_body(request, shunter_client::MAX_UPLOAD_BYTES, &memory).await?;
+    memory.check_room_for_job()?;
+    Ok(Json(service.import_job(file, request_id.as_deref()).await?))
+}

@@ -84,7 +84,7 @@ pub async fn forward_to_leader(
     };
     let (head, body) = request.into_parts();
     let body_bytes = get_body_bytes(&head.headers);
-    let is_submit = head.uri.path() == "/v1/jobs";
+    let is_submit = matches!(head.uri.path(), "/v1/jobs" | "/v1/imports");
     let limit_bytes = if is_submit { MAX_UPLOAD_BYTES } else { MAX_JSON_BYTES };
     if body_bytes.is_some_and(|bytes| bytes > limit_bytes as u64) {
         return Err(ApiError::too_large(limit_bytes).into());

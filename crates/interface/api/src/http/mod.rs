@@ -75,6 +75,7 @@ fn build_api_routes(
     // A route layer applies to the routes above it.
     OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(jobs::submit_job, jobs::list_jobs))
+        .routes(routes!(jobs::import_job))
         .route_layer(DefaultBodyLimit::max(MAX_UPLOAD_BYTES))
         .routes(routes!(jobs::cancel_job))
         .routes(routes!(jobs::resume_job))
@@ -90,6 +91,7 @@ fn build_api_routes(
         .routes(routes!(jobs::compare_jobs))
         .routes(routes!(jobs::get_report))
         .routes(routes!(jobs::get_audit))
+        .routes(routes!(jobs::export_job))
         .routes(routes!(tokens::create_token, tokens::list_tokens))
         .routes(routes!(tokens::revoke_token))
         .routes(routes!(tokens::get_current_token))

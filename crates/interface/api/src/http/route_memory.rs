@@ -37,8 +37,10 @@ fn find_memory_use(method: &Method, path: &str) -> Option<MemoryUse> {
             Job(JobPart::Names)
         }
         ["v1", "jobs", _, "audit"] => Job(JobPart::Audit),
-        ["v1", "jobs", _, "resume" | "comparison" | "duals" | "pool" | "report"] => Incremental,
-        ["v1", "jobs" | "dashboard"] => Incremental,
+        ["v1", "jobs", _, "resume" | "comparison" | "duals" | "pool" | "report" | "export"] => {
+            Incremental
+        }
+        ["v1", "jobs" | "imports" | "dashboard"] => Incremental,
         ["v1", "tokens" | "replicas"] if method == Method::POST => Incremental,
         ["v1", "tokens" | "token" | "cluster" | "usage" | "leader" | "bootstrap"] => Constant,
         ["v1", "tokens" | "replicas", _] | ["metrics" | "healthz" | "readyz"] => Constant,

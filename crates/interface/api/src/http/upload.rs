@@ -328,18 +328,26 @@ async fn receive_json<T: DeserializeOwned>(
     request: Request,
     memory: &Reservation,
 ) -> Result<T, ApiError> {
-    reject_declared_length(&request, MAX_JSON_BYTES)?;
+    parse_json(&receive_body(request, MAX_JSON_BYTES, memory).await?)
+}
+
+pub async fn receive_body(
+    request: Request,
+    limit_bytes: usize,
+    memory: &Reservation,
+) -> Result<Bytes, ApiError> {
+    reject_declared_length(&request, limit_bytes)?;
     let (mut chunks, mut body) = (request.into_body().into_data_stream(), Vec::new());
     let convert_error =
-        |error| convert_body_error(StatusCode::REQUEST_TIMEOUT, &error, MAX_JSON_BYTES);
+        |error| convert_body_error(StatusCode::REQUEST_TIMEOUT, &error, limit_bytes);
     while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
-        if body.len() + chunk.len() > MAX_JSON_BYTES {
-            return Err(ApiError::too_large(MAX_JSON_BYTES));
+        if body.len() + chunk.len() > limit_bytes {
+            return Err(ApiError::too_large(limit_bytes));
         }
         memory.add_bytes(BUFFER_COPY_COUNT * chunk.len()).await?;
         body.extend_from_slice(&chunk);
     }
-    parse_json(&body)
+    Ok(body.into())
 }
 
 /// Receives the body of an update or a resume, and reserves the memory for its start.

@@ -15,6 +15,7 @@ mod error;
 mod estimate;
 mod events;
 mod job_builder;
+mod job_file;
 mod job_list;
 mod levels;
 mod memory_estimates;
