@@ -164,7 +164,7 @@ def test_log_timing_and_kept_files(location, tmp_path, monkeypatch, capfd):
     assert log == log_file.read_text()
     for expected in ["Time", "Gap", "0%", "131.5", "Start: accepted", "Status: optimal"]:
         assert expected in log
-    (model_file,) = tmp_path.glob("*/model.lp")
+    (model_file,) = tmp_path.glob("*/model.mps")
     assert str(model_file.parent) in output and "seconds required for solver" in output
 
 

@@ -46,6 +46,9 @@ pub enum Command {
     File(FileCommand),
     /// List the settings of --set, with their defaults
     Settings,
+    /// Read models and re-solve linear programs for the Python package, on stdin and stdout
+    #[command(hide = true)]
+    Session,
     /// Run a cluster of separate processes on this machine, until Ctrl-C
     Up(UpArguments),
     /// Write cluster.toml and the credentials of a new cluster
@@ -462,6 +465,9 @@ pub struct ResultArguments {
     /// At the end, write all rows of --relax-rows that the solution violates, with their amounts
     #[arg(long, value_name = "FILE")]
     pub violations: Option<PathBuf>,
+    /// Before the result, print a JSON line for each status, with the text of each better solution
+    #[arg(long, requires = "json")]
+    pub json_lines: bool,
     /// Exit with 1 if there is no solution
     #[arg(long)]
     pub require_solution: bool,

@@ -1,7 +1,8 @@
 //! The `shunter` command.
 //!
 //! Invariants:
-//! - With `--json`, stdout holds exactly one JSON object: the result or the error.
+//! - With `--json`, stdout holds exactly one JSON object: the result or the error. `--json-lines` adds
+//!   lines before it.
 //! - Progress and logs go to stderr, and a closed stdout or stderr does not abort a command.
 //! - A file that a command writes is replaced atomically.
 
@@ -24,6 +25,7 @@ mod progress;
 mod recover;
 mod restart;
 mod row_files;
+mod session;
 mod settings;
 mod tables;
 mod tokens;
@@ -117,6 +119,7 @@ async fn run_command(command: Command, output: Output) -> CommandResult {
         Command::Export(command) => export::run_command(command, output).await,
         Command::File(command) => file_commands::run_command(command, output),
         Command::Settings => settings::list_settings(output),
+        Command::Session => session::serve_requests(),
         Command::Up(arguments) => up::run_cluster(arguments, output).await,
         Command::Init { coordinators, output: directory } => {
             membership::initialize_cluster(coordinators, &directory, output)

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use serde_json::json;
 use shunter_api::Service;
 use shunter_client::{
     ApiError, Client, ErrorCode, JobConflict, JobSolution, JobStatus, JobViolations,
     generate_request_id,
 };
+use shunter_transport::run_blocking;
 
 use crate::{
     arguments::ResultArguments,
@@ -150,17 +152,22 @@ impl<'a> JobWatcher<'a> {
             job = source.request_cancellation(&self.job_id, &self.cancel_request_id).await?;
             self.cancel_request_id = generate_request_id();
         }
-        if let Some(path) = &self.result.solution
+        let mut text = None;
+        if (self.result.solution.is_some() || self.result.json_lines)
             && job.has_solution()
             && last_status.is_none_or(|last| job.has_other_solution(last))
         {
             let solution = source.fetch_solution(&self.job_id).await?;
             self.check_solution_kept(&solution.job)?;
-            // The embedded coordinator shares this thread, and must not wait for the disk.
-            let path = path.to_owned();
-            shunter_transport::run_blocking(move || write_file(&path, solution.text.as_bytes()))
-                .await?;
-            job = solution.job;
+            (job, text) = (solution.job, self.result.json_lines.then(|| solution.text.clone()));
+            if let Some(path) = self.result.solution.clone() {
+                // The embedded coordinator shares this thread, and must not wait for the disk.
+                run_blocking(move || write_file(&path, solution.text.as_bytes())).await?;
+            }
+        }
+        if self.result.json_lines {
+            let (output, line) = (self.output, json!({ "job": job, "text": text }));
+            run_blocking(move || output.print_result(&line, "")).await?;
         }
         self.log.get_or_insert_with(|| SolverLog::start(&job, self.output)).record_status(&job);
         self.last_status = Some(job.clone());

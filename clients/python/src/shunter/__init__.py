@@ -1,10 +1,11 @@
 """Python interface of the Shunter MIP solver.
 
-`solve` runs one model on this machine or on a cluster. `Client` gives full control of a cluster's
-jobs. The modules `shunter.pulp` and `shunter.pyomo` hold the plugins for those libraries,
-and `milp` replaces `scipy.optimize.milp`.
+`Model` builds, changes and re-solves a model in memory, and `solve` runs a model file, on this
+machine or on a cluster. `Client` gives full control of a cluster's jobs. The modules `pulp`,
+`pyomo`, `cvxpy` and `linopy` connect those libraries, and `milp` replaces `scipy.optimize.milp`.
 """
 
+from importlib import import_module
 from typing import TYPE_CHECKING
 
 from .client import Client
@@ -44,14 +45,42 @@ __all__ = [
     "solve",
 ]
 
+# So that a gurobipy program's `except GurobiError` works.
+GurobiError = ShunterError
+
+# These need NumPy or SciPy, whose import takes longer than a small solve.
+LAZY_NAMES = {
+    "matrix_model": ("milp",),
+    "modeling.constants": ("GRB",),
+    "modeling.containers": ("multidict", "tupledict", "tuplelist"),
+    "modeling.expressions": ("Column", "Constr", "LinExpr", "Var", "quicksum"),
+    "modeling.matrices": ("MConstr", "MLinExpr", "MVar"),
+    "modeling.model": ("Model", "read"),
+    "modeling.solution": ("BasisStatus",),
+}
+
 if TYPE_CHECKING:
     from .matrix_model import milp as milp
+    from .modeling.constants import GRB as GRB
+    from .modeling.containers import multidict as multidict
+    from .modeling.containers import tupledict as tupledict
+    from .modeling.containers import tuplelist as tuplelist
+    from .modeling.expressions import Column as Column
+    from .modeling.expressions import Constr as Constr
+    from .modeling.expressions import LinExpr as LinExpr
+    from .modeling.expressions import Var as Var
+    from .modeling.expressions import quicksum as quicksum
+    from .modeling.matrices import MConstr as MConstr
+    from .modeling.matrices import MLinExpr as MLinExpr
+    from .modeling.matrices import MVar as MVar
+    from .modeling.model import Model as Model
+    from .modeling.model import read as read
+    from .modeling.solution import BasisStatus as BasisStatus
 else:
 
     def __getattr__(name: str) -> object:
-        """Import `milp` at its first use, because only it needs SciPy."""
-        if name != "milp":
-            raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
-        from .matrix_model import milp
-
-        return milp
+        for module, names in LAZY_NAMES.items():
+            if name in names:
+                globals()[name] = getattr(import_module(f".{module}", __name__), name)
+                return globals()[name]
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")

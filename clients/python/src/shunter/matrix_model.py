@@ -1,7 +1,6 @@
 """`milp`, which has the signature of `scipy.optimize.milp`."""
 
-from collections.abc import Iterator, Mapping
-from pathlib import Path
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -9,11 +8,18 @@ from numpy.typing import ArrayLike, NDArray
 from scipy import sparse
 from scipy.optimize import Bounds, LinearConstraint, OptimizeResult
 
-from .output_files import create_scratch_directory
-from .solver import get_stop_reason, solve
+from .modeling.core import ModelCore
+from .modeling.validation import (
+    INFINITE_LIMIT,
+    convert_coefficient,
+    convert_lower,
+    convert_upper,
+    convert_vector,
+)
 
 Vector = NDArray[np.float64]
-INTEGER_FLAG, SEMICONTINUOUS_FLAG = 1, 2
+# By `integrality`.
+VARIABLE_TYPES = "CISN"
 OPTION_NAMES = {"disp": "verbose", "mip_rel_gap": "gap"}
 STATUS_CODES = {
     "optimal": 0,
@@ -25,8 +31,6 @@ STATUS_CODES = {
     "unbounded": 3,
 }
 OTHER_STATUS_CODE = 4
-# Both solvers take a limit of this magnitude as infinite.
-INFINITE_LIMIT = 1e20
 MAX_GAP = 1e15
 
 
@@ -57,12 +61,8 @@ def milp(
         del options["time_limit"]
     if options.get("gap") == np.inf:
         options["gap"] = MAX_GAP
-    with create_scratch_directory() as directory:
-        path = Path(directory, "milp.mps")
-        path.write_text("\n".join(format_mps(costs, types.astype(int).tolist(), bounds, rows)))
-        result = solve(path, **options)
-    job = result.job
-    stop_reason = get_stop_reason(job, options)
+    with build_model(costs, types, bounds, rows).open_solve(options) as solution:
+        job, stop_reason = solution.job, solution.status
     status = STATUS_CODES.get(stop_reason, OTHER_STATUS_CODE)
     fields: dict[str, Any] = {
         "x": None,
@@ -73,9 +73,8 @@ def milp(
     }
     if status > STATUS_CODES["time_limit"]:
         fields = dict.fromkeys(fields)
-    elif result.values is not None:
-        fields["x"] = np.zeros(costs.size)
-        fields["x"][[int(name[1:]) for name in result.values]] = list(result.values.values())
+    elif "values" in solution.vectors:
+        fields["x"] = solution.vectors["values"].copy()
     message = f"{stop_reason}: {job.detail}" if job.detail else stop_reason
     return OptimizeResult(status=status, success=status == 0, message=message, job=job, **fields)
 
@@ -124,42 +123,38 @@ def stack_constraints(constraints: Any, column_count: int) -> LinearConstraint:
     return LinearConstraint(matrix, np.concatenate(lower), np.concatenate(upper))
 
 
-def list_limits(name: str, limits: Any, size: int) -> list[tuple[float, float]]:
+def convert_limits(name: str, limits: Any, size: int) -> tuple[Vector, Vector]:
     lower = broadcast_vector(f"{name}.lb", limits.lb, size)
     upper = broadcast_vector(f"{name}.ub", limits.ub, size)
-    # No number meets a lower limit of infinity. A model file states that with crossed limits.
+    # No number meets a lower limit of infinity. A model states that with crossed limits.
     is_empty = (lower >= INFINITE_LIMIT) | (upper <= -INFINITE_LIMIT)
-    lower, upper = np.where(is_empty, 1.0, lower), np.where(is_empty, 0.0, upper)
-    return list(zip(lower.tolist(), upper.tolist(), strict=True))
+    return (
+        convert_vector(convert_lower, f"{name}.lb", np.where(is_empty, 1.0, lower), (size,)),
+        convert_vector(convert_upper, f"{name}.ub", np.where(is_empty, 0.0, upper), (size,)),
+    )
 
 
-def format_mps(
-    costs: Vector, types: list[int], bounds: Bounds, rows: LinearConstraint
-) -> Iterator[str]:
-    # A range would round the difference of the sides, so a row with two of them is written twice.
-    sides: list[tuple[int, str, str, float]] = []
-    for row, (lower, upper) in enumerate(list_limits("constraints", rows, rows.A.shape[0])):
+def build_model(costs: Vector, types: Vector, bounds: Bounds, rows: LinearConstraint) -> ModelCore:
+    core = ModelCore("milp")
+    core.add_columns(
+        *convert_limits("bounds", bounds, costs.size),
+        convert_vector(convert_coefficient, "c", costs, costs.shape),
+        "".join([VARIABLE_TYPES[code] for code in types.astype(int).tolist()]).encode(),
+        [f"x{column}" for column in range(costs.size)],
+    )
+    # Each side of a range is a row with a name of its own, for `relax_rows` and `conflict`.
+    sides: list[tuple[int, str, float, float]] = []
+    limits = [vector.tolist() for vector in convert_limits("constraints", rows, rows.A.shape[0])]
+    for row, (lower, upper) in enumerate(zip(*limits, strict=True)):
         if lower != -np.inf:
-            sides.append((row, f"r{row}", "E" if lower == upper else "G", lower))
+            sides.append((row, f"r{row}", lower, upper if lower == upper else np.inf))
         if upper != np.inf and lower != upper:
-            sides.append((row, f"r{row}" if lower == -np.inf else f"r{row}_upper", "L", upper))
-    matrix = rows.A[np.array([side[0] for side in sides], dtype=int), :].tocsc()
-    starts, indices, values = matrix.indptr.tolist(), matrix.indices.tolist(), matrix.data.tolist()
-    yield "NAME milp\nROWS\n N cost"
-    yield from (f" {relation} {name}" for _, name, relation, _ in sides)
-    yield "COLUMNS"
-    is_in_marker = False
-    for column, cost in enumerate(costs.tolist()):
-        if bool(types[column] & INTEGER_FLAG) != is_in_marker:
-            is_in_marker = not is_in_marker
-            yield " M 'MARKER' 'INTORG'" if is_in_marker else " M 'MARKER' 'INTEND'"
-        yield f" x{column} cost {cost!r}"
-        for entry in range(starts[column], starts[column + 1]):
-            yield f" x{column} {sides[indices[entry]][1]} {values[entry]!r}"
-    yield " M 'MARKER' 'INTEND'\nRHS" if is_in_marker else "RHS"
-    yield from (f" RHS {name} {side!r}" for _, name, _, side in sides)
-    yield "BOUNDS"
-    for column, (lower, upper) in enumerate(list_limits("bounds", bounds, costs.size)):
-        yield f" LO BND x{column} {lower!r}"
-        yield f" {'SC' if types[column] & SEMICONTINUOUS_FLAG else 'UP'} BND x{column} {upper!r}"
-    yield "ENDATA\n"
+            sides.append((row, f"r{row}" if lower == -np.inf else f"r{row}_upper", -np.inf, upper))
+    sources, names, lower_sides, upper_sides = (
+        [side[field] for side in sides] for field in range(4)
+    )
+    core.add_rows(np.array(lower_sides), np.array(upper_sides), None, list(map(str, names)))
+    entries = rows.A[np.array(sources, dtype=int), :].tocoo()
+    values = convert_vector(convert_coefficient, "A", entries.data, entries.data.shape)
+    core.set_entries(entries.row, entries.col, values)
+    return core

@@ -22,6 +22,8 @@ class SolverLog:
 
     def __init__(self, streams: list[TextIO]) -> None:
         self.streams = streams
+        # The beginnings of the warnings to omit.
+        self.hidden_warnings: tuple[str, ...] = ()
         self._has_header = False
         self._start_outcome = "pending"
         self._printed_warnings: set[str] = set()
@@ -30,6 +32,12 @@ class SolverLog:
     def write_line(self, line: str) -> None:
         for stream in self.streams:
             self._print_line(line, stream)
+
+    def forward_line(self, line: str) -> None:
+        """As with `--quiet`, a solve without a log still prints its warnings."""
+        if not line.removeprefix("warning: ").startswith(self.hidden_warnings):
+            for stream in self.streams or [sys.stderr]:
+                self._print_line(line, stream)
 
     def _print_line(self, line: str, stream: TextIO) -> None:
         if stream in self._failed_streams:
@@ -43,12 +51,11 @@ class SolverLog:
             warnings.warn(f"the log in {name} is incomplete: {error}", stacklevel=2)
 
     def record_warnings(self, job: JobStatus) -> None:
-        """Print each warning once. As with `--quiet`, a solve without a log still prints them."""
+        """Print each warning once."""
         for warning in job.warnings:
             if warning not in self._printed_warnings:
                 self._printed_warnings.add(warning)
-                for stream in self.streams or [sys.stderr]:
-                    self._print_line(f"warning: {warning}", stream)
+                self.forward_line(f"warning: {warning}")
 
     def record_status(self, job: JobStatus) -> None:
         self.record_warnings(job)

@@ -1,4 +1,4 @@
-"""The plugin for PuLP 3 and 4: `problem.solve(shunter.pulp.Shunter())`."""
+"""The plugin for PuLP 3 and 4. After its import, `pulp.getSolver("Shunter")` finds it too."""
 
 import copy
 import dataclasses
@@ -9,15 +9,12 @@ from typing import Any, Self
 import pulp
 
 from .errors import ShunterError
-from .output_files import create_scratch_directory, write_file
-from .plugins import (
-    get_exact_duals,
-    has_explicit_start,
-    list_relaxations,
-    solve_with_row_names,
-    split_relaxation,
-)
-from .pulp_model import IS_PULP_4, encode_name, get_constraints, map_labels, write_model
+from .modeling.core import ModelCore
+from .names import encode_name
+from .output_files import write_file
+from .plugins import get_exact_duals, has_explicit_start, solve_with_row_names
+from .pulp_model import IS_PULP_4, convert_problem, get_constraints, map_labels
+from .relaxations import adds_level, list_relaxations
 from .solver import find_binary, get_stop_reason
 from .types import Duals, Result, StrPath, encode_assignment, rename_variables
 
@@ -129,20 +126,14 @@ class Shunter(pulp.LpSolver):  # type: ignore[misc]
     def _solve_problem(self, problem: pulp.LpProblem) -> Result:
         """Solve `problem`, and set its values and slacks."""
         options = {"time_limit": self.timeLimit, "verbose": self.msg, **self.solve_options}
-        with create_scratch_directory() as directory:
-            model_file = Path(directory, "model.mps")
-            if self.keepFiles:
-                model_file = Path(f"{problem.name}-pulp.mps")
-            variables = write_model(problem, model_file, self.mip, bool(options.get("count")))
-            # A relaxed row without a penalty gives objective levels, which have no duals.
-            has_levels = any(not split_relaxation(item)[1] for item in list_relaxations(options))
-            if not (self.mip and problem.isMIP()) and not has_levels:
-                options.setdefault("duals", "fixed")
-            start = {item.name: item.varValue for item in variables if item.varValue is not None}
-            if self.optionsDict.get("warmStart") and start and not has_explicit_start(options):
-                options["start"] = start
-            solution_file = model_file.with_suffix(".sol") if self.keepFiles else None
-            result = solve_file(problem, variables, model_file, solution_file, options)
+        core, variables = convert_problem(problem, self.mip, bool(options.get("count")))
+        if not (self.mip and problem.isMIP()) and not adds_level(options):
+            options.setdefault("duals", "fixed")
+        start = {item.name: item.varValue for item in variables if item.varValue is not None}
+        if self.optionsDict.get("warmStart") and start and not has_explicit_start(options):
+            options["start"] = start
+        model_file = Path(f"{problem.name}-pulp.mps") if self.keepFiles else None
+        result = solve_model(problem, variables, core, model_file, options)
         # Threads may share this solver, so a solve never reads `self.result`.
         self.result = result
         job, values = result.job, result.values
@@ -167,14 +158,14 @@ def assign_duals(
         variable.dj = duals and duals.reduced_costs.get(encode_name(variable.name), 0.0)
 
 
-def solve_file(
+def solve_model(
     problem: pulp.LpProblem,
     variables: list[pulp.LpVariable],
-    model_file: Path,
-    solution_file: Path | None,
+    core: ModelCore,
+    model_file: Path | None,
     options: dict[str, Any],
 ) -> Result:
-    """Solve `model_file`. `options`, the result and the output files have PuLP's names."""
+    """Solve `core`. `options`, the result and the output files have PuLP's names."""
     variable_names = map_labels([variable.name for variable in variables])
     options = {**options, "relax_rows": list(map(encode_name, list_relaxations(options))) or None}
     for option in ("start", "fix"):
@@ -188,12 +179,16 @@ def solve_file(
         )
 
     def save_solution(result: Result) -> None:
-        if solution_file is not None and result.values is not None:
+        if model_file is not None and result.values is not None:
             assignment = {label: result.values.get(label, 0.0) for label in variable_names}
-            write_file(solution_file, encode_assignment(assignment).decode())
+            write_file(model_file.with_suffix(".sol"), encode_assignment(assignment).decode())
 
-    result = solve_with_row_names(model_file, options, row_names, save_solution)
+    result = solve_with_row_names(core, model_file, options, row_names, save_solution)
     if result.values is None:
         return result
     values = rename_variables(result.values, variable_names.__getitem__)
     return dataclasses.replace(result, values=values)
+
+
+# PuLP has no function to register a solver. `getSolver` and `listSolvers` read this list.
+pulp.apis._all_solvers.append(Shunter)

@@ -1,18 +1,20 @@
-"""Writes a PuLP 3 or PuLP 4 problem as MPS.
-
-PuLP's own writer rounds to 13 digits, and omits special ordered sets and the objective constant.
-"""
+"""Converts a PuLP 3 or PuLP 4 problem to a model."""
 
 import math
-import re
 import warnings
-from collections.abc import Iterator
-from pathlib import Path
-from urllib.parse import quote
 
 import pulp
 
-from .plugins import INVISIBLE_CHARACTERS
+from .modeling.core import ModelCore
+from .modeling.storage import OrderedSet
+from .modeling.validation import (
+    convert_coefficient,
+    convert_coefficients,
+    convert_lower,
+    convert_sides,
+    convert_upper,
+)
+from .names import encode_name
 from .pulp_sequences import find_objective_limit
 from .sides import (
     DECIMAL_CONTEXT,
@@ -24,19 +26,11 @@ from .sides import (
 )
 
 IS_PULP_4 = hasattr(pulp, "LpSolveStats")
-ROW_TYPES = {pulp.LpConstraintLE: "L", pulp.LpConstraintEQ: "E", pulp.LpConstraintGE: "G"}
+SENSES = {pulp.LpConstraintLE: "<", pulp.LpConstraintEQ: "=", pulp.LpConstraintGE: ">"}
 INTEGER_CATEGORIES = (pulp.LpInteger, pulp.LpBinary)
-# PuLP keeps these in names. Of them, MPS allows only a non-ASCII space inside a name.
-INNER_SPACE = r"(?<=.)[^\S\x00-\x7f]."
-RESERVED_TEXT = re.compile(f"(?!{INNER_SPACE})[{INVISIBLE_CHARACTERS}]|^'(?=MARKER')")
 
 # The type, 1 or 2, and the members with their weights.
 SpecialOrderedSet = tuple[int, list[tuple[pulp.LpVariable, float]]]
-
-
-def encode_name(name: str) -> str:
-    """Percent-encode the characters of `name` that a model file cannot hold."""
-    return RESERVED_TEXT.sub(lambda text: quote(text[0], errors="surrogatepass"), name)
 
 
 def map_labels(names: list[str]) -> dict[str, str]:
@@ -96,10 +90,10 @@ def get_side(name: str, row: pulp.LpConstraint) -> float:
     return resolve_integer_side(name, coefficients, relation, side, error_unit)
 
 
-def write_model(
-    problem: pulp.LpProblem, model_file: Path, is_mip: bool, is_counting: bool = False
-) -> list[pulp.LpVariable]:
-    """Write `problem`, or its relaxation unless `is_mip`, and return its variables."""
+def convert_problem(
+    problem: pulp.LpProblem, is_mip: bool, is_counting: bool
+) -> tuple[ModelCore, list[pulp.LpVariable]]:
+    """Return `problem`, or its relaxation unless `is_mip`, and its variables."""
     problem.checkDuplicateVars()
     sets = list_sets(problem) if is_mip else []
     used_variables = problem.exported_variables() if IS_PULP_4 else problem.variables()
@@ -114,58 +108,40 @@ def write_model(
         if variables_by_name.setdefault(variable.name, variable) is not variable and not IS_PULP_4:
             raise pulp.PulpError(f"Repeated variable name in an SOS: {variable.name!r}")
     variables = list(variables_by_name.values())
-    with model_file.open("w", encoding="utf-8") as file:
-        file.writelines(f"{line}\n" for line in format_model(problem, variables, sets, is_mip))
-    return variables
+    return build_model(problem, variables, sets, is_mip), variables
 
 
-def format_model(
+def build_model(
     problem: pulp.LpProblem,
     variables: list[pulp.LpVariable],
     sets: list[SpecialOrderedSet],
     is_mip: bool,
-) -> Iterator[str]:
-    constraints = {encode_name(name): row for name, row in get_constraints(problem).items()}
-    labels = {variable.name: encode_name(variable.name) for variable in variables}
-    objective_name = encode_name(problem.objective.name or "OBJ")
-    while objective_name in constraints:
-        objective_name += "_"
-    rows = {objective_name: problem.objective, **constraints}
-    yield f"NAME {encode_name(problem.name)}"
-    yield "OBJSENSE\n MAX" if problem.sense == pulp.LpMaximize else "OBJSENSE\n MIN"
-    yield f"ROWS\n N {objective_name}"
-    yield from (f" {ROW_TYPES[row.sense]} {name}" for name, row in constraints.items())
-    yield "COLUMNS"
-    columns: dict[str, list[str]] = {variable.name: [] for variable in variables}
-    for name, row in rows.items():
-        for variable, coefficient in row.items():
-            columns[variable.name].append(f" {labels[variable.name]} {name} {float(coefficient)!r}")
+) -> ModelCore:
+    core, ids = ModelCore(problem.name), {}
     for variable in variables:
-        lines = columns[variable.name] or [f" {labels[variable.name]} {objective_name} 0"]
-        if is_mip and variable.cat in INTEGER_CATEGORIES:
-            lines = [" MARK 'MARKER' 'INTORG'", *lines, " MARK 'MARKER' 'INTEND'"]
-        yield from lines
-    yield "RHS"
-    for name, row in rows.items():
-        if name in constraints and (limit := find_objective_limit(name, row)) is not None:
-            yield f" RHS {name} {limit!r}"
-        elif row.constant:
-            side = get_side(name, row) if is_mip and name in constraints else -float(row.constant)
-            yield f" RHS {name} {side!r}"
-    yield "BOUNDS"
-    for variable in variables:
-        lower, upper = variable.lowBound, variable.upBound
-        if lower in (None, -math.inf):
-            yield f" MI BND {labels[variable.name]}"
-        else:
-            yield f" LO BND {labels[variable.name]} {float(lower)!r}"
-        if upper not in (None, math.inf):
-            yield f" UP BND {labels[variable.name]} {float(upper)!r}"
-    if sets:
-        yield "SOS"
-    for index, (set_type, members) in enumerate(sets):
-        yield f" S{set_type} sos-{index}"
-        yield from (
-            f"    sos-{index} {labels[item.name]} {float(weight)!r}" for item, weight in members
+        name, lower, upper = variable.name, variable.lowBound, variable.upBound
+        ids[name] = core.add_column(
+            -math.inf if lower is None else convert_lower(f"the lower bound of {name}", lower),
+            math.inf if upper is None else convert_upper(f"the upper bound of {name}", upper),
+            0.0,
+            "I" if is_mip and variable.cat in INTEGER_CATEGORIES else "C",
+            encode_name(name),
         )
-    yield "ENDATA"
+
+    def convert_terms(name: str, row: pulp.LpAffineExpression) -> dict[int, float]:
+        columns = [ids[variable.name] for variable, _ in row.items()]
+        values = convert_coefficients(name, [value for _, value in row.items()])
+        return dict(zip(columns, values, strict=True))
+
+    offset = convert_coefficient("the objective constant", problem.objective.constant)
+    core.set_costs(convert_terms("the objective", problem.objective), offset)
+    core.is_maximization = problem.sense == pulp.LpMaximize
+    for name, row in get_constraints(problem).items():
+        label, sense, terms = encode_name(name), SENSES[row.sense], convert_terms(name, row)
+        if (side := find_objective_limit(label, row)) is None:
+            side = get_side(label, row) if is_mip else -float(row.constant)
+        core.add_row(*convert_sides(sense, f"the side of {name}", side + 0.0), sense, label, terms)
+    for index, (set_type, members) in enumerate(sets):
+        weights = {ids[variable.name]: float(weight) for variable, weight in members}
+        core.sets.append(OrderedSet(f"sos-{index}", set_type, weights))
+    return core

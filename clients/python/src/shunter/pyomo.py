@@ -1,20 +1,14 @@
 """The Pyomo plugin: `import shunter.pyomo`, then `SolverFactory("shunter").solve(model)`."""
 
 import math
-import re
 import shlex
-import subprocess
-import tempfile
-import time
 import warnings
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import AbstractContextManager, contextmanager, nullcontext
+from collections.abc import Sequence
+from contextlib import suppress
 from numbers import Number
-from pathlib import Path
 from typing import Any, Self, get_args, get_type_hints
 
 from pyomo.common.collections import Bunch
-from pyomo.common.tempfiles import TempfileManager
 from pyomo.core.base.PyomoModel import ModelSolutions
 from pyomo.core.base.suffix import active_import_suffix_generator
 from pyomo.core.kernel.block import IBlock
@@ -29,12 +23,11 @@ from pyomo.opt import (
     TerminationCondition,
 )
 
-from .errors import convert_os_errors
-from .plugins import get_exact_duals, has_explicit_start, solve_with_row_names
-from .pyomo_labels import LabelledValues, attach_names, translate_labels, withhold_start_labels
-from .pyomo_model import ModelFile
+from .plugins import get_exact_duals
+from .pyomo_model import ConvertedModel
+from .pyomo_solve import get_binary_version, solve_model, time_step
 from .solver import StopReason, find_binary, get_stop_reason, solve
-from .types import Duals, JobOptions, Result, StrPath, include_listed_zeros
+from .types import Duals, JobOptions, Result, StrPath
 
 SUFFIX_NAMES = {"dual", "rc"}
 TERMINATION_BY_STATE = {
@@ -68,7 +61,7 @@ class Shunter:
         solver_io: str | None = None,
         **keyword_options: Any,
     ) -> None:
-        """`solver_io` has no effect here or in `solve`: the plugin always writes an LP file."""
+        """`solver_io` has no effect here or in `solve`: the plugin uses no writer of Pyomo."""
         self.options = Bunch(**(options or {}), **keyword_options)
         self.result: Result | None = None
 
@@ -92,10 +85,8 @@ class Shunter:
 
     def version(self) -> tuple[int, ...] | None:
         """Return the version of the local binary, with the 4 parts that Pyomo expects."""
-        if (binary := self.executable()) is None:
-            return None
-        output = subprocess.check_output([binary, "--version"], text=True)
-        return (*map(int, re.findall(r"\d+", output)[:3]), 0)
+        binary = self.executable()
+        return None if binary is None else (*get_binary_version(binary), 0)
 
     def has_capability(self, name: str) -> bool:
         return name in ("linear", "integer", "sos1", "sos2")
@@ -135,50 +126,29 @@ class Shunter:
         suffix_names = select_suffixes(model, suffixes)
         if suffix_names:
             solve_options.setdefault("duals", "fixed")
-        with convert_os_errors(), create_model_directory(keepfiles) as directory:
-            with time_step("to write file", report_timing):
-                path = Path(directory, "model.lp")
-                model_file = ModelFile(model, path, symbolic_solver_labels, solve_options)
-            solve_options.pop("match_labels", None)
-            solve_options["relax_rows"] = model_file.relaxations or None
-            if model_file.relaxations and (source := solve_options.get("decomposition")):
-                solve_options["decomposition"] = path.with_suffix(".dec")
-                model_file.translate_decomposition(source, solve_options["decomposition"])
-            if model_file.key_lines:
-                solve_options["variable_keys"] = keys_path = path.with_suffix(".keys")
-                keys_path.write_text("".join(model_file.key_lines), encoding="utf-8")
-            variables = model_file.variables
-            is_solution_fixed = isinstance(solve_options.get("fix"), LabelledValues)
-            for option in ("start", "fix"):
-                if isinstance(assignment := solve_options.get(option), Mapping):
-                    solve_options[option] = translate_labels(assignment, variables)
-            if model_file.ignored_labels:
-                withhold_start_labels(solve_options, model_file.ignored_labels, Path(directory))
-            if is_solution_fixed:
-                solve_options["fix"] = omit_fixed_variables(solve_options["fix"], variables) or None
-            start = {name: item.value for name, item in variables.items() if item.value is not None}
-            if warmstart and start and not has_explicit_start(solve_options):
-                solve_options["start"] = start
-            with time_step("for solver", report_timing):
-                result = solve_with_row_names(path, solve_options, model_file.row_names)
-        if result.values is not None:
-            values = attach_names(result.values, variables)
-            result = Result(result.job, values, result.duals)
+        result, converted = solve_model(
+            model,
+            solve_options,
+            has_symbolic_labels=symbolic_solver_labels,
+            uses_warm_start=warmstart,
+            keeps_files=keepfiles,
+            reports_timing=report_timing,
+        )
         # Threads may share this solver, so a solve never reads `self.result`.
         self.result = result
         reason = get_stop_reason(result.job, solve_options)
-        free_labels = [label for label, item in variables.items() if not item.fixed]
+        free_labels = [label for label, item in converted.variables.items() if not item.fixed]
         results = create_results(result, reason, free_labels)
         if duals := get_exact_duals(result):
-            add_suffix_values(results.solution(0), duals, model_file)
+            add_suffix_values(results.solution(0), duals, converted)
         if isinstance(model, IBlock):
             for solution in results.solution:
-                solution.symbol_map, solution.default_variable_value = model_file.symbol_map, None
+                solution.symbol_map, solution.default_variable_value = converted.symbol_map, None
         elif not hasattr(model, "solutions"):
             # A block has no `solutions` of its own. Pyomo's `write` adds them in the same way.
             model.solutions = ModelSolutions(model)
         # `load_from` finds the variables through this attribute.
-        results._smap = model_file.symbol_map
+        results._smap = converted.symbol_map
         if load_solutions and result.values is not None:
             with time_step("for postsolve", report_timing):
                 if isinstance(model, IBlock):
@@ -217,50 +187,14 @@ def select_suffixes(model: Any, requested: Sequence[str]) -> set[str]:
     return names & SUFFIX_NAMES
 
 
-def add_suffix_values(solution: Solution, duals: Duals, model_file: ModelFile) -> None:
+def add_suffix_values(solution: Solution, duals: Duals, converted: ConvertedModel) -> None:
     # A range has two rows, whose duals add up.
-    for label, constraint in model_file.rows.items():
-        symbol = model_file.symbol_map.byObject[id(constraint)]
+    for label, constraint in converted.rows.items():
+        symbol = converted.symbol_map.byObject[id(constraint)]
         entry = solution.constraint.setdefault(symbol, {"Dual": 0.0})
         entry["Dual"] += duals.rows.get(label, 0.0)
     for label, entry in solution.variable.items():
         entry["Rc"] = duals.reduced_costs.get(label, 0.0)
-
-
-def omit_fixed_variables(
-    fixings: Mapping[str, float], variables: Mapping[str, Any]
-) -> Mapping[str, float]:
-    """Return `fixings` without those that contradict `Var.fix`, which takes precedence."""
-    entries = include_listed_zeros(fixings)
-    labels = {
-        label
-        for label, item in variables.items()
-        if item.fixed and entries.get(label, item.value) != item.value
-    }
-    if labels:
-        message = (
-            f"fix: values that Var.fix overrides, ignored: {len(labels)} (such as {min(labels)})"
-        )
-        warnings.warn(message, stacklevel=3)
-    elif fixings:
-        return fixings
-    return {label: value for label, value in entries.items() if label not in labels}
-
-
-def create_model_directory(is_kept: bool) -> AbstractContextManager[str]:
-    if not is_kept:
-        return tempfile.TemporaryDirectory(prefix="shunter-")
-    directory = tempfile.mkdtemp(prefix="shunter-", dir=TempfileManager.tempdir)
-    print(f"Solver problem files: {directory}")
-    return nullcontext(directory)
-
-
-@contextmanager
-def time_step(description: str, is_reported: bool) -> Iterator[None]:
-    start_seconds = time.perf_counter()
-    yield
-    if is_reported:
-        print(f"{time.perf_counter() - start_seconds:12.2f} seconds required {description}")
 
 
 def create_results(result: Result, reason: StopReason, variable_names: list[str]) -> SolverResults:
@@ -285,4 +219,10 @@ def create_results(result: Result, reason: StopReason, variable_names: list[str]
     return results
 
 
-SolverFactory.register("shunter", doc="The Shunter distributed MIP solver")(Shunter)
+DESCRIPTION = "The Shunter distributed MIP solver"
+SolverFactory.register("shunter", doc=DESCRIPTION)(Shunter)
+# Earlier versions of Pyomo lack this interface.
+with suppress(ImportError):
+    from .pyomo_contrib import register_solver
+
+    register_solver(DESCRIPTION, Shunter)

@@ -5,7 +5,9 @@ from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from typing import Any
 
+from pyomo.common.numeric_types import native_types
 from pyomo.core import Constraint, Objective
+from pyomo.core.expr import MonomialTermExpression
 
 INFINITY = 1e20
 INTEGRALITY_TOLERANCE = 1e-5
@@ -34,9 +36,11 @@ def iterate_variables(expressions: Iterable[Any]) -> Iterator[Any]:
         stack = [expression]
         while stack:
             node = stack.pop()
-            if not hasattr(node, "is_expression_type") or id(node) in named_expressions:
+            if type(node) is MonomialTermExpression and type(node.args[0]) in native_types:
+                yield node.args[1]
+            elif not hasattr(node, "is_expression_type") or id(node) in named_expressions:
                 continue
-            if node.is_expression_type():
+            elif node.is_expression_type():
                 if node.is_named_expression_type():
                     named_expressions[id(node)] = node
                 stack.extend(node.args)
@@ -49,7 +53,7 @@ def iterate_expressions(model: Any) -> Iterator[Any]:
     for objective in model.component_data_objects(Objective, active=True):
         yield objective.expr
     for constraint in model.component_data_objects(Constraint, active=True):
-        yield from (constraint.lower, constraint.body, constraint.upper)
+        yield from constraint.to_bounded_expression()
 
 
 @contextmanager

@@ -1,4 +1,4 @@
-"""The labels of Pyomo components in the LP file."""
+"""The labels of Pyomo components, which are those of its LP files."""
 
 import bz2
 import codecs
@@ -20,7 +20,7 @@ from pyomo.core.kernel.constraint import IConstraint
 
 from .client import Client
 from .errors import ShunterError
-from .plugins import INVISIBLE_CHARACTERS
+from .names import INVISIBLE_CHARACTERS
 from .types import SolutionValues, include_listed_zeros, inherit_header, read_file, rename_variables
 
 DASHES = r"\u2010-\u2014"
@@ -54,9 +54,9 @@ class LabelledValues(SolutionValues):
     names: Mapping[str, str] = {}
 
 
-def attach_names(values: Mapping[str, float], variables: Mapping[str, Any]) -> LabelledValues:
+def attach_names(values: Mapping[str, float], variable_names: Mapping[str, str]) -> LabelledValues:
     entries = include_listed_zeros(values)
-    names = {label: str(variables[label].name) for label in entries if label in variables}
+    names = {label: variable_names[label] for label in entries if label in variable_names}
 
     def create_key(label: str) -> str:
         if label not in names or not is_shared_label(label, names[label]):
@@ -77,20 +77,22 @@ def collect_names(assignment: Mapping[str, float]) -> dict[str, str]:
 
 
 def translate_labels(
-    assignment: Mapping[str, float], variables: Mapping[str, Any]
+    assignment: Mapping[str, float], variable_names: Mapping[str, str]
 ) -> Mapping[str, float]:
-    """Return `assignment` under the labels that `variables` have for the same names."""
+    """Return `assignment` under the labels that `variable_names` has for the same names."""
     if not (names := collect_names(assignment)):
         return assignment
     labels_by_name = defaultdict(list)
-    for label, variable in variables.items():
-        labels_by_name[str(variable.name)].append(label)
+    for label, name in variable_names.items():
+        labels_by_name[name].append(label)
 
     def translate_label(label: str) -> str:
         if (name := names.get(label)) is None:
             return label
         # The value of a removed variable must not pass to the one that now has its label.
-        labels = labels_by_name[name] or [append_hash(label, name) if label in variables else label]
+        labels = labels_by_name[name] or [
+            append_hash(label, name) if label in variable_names else label
+        ]
         return labels[0] if len(labels) == 1 else label
 
     return rename_variables(assignment, translate_label)
@@ -120,19 +122,22 @@ def assign_labels(names: Iterable[str], references: Mapping[str, set[str]]) -> d
     Pyomo gives `x[ICE 1]` and `x[ICE-1]` one label, so colliding names get a hash. A name keeps
     its hash if `references`, the labels in each start and fixing option, have it.
     """
+    labels = {name: create_label(name) for name in names}
     names_by_label = defaultdict(list)
-    for name in names:
-        names_by_label[unicodedata.normalize("NFC", create_label(name))].append(name)
-    labels = {}
+    for name, label in labels.items():
+        names_by_label[unicodedata.normalize("NFC", label)].append(name)
+    has_references = any(references.values())
     for group in names_by_label.values():
-        for name in group:
-            label = create_label(name)
+        if len(group) == 1 and not has_references:
+            continue
+        plain_labels = [labels[name] for name in group]
+        for name, label in zip(group, plain_labels, strict=True):
             hashed_label = append_hash(label, name)
             has_hash = len(group) > 1 or any(hashed_label in item for item in references.values())
             labels[name] = hashed_label if has_hash else label
         for option, known_labels in references.items():
-            for name in group:
-                if (label := create_label(name)) != labels[name] and label in known_labels:
+            for name, label in zip(group, plain_labels, strict=True):
+                if label != labels[name] and label in known_labels:
                     choices = " or ".join(f"{labels[item]} for {item}" for item in group)
                     message = f"{option} has the ambiguous label {label}; expected {choices}"
                     raise ShunterError("bad_input", message)

@@ -13,11 +13,13 @@ import warnings
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from datetime import datetime
+from functools import partial
 from importlib.metadata import distributions
 from pathlib import Path
-from typing import Any, Literal, Unpack
+from queue import SimpleQueue
+from typing import IO, Any, Literal, Unpack
 
-from .client import Client
+from .client import Client, retry_without_quorum
 from .errors import (
     NoQuorumError,
     OutcomeUnknownError,
@@ -27,6 +29,7 @@ from .errors import (
     create_error,
 )
 from .failover import run_in_background
+from .monitor import Monitor, SolutionCallback
 from .output_files import check_output_paths
 from .progress import SolverLog, open_log
 from .types import (
@@ -63,6 +66,7 @@ def solve(
     conflict: StrPath | None = None,
     violations: StrPath | None = None,
     duals: DualModel | None = None,
+    on_solution: SolutionCallback | None = None,
     **options: Unpack[JobOptions],
 ) -> Result:
     """Solve the model file `model`, and return the final status and the best solution.
@@ -72,6 +76,7 @@ def solve(
     returns, with `threads` threads, and is resumable if `data_dir` is given. `verbose` prints the
     progress to stderr, and `log_file` saves it. `absolute_gap` and the output files `conflict` and
     `violations` are as on the command line. `duals` selects the model of `Result.duals`.
+    `on_solution` receives ever better solutions, and cancels the job by returning a true value.
     """
     arguments = {
         "cluster": cluster,
@@ -85,12 +90,15 @@ def solve(
         "violations": violations,
         "duals": duals,
     }
-    with open_solve(model, {**options, **arguments}) as result:
+    monitor = on_solution and Monitor(on_solution)
+    with open_solve(model, {**options, **arguments}, monitor) as result:
         return result
 
 
 @contextmanager
-def open_solve(model: StrPath, arguments: Mapping[str, Any]) -> Iterator[Result]:
+def open_solve(
+    model: StrPath, arguments: Mapping[str, Any], monitor: Monitor | None
+) -> Iterator[Result]:
     """Yield the result of `solve` with these keyword `arguments`.
 
     An exception of the body names the job or the directory that still has the result.
@@ -110,17 +118,21 @@ def open_solve(model: StrPath, arguments: Mapping[str, Any]) -> Iterator[Result]
         raise ShunterError("bad_input", "threads and data_dir cannot be combined with cluster")
     check_solve_paths(model, arguments)
     with open_log(verbose, log_file) as log, ExitStack() as stack:
+        log.hidden_warnings = monitor.hidden_warnings if monitor else ()
         if cluster is None:
             binary = require_binary(executable)
             directory = stack.enter_context(create_solve_directory(binary, bool(flags["data_dir"])))
-            result = solve_locally(model, binary, directory, log, {**options, **flags}, duals)
+            result = solve_locally(
+                model, binary, directory, log, {**options, **flags}, duals, monitor
+            )
         else:
             client = Client(cluster)
             submitted_job = client.submit_job(model, **options)
             job_id = submitted_job.job_id
             stack.enter_context(name_submitted_job(job_id, cluster))
             log.record_warnings(submitted_job)
-            result = add_warnings(follow_job(client, job_id, absolute_gap, log), submitted_job)
+            result = follow_job(client, job_id, absolute_gap, log, monitor or Monitor())
+            result = add_warnings(result, submitted_job)
             client.write_row_files(result.job, flags["conflict"], flags["violations"])
             result = add_duals(
                 result, duals, lambda relaxation: client.get_duals(job_id, relaxation=relaxation)
@@ -163,17 +175,21 @@ def add_duals(
     return dataclasses.replace(result, duals=duals)
 
 
-def check_solve_paths(model: StrPath, options: Mapping[str, Any]) -> None:
+def check_solve_paths(model: StrPath | None, options: Mapping[str, Any]) -> None:
     inputs = {key: options.get(key) for key in ("cluster", "start", "fix", "decomposition")}
     outputs = {key: options.get(key) for key in ("conflict", "violations", "log_file")}
     check_output_paths(outputs, {"model": model, **inputs})
 
 
-def follow_job(client: Client, job_id: str, absolute_gap: float | None, log: SolverLog) -> Result:
+def follow_job(
+    client: Client, job_id: str, absolute_gap: float | None, log: SolverLog, monitor: Monitor
+) -> Result:
     request_id = uuid.uuid4().hex
     for job in client.watch_job(job_id):
         log.record_status(job)
-        if not job.is_finished and is_within_gap(job, absolute_gap):
+        if monitor.needs_solution(job):
+            monitor.report_solution(retry_without_quorum(client.get_solution, job_id))
+        if not job.is_finished and (monitor.is_stop_requested or is_within_gap(job, absolute_gap)):
             # After a loss of quorum, the next status repeats the request with the same id.
             with suppress(NoQuorumError, OutcomeUnknownError):
                 client.cancel_job(job_id, request_id=request_id)
@@ -276,13 +292,15 @@ def solve_locally(
     log: SolverLog,
     options: dict[str, Any],
     duals: DualModel | None,
+    monitor: Monitor | None,
 ) -> Result:
     solution_file = directory / SOLUTION_FILE_NAME
     options["data_dir"] = options["data_dir"] or directory / "data"
     arguments = [binary, "solve", "--json", f"--solution={solution_file}"]
     arguments += [] if log.streams else ["--quiet"]
+    arguments += ["--json-lines"] if monitor else []
     arguments += format_options(options, directory)
-    job = JobStatus.parse_json(run_command([*arguments, "--", os.fspath(model)], log))
+    job = JobStatus.parse_json(run_command([*arguments, "--", os.fspath(model)], log, monitor))
     if not job.has_solution:
         return Result(job, None)
 
@@ -318,33 +336,78 @@ def format_options(options: Mapping[str, Any], scratch_directory: Path) -> list[
     return arguments
 
 
-def run_command(arguments: list[str], log: SolverLog) -> dict[str, Any]:
+def run_command(
+    arguments: list[str], log: SolverLog, monitor: Monitor | None = None
+) -> dict[str, Any]:
     """Run a `shunter --json` command, and return the object that it prints."""
     # With the inherited stderr, a terminal gets the live line.
-    stderr = None if log.streams in ([], [sys.__stderr__]) else subprocess.PIPE
+    inherits_stderr = log.streams in ([], [sys.__stderr__]) and not log.hidden_warnings
+    stderr = None if inherits_stderr else subprocess.PIPE
     # The pipe of stdout closes if this process is killed.
     environment = {**os.environ, "SHUNTER_STOP_WITHOUT_READER": "1"}
     # A file for the output could lose the error of a full disk.
     with subprocess.Popen(
         arguments, stdout=subprocess.PIPE, stderr=stderr, env=environment, encoding="utf-8"
     ) as process:
-        assert process.stdout is not None
-        output_future = run_in_background(process.stdout.read)
+        lines: SimpleQueue[tuple[IO[str], str]] = SimpleQueue()
+        streams = [stream for stream in (process.stdout, process.stderr) if stream]
+        readers = [run_in_background(partial(forward_lines, stream, lines)) for stream in streams]
         try:
-            for line in process.stderr or []:
-                log.write_line(line.rstrip("\n"))
-            process.wait()
+            body = handle_lines(process, lines, len(streams), log, monitor or Monitor())
         except BaseException:
             # The solver commits its open nodes before it exits.
             process.send_signal(signal.SIGTERM)
-            if process.stderr:
-                process.stderr.read()
-            process.wait()
             raise
-        output = output_future.result()
-    if not output:
+        finally:
+            process.wait()
+            for reader in readers:
+                reader.result()
+    if body is None:
         raise ShunterError("failed", f"{arguments[0]} exited with code {process.returncode}")
-    body: dict[str, Any] = json.loads(output)
     if "error" in body:
         raise create_error(body)
     return body
+
+
+def forward_lines(stream: IO[str], lines: SimpleQueue[tuple[IO[str], str]]) -> None:
+    """Drain `stream`, so that a slow callback never blocks the solver. An empty line ends it."""
+    try:
+        for line in stream:
+            lines.put((stream, line))
+    finally:
+        lines.put((stream, ""))
+
+
+def handle_lines(
+    process: subprocess.Popen[str],
+    lines: SimpleQueue[tuple[IO[str], str]],
+    stream_count: int,
+    log: SolverLog,
+    monitor: Monitor,
+) -> dict[str, Any] | None:
+    """Return the last object on stdout. A slow `monitor` skips to the latest solution."""
+    result, unreported, has_started, has_signal = None, None, False, False
+    while stream_count:
+        stream, line = lines.get()
+        if not line:
+            stream_count -= 1
+        elif stream is process.stderr:
+            log.forward_line(line.rstrip("\n"))
+        elif line.endswith("\n"):
+            body = json.loads(line)
+            if "text" not in body:
+                result = body
+            else:
+                has_started, unreported = True, body if body["text"] else unreported
+        if unreported and (lines.empty() or not stream_count):
+            job, values = (
+                JobStatus.parse_json(unreported["job"]),
+                parse_solution(unreported["text"]),
+            )
+            unreported = None
+            monitor.report_solution(Result(job, values))
+        # Before its first status, the solver would exit without a result.
+        if monitor.is_stop_requested and has_started and not has_signal:
+            process.send_signal(signal.SIGTERM)
+            has_signal = True
+    return result

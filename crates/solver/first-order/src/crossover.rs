@@ -37,10 +37,11 @@ impl ApproximateSolver for CrossoverSource {
     ) -> (u64, bool) {
         let first_iteration = self.solver.get_progress().iteration_count;
         let options = RunOptions {
+            // 1 on a search thread. The iterates do not depend on it.
+            thread_count: shunter_parallel::get_thread_count(),
             iteration_limit,
             tolerance: self.tolerance,
             should_stop,
-            ..RunOptions::default()
         };
         let status = self.solver.run(&options, |_| {});
         let is_accurate = status == RunStatus::Converged;

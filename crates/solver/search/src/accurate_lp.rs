@@ -1,7 +1,10 @@
 //! Solves an LP beyond the tolerances of the simplex method (`journal/decisions/one-completion.md`).
 
+use shunter_first_order::create_crossover_source;
 use shunter_model::{Problem, ProblemBuilder, compute_shortest_residual};
 use shunter_relax::{Basis, CertifiedBound, ExactResult, Limits, LpStatus, Simplex};
+
+use crate::sources::is_large;
 
 /// The factor on the changes in each round of refinement, which divides the primal tolerance of 1e-7.
 /// A power of two rounds nothing.
@@ -85,14 +88,43 @@ pub(crate) fn refine_solution(
     run_refinement(problem, start, target_gap, should_stop, &mut |_, _| {})
 }
 
-/// As [`refine_solution`]. `on_optimum` receives the optimum of each round, and its LP, which has the row duals
-/// of `problem`.
+/// As [`refine_solution`]. `on_result` receives the optimum of each round, or `None` for a certified ray, and its
+/// LP. That has the rows and the unfixed columns of `problem`, and its multipliers hold for `problem`.
 pub(crate) fn run_refinement(
     problem: &Problem,
     (start, basis): (&[f64], Option<Basis>),
     target_gap: Option<f64>,
     should_stop: &dyn Fn() -> bool,
-    on_optimum: &mut dyn FnMut(&Vertex, &mut Simplex),
+    on_result: &mut dyn FnMut(Option<&Vertex>, &mut Simplex),
+) -> AccurateResult {
+    // The first-order method converges on `problem`, but not on the changes to a point that is nearly feasible.
+    let solve_with_crossover = || {
+        let mut lp = Simplex::new(problem);
+        lp.enable_crossover(create_crossover_source);
+        lp.solve(&Limits { should_stop: Some(should_stop), ..Limits::default() });
+        lp.get_basis()
+    };
+    let basis = basis.or_else(|| is_large(problem).then(solve_with_crossover));
+    run_rounds(problem, (start, basis), &MAGNIFICATIONS, target_gap, should_stop, on_result)
+}
+
+/// Removes the rounding error of a point that is nearly the vertex of `basis`, in one round.
+pub(crate) fn correct_vertex(
+    problem: &Problem,
+    (start, basis): (&[f64], Basis),
+    should_stop: &dyn Fn() -> bool,
+) -> AccurateResult {
+    let magnifications = &MAGNIFICATIONS[MAGNIFICATIONS.len() - 1..];
+    run_rounds(problem, (start, Some(basis)), magnifications, None, should_stop, &mut |_, _| {})
+}
+
+fn run_rounds(
+    problem: &Problem,
+    (start, basis): (&[f64], Option<Basis>),
+    magnifications: &[f64],
+    target_gap: Option<f64>,
+    should_stop: &dyn Fn() -> bool,
+    on_result: &mut dyn FnMut(Option<&Vertex>, &mut Simplex),
 ) -> AccurateResult {
     let Problem { column_lower, column_upper, .. } = problem;
     let clamp_value =
@@ -104,7 +136,7 @@ pub(crate) fn run_refinement(
     let variables = columns.iter().copied().chain(values.len()..values.len() + problem.row_count());
     let mut basis = basis.map(|basis| basis.select_variables(&Vec::from_iter(variables.map(Some))));
     let mut result = AccurateResult::Undecided;
-    for magnification in MAGNIFICATIONS {
+    for &magnification in magnifications {
         let largest_value = columns.iter().map(|&column| values[column].abs()).fold(1.0, f64::max);
         let max_magnification = MAX_MAGNIFIED_ERROR / (f64::EPSILON * largest_value);
         let magnification = magnification.min(max_magnification.log2().floor().exp2().max(1.0));
@@ -115,6 +147,7 @@ pub(crate) fn run_refinement(
         match status {
             LpStatus::Optimal => {}
             LpStatus::Infeasible if lp.certify(f64::INFINITY).bound.reaches(f64::INFINITY) => {
+                on_result(None, &mut lp);
                 return AccurateResult::Infeasible;
             }
             LpStatus::Interrupted | LpStatus::Unbounded => break,
@@ -141,7 +174,7 @@ pub(crate) fn run_refinement(
         });
         let vertex =
             Vertex { objective_correction, duality_gap, ..Vertex::from_values(values.clone()) };
-        on_optimum(&vertex, &mut lp);
+        on_result(Some(&vertex), &mut lp);
         result = AccurateResult::Optimal(vertex);
     }
     result

@@ -13,7 +13,7 @@ use shunter_first_order::{FirstOrderSolver, RunOptions, RunStatus, create_crosso
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_relax::{Limits, LpStatus, Simplex, set_factorization_stop};
 
-use self::refinement::refine_duals;
+pub(crate) use self::refinement::refine_duals;
 use crate::accurate_lp::{AccurateResult, run_refinement, solve_rationally};
 
 const FIRST_ORDER_TOLERANCE: f64 = 1e-8;
@@ -57,6 +57,7 @@ fn run_simplex(
         None,
         &*should_stop,
         &mut |vertex, lp| {
+            let Some(vertex) = vertex else { return };
             result = Ok(build_solution(
                 problem,
                 true,
@@ -81,7 +82,7 @@ fn run_simplex(
 
 /// Solves the dual of the relaxation of `problem` in rational arithmetic. Returns `None` if it has no optimum, and
 /// at the work limit.
-fn solve_dual_rationally(
+pub(crate) fn solve_dual_rationally(
     problem: &Problem,
     should_stop: &dyn Fn() -> bool,
 ) -> Option<DualSolution> {
@@ -152,7 +153,7 @@ pub fn compute_duals(
     }
 }
 
-fn build_solution(
+pub(crate) fn build_solution(
     problem: &Problem,
     is_optimal: bool,
     objective: f64,

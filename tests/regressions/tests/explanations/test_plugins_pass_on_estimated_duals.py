@@ -23,10 +23,10 @@ def report_estimates(monkeypatch):
 @pytest.mark.parametrize("relax_rows", [None, "power=100"])
 def test_pulp_gets_only_exact_duals(report_estimates, relax_rows):
     problem = pulp.LpProblem("week")
-    locos = problem.add_variable("locos", 0)
+    locos = problem.add_variable("locos", 0, cat=pulp.LpInteger)
     problem += 40 * locos
     problem += (power := locos >= 3), "power"
-    solver = Shunter(msg=False, threads=1, relax_rows=relax_rows)
+    solver = Shunter(msg=False, threads=1, relax_rows=relax_rows, duals="relaxation")
     problem.solve(solver)
     assert (power.pi, locos.dj) == (40, 0)
     report_estimates()
@@ -37,11 +37,11 @@ def test_pulp_gets_only_exact_duals(report_estimates, relax_rows):
 
 def test_pyomo_gets_only_exact_duals(report_estimates):
     model = pyomo.ConcreteModel()
-    model.locos = pyomo.Var(within=pyomo.NonNegativeReals)
+    model.locos = pyomo.Var(within=pyomo.NonNegativeIntegers)
     model.cost = pyomo.Objective(expr=40 * model.locos)
     model.power = pyomo.Constraint(expr=model.locos >= 3)
     model.dual, model.rc = (pyomo.Suffix(direction=pyomo.Suffix.IMPORT) for _ in range(2))
-    solver = shunter.pyomo.Shunter(threads=1)
+    solver = shunter.pyomo.Shunter(threads=1, duals="relaxation")
     solver.solve(model)
     assert model.dual[model.power] == 40
     report_estimates()

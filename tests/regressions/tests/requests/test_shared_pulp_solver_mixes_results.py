@@ -20,7 +20,7 @@ def solve_with_pulp(solver, demand):
 
 def solve_with_pyomo(solver, demand):
     model = pyomo.ConcreteModel()
-    model.locos = pyomo.Var(bounds=(demand, 9))
+    model.locos = pyomo.Var(bounds=(demand, 9), within=pyomo.Integers)
     model.cost = pyomo.Objective(expr=model.locos)
     solver.solve(model)
     return model.locos.value

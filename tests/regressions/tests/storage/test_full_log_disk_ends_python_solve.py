@@ -38,4 +38,4 @@ def test_missing_temporary_directory_is_a_shunter_error(directory, monkeypatch):
     with pytest.raises(shunter.ShunterError, match="missing"):
         shunter.solve(directory / "model.lp")
     with pytest.raises(shunter.ShunterError, match="missing"):
-        shunter.milp([1])
+        shunter.milp([1], integrality=1)

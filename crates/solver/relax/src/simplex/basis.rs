@@ -75,6 +75,16 @@ impl Basis {
         Self { variable_count, is_basic: empty.clone(), is_at_upper: empty, weights: None }
     }
 
+    /// Creates a basis from `(is_basic, is_at_upper)` of each column, and then of each logical.
+    pub fn from_statuses(statuses: impl ExactSizeIterator<Item = (bool, bool)>) -> Self {
+        let mut basis = Self::new(statuses.len());
+        for (variable, (is_basic, is_at_upper)) in statuses.enumerate() {
+            basis.is_basic.set(variable, is_basic);
+            basis.is_at_upper.set(variable, is_at_upper);
+        }
+        basis
+    }
+
     /// Returns the basis in which variable `k` has the status of `sources[k]`, or is basic without one.
     pub fn select_variables(&self, sources: &[Option<usize>]) -> Self {
         let mut basis = Self::new(sources.len());
@@ -87,7 +97,15 @@ impl Basis {
 
     /// As [`Self::select_variables`], for a matrix with the same scales, in which the weights stay useful.
     pub fn select_weighted_variables(&self, sources: &[Option<usize>]) -> Self {
-        let (basis, unknown) = (self.select_variables(sources), encode_weight(1.0));
+        self.select_edited_variables(sources, 0)
+    }
+
+    /// As [`Self::select_weighted_variables`], but the first `column_count` variables are nonbasic without a source.
+    pub fn select_edited_variables(&self, sources: &[Option<usize>], column_count: usize) -> Self {
+        let (mut basis, unknown) = (self.select_variables(sources), encode_weight(1.0));
+        for column in (0..column_count).filter(|&column| sources[column].is_none()) {
+            basis.is_basic.set(column, false);
+        }
         let weights = self.weights.as_ref().map(|weights| {
             let mut codes = vec![unknown; self.variable_count];
             self.is_basic
@@ -111,7 +129,8 @@ impl Basis {
         self.is_basic.contains(variable)
     }
 
-    pub(crate) fn is_at_upper(&self, variable: usize) -> bool {
+    /// The logical of a row is its negated activity, so its upper bound is the lower side.
+    pub fn is_at_upper(&self, variable: usize) -> bool {
         self.is_at_upper.contains(variable)
     }
 

@@ -14,6 +14,7 @@ mod dual;
 mod enclosure;
 mod exact_certification;
 mod gain_estimator;
+mod limits;
 mod lockstep;
 mod pricing;
 mod primal;

@@ -101,7 +101,7 @@ fn iterate_possible_violations(
 }
 
 /// Returns whether the rounding of `values` explains each violation of a row with a continuous column.
-pub(super) fn has_only_rounding_error(problem: &Problem, values: &[f64]) -> bool {
+pub(crate) fn has_only_rounding_error(problem: &Problem, values: &[f64]) -> bool {
     iterate_violations(problem, values).all(|violation| violation.get_excess() == 0.0)
 }
 

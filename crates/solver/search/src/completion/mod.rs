@@ -7,18 +7,20 @@ mod components;
 mod levels;
 mod nearest_point;
 mod start;
+mod support;
 #[cfg(test)]
 mod tests;
 
 use shunter_acceptance::{accept_solution, find_violations, select_objective};
 use shunter_model::{Problem, Violation, ViolationKind};
 
-pub(crate) use self::accuracy::get_negligible_gap;
 pub use self::accuracy::misses_side_by_rounding;
+pub(crate) use self::accuracy::{get_negligible_gap, has_only_rounding_error};
 pub use self::levels::complete_levels;
 pub use self::start::{CompletedStart, complete_start};
+pub(crate) use self::support::correct_on_support;
 use self::{
-    accuracy::{ErrorBudget, has_only_rounding_error, iterate_violations},
+    accuracy::{ErrorBudget, iterate_violations},
     components::{Component, iterate_components},
     nearest_point::{find_nearest_point, measure_violation_gain},
 };
@@ -57,12 +59,18 @@ pub(crate) fn complete_solution(
     let (components, budget) = find_violated_components(problem, &values);
     let (mut solution, mut remaining_count) =
         (Vertex::from_values(values.clone()), OPTIMIZED_NONZERO_COUNT);
+    // Its candidate is a vertex. If that is degenerate, the nearest feasible point is harder to find than the optimum.
+    let is_linear_program = !problem.is_integer.contains(&true);
     for component in components {
         let (part, given) = component.extract_problem(problem, &values);
         let cost = SETUP_NONZERO_COUNT + part.nonzero_count();
         let is_small = cost <= remaining_count;
         remaining_count -= if is_small { cost } else { 0 };
-        let completed = complete_component(&part, given, &budget, is_small, should_stop)?;
+        let corrected = (is_linear_program && !is_small)
+            .then(|| correct_on_support(&part, &given, None, should_stop));
+        let completed = corrected.flatten().or_else(|| {
+            complete_component(&part, given, &budget, is_small || is_linear_program, should_stop)
+        })?;
         component.merge_solution(completed, &mut solution);
     }
     accept_vertex(problem, solution)
@@ -187,14 +195,14 @@ fn complete_component(
     component: &Problem,
     given: Vec<f64>,
     budget: &ErrorBudget,
-    is_small: bool,
+    prefers_optimum: bool,
     should_stop: &dyn Fn() -> bool,
 ) -> Option<Vertex> {
     let find_nearby_point = || match budget.covers_errors(component, &given) {
         true => Some(given.clone()),
         false => find_nearest_point(component, &given, should_stop),
     };
-    let is_optimized_first = is_small || !budget.covers_rounding(component, &given);
+    let is_optimized_first = prefers_optimum || !budget.covers_rounding(component, &given);
     if !is_optimized_first
         && let Some(values) = find_nearby_point()
         && let Some(gain) = measure_violation_gain(component, &values, should_stop)

@@ -49,6 +49,7 @@ pub(crate) use self::{
     model::{NodeSample, RootModel},
     restart::schedule_restart,
     schedule::{RootSchedule, SimplexRootState},
+    unbounded::confirm_ray,
 };
 use self::{model::RootInput, race::CutRace};
 use crate::{

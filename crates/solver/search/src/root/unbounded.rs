@@ -70,6 +70,11 @@ pub(super) fn report_early_ray(context: &ThreadContext, presolved: &Problem) {
     }
 }
 
+/// Returns whether `problem` has an improving ray in the support of the approximate one of `lp`, in exact arithmetic.
+pub(crate) fn confirm_ray(problem: &Problem, lp: &Simplex, should_stop: &dyn Fn() -> bool) -> bool {
+    has_ray_in_support(&create_cone(problem), lp, should_stop)
+}
+
 fn create_cone(problem: &Problem) -> Problem {
     let zero_finite_bounds = |bounds: &[f64]| {
         bounds.iter().map(|&bound| if bound.is_finite() { 0.0 } else { bound }).collect()
