@@ -19,12 +19,17 @@ use crate::{
 
 /// Results are awaited for this multiple of the duration of their batch, and for the relay delay.
 const TIMEOUT_FACTOR: f64 = 1.1;
-const RELAY_DELAY: Duration = Duration::from_millis(300);
-/// After the duration, a round does not wait for this share of its regions. The next one takes their cuts.
-const STRAGGLER_SHARE: f64 = 0.1;
+const RELAY_DELAY: Duration = Duration::from_millis(500);
 /// The combiner gives each of its own regions one step, up to this long after the duration.
 const MAX_OVERRUN: Duration = Duration::from_secs(4);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// Returns the share of the regions that a round does not wait for. It rises from 0 at the end of the `duration` to
+/// 1 at the timeout, so a lost or busy worker delays a round in proportion to its regions.
+fn compute_straggler_share(duration: Duration, elapsed: Duration) -> f64 {
+    let max_delay = duration.mul_f64(TIMEOUT_FACTOR - 1.0) + RELAY_DELAY;
+    elapsed.saturating_sub(duration).div_duration_f64(max_delay)
+}
 
 /// Sends the regions of one round, and receives their results.
 pub struct Collection<'a> {
@@ -32,7 +37,7 @@ pub struct Collection<'a> {
     round_count: usize,
     started_at: Instant,
     duration: Duration,
-    straggler_count: usize,
+    region_count: usize,
     state: RefCell<CollectionState<'a>>,
 }
 
@@ -41,6 +46,7 @@ struct CollectionState<'a> {
     results: Vec<SeparationResult>,
     missing_count: usize,
     polled_at: Instant,
+    last_result_at: Instant,
 }
 
 impl<'a> Collection<'a> {
@@ -53,18 +59,18 @@ impl<'a> Collection<'a> {
         executor: &Executor,
     ) -> Self {
         let (round_count, duration) = (batch.settings.round_count, batch.duration);
-        let (missing_count, started_at) = (batch.regions.len(), Instant::now());
+        let (region_count, started_at) = (batch.regions.len(), Instant::now());
         source.set_batch(Some(distributor.divide_batch(&source.job, batch, thread_count)));
         distributor.encode_shares(executor);
         distributor.send_shares(&source.job);
         let state = CollectionState {
             distributor,
             results: Vec::new(),
-            missing_count,
+            missing_count: region_count,
             polled_at: started_at,
+            last_result_at: started_at,
         };
-        let straggler_count = (STRAGGLER_SHARE * missing_count as f64) as usize;
-        Self { source, round_count, started_at, duration, straggler_count, state: state.into() }
+        Self { source, round_count, started_at, duration, region_count, state: state.into() }
     }
 
     /// Separates the regions of the combiner on `thread_count` threads, so the loop advances even if no
@@ -117,25 +123,25 @@ impl<'a> Collection<'a> {
         self.receive_results();
     }
 
-    /// Returns whether all results have arrived, the others are overdue, or this process is about to exit.
+    /// Returns whether enough results have arrived, or this process is about to exit. The next round takes the
+    /// cuts of the others.
     pub fn is_complete(&self) -> bool {
         self.poll_messages();
-        let is_due = self.started_at.elapsed() > self.duration;
-        self.state.borrow().missing_count <= if is_due { self.straggler_count } else { 0 }
+        let share = compute_straggler_share(self.duration, self.started_at.elapsed());
+        self.state.borrow().missing_count as f64 <= share * self.region_count as f64
             || self.source.job.is_state_requested(TaskKind::Relax)
-            || self.started_at.elapsed() > self.duration.mul_f64(TIMEOUT_FACTOR) + RELAY_DELAY
     }
 
     /// Returns the results, with the late ones of earlier rounds.
     pub fn take_results(self) -> Vec<SeparationResult> {
         self.receive_results();
         let state = self.state.into_inner();
-        state.distributor.finish_round(self.started_at.elapsed());
+        state.distributor.finish_round(state.last_result_at - self.started_at);
         state.results
     }
 
-    /// Returns whether a poll was due.
-    fn poll_messages(&self) -> bool {
+    /// Sends regions and receives results. Returns whether a poll was due.
+    pub fn poll_messages(&self) -> bool {
         let is_due = self.state.borrow().polled_at.elapsed() > POLL_INTERVAL;
         if is_due {
             self.state.borrow_mut().distributor.send_shares(&self.source.job);
@@ -152,10 +158,25 @@ impl<'a> Collection<'a> {
             };
             if result.round_count == self.round_count && !result.is_continuation {
                 state.missing_count = state.missing_count.saturating_sub(1);
+                state.last_result_at = Instant::now();
                 state.distributor.record_seconds(message.sender_index, result.seconds);
             }
             state.results.push(result);
         }
         state.polled_at = Instant::now();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn round_waits_for_all_regions_until_its_duration_and_for_none_after_the_timeout() {
+        let compute_share = |elapsed_ms| {
+            compute_straggler_share(Duration::from_secs(5), Duration::from_millis(elapsed_ms))
+        };
+        assert_eq!(compute_share(5000), 0.0);
+        assert!((0.09..0.11).contains(&compute_share(5100)) && compute_share(6001) >= 1.0);
     }
 }

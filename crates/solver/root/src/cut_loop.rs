@@ -4,11 +4,13 @@
 use std::{sync::Arc, time::Duration};
 
 use rand::Rng;
+use shunter_clock::Instant;
 use shunter_cuts::{ApproximateSolution, Cut, Separator};
 use shunter_first_order::{FirstOrderSolver, Progress, RunOptions, RunStatus};
 use shunter_model::Problem;
 
 use shunter_relax::CertifiedBound;
+use shunter_settings::define_switch;
 use shunter_task::{BoundOffer, Fixings, RootRelaxation};
 use shunter_tree::GuardedBound;
 
@@ -24,9 +26,18 @@ use crate::{
     view::LpView,
 };
 
+define_switch!(
+    CONTINUED_REGIONS,
+    "root.continued_regions",
+    true,
+    "Regions go on while the LP is solved"
+);
+
 const POLISHING_ITERATION_LIMIT: u64 = 600;
 /// The iterations between the first two polishings during a separation. The interval then doubles.
 const POLISHING_INTERVAL: u64 = 800;
+/// The share of the time that short rounds may spend on polishing.
+const POLISHING_SHARE: f64 = 0.3;
 const MIN_LATE_VIOLATION: f64 = 1e-3;
 /// Cuts may assume that the objective is at most this many times the first bound above it.
 const OBJECTIVE_LIMIT_FACTOR: f64 = 100.0;
@@ -53,6 +64,8 @@ pub struct FirstOrderRoot {
     pub step_duration: Duration,
     /// The iteration count from which an extended first round polishes its bound again.
     pub next_polishing: u64,
+    /// The start and the duration of the last polishing in a short round.
+    pub last_polishing: (Instant, Duration),
 }
 
 impl FirstOrderRoot {
@@ -68,6 +81,7 @@ impl FirstOrderRoot {
             fixings: Arc::default(),
             step_duration: Duration::ZERO,
             next_polishing: 0,
+            last_polishing: (Instant::now(), Duration::ZERO),
             lp,
             bound: f64::NEG_INFINITY.into(),
             offered_bound: f64::NEG_INFINITY.into(),
@@ -198,16 +212,25 @@ impl FirstOrderRoot {
         status
     }
 
-    /// Certifies the bound of a short round, once its regions have left.
+    /// Certifies the bound of a short round, once its regions have left. It does nothing if the last polishing is
+    /// recent, because a polishing can take longer than the regions.
     pub fn certify_short_round(
         &mut self,
         thread_count: usize,
         should_stop: &dyn Fn() -> bool,
         on_offer: &mut dyn FnMut(BoundOffer),
     ) {
-        if self.round_length != RoundLength::Long {
+        if self.is_polishing_due() {
+            let started_at = Instant::now();
             self.certify_bound(&self.create_options(thread_count, 0, should_stop), true, on_offer);
+            self.last_polishing = (started_at, started_at.elapsed());
         }
+    }
+
+    fn is_polishing_due(&self) -> bool {
+        let (started_at, duration) = self.last_polishing;
+        self.round_length != RoundLength::Long
+            && started_at.elapsed().mul_f64(POLISHING_SHARE) >= duration
     }
 
     /// Converges the iterate and polishes its bound in turn, until `should_stop` or the tolerance.
@@ -314,7 +337,7 @@ impl FirstOrderRoot {
             scores: self.scores.clone(),
             step_limit: self.schedule.get_step_limit(),
             size_factor: self.schedule.get_size_factor(),
-            is_continued: self.round_length == RoundLength::Overlapped,
+            is_continued: self.round_length == RoundLength::Overlapped && CONTINUED_REGIONS.is_on(),
         };
         let sweep_duration = match is_small(&self.lp.model) || self.step_duration.is_zero() {
             true => Duration::MAX,
@@ -323,8 +346,10 @@ impl FirstOrderRoot {
             }
         };
         let view = Arc::new(LpView::from_lp(&self.lp));
+        let duration = self.schedule.compute_separation_duration(lp_duration, sweep_duration);
+        let min_duration = if self.is_polishing_due() { self.last_polishing.1 } else { duration };
         RegionBatch {
-            duration: self.schedule.compute_separation_duration(lp_duration, sweep_duration),
+            duration: duration.max(min_duration),
             regions: regions
                 .into_iter()
                 .map(|rows| RegionSource::Rows(view.clone(), rows))

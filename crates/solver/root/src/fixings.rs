@@ -2,9 +2,12 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use shunter_settings::define_switch;
 use shunter_task::Fixings;
 
 use crate::cut_loop::FirstOrderRoot;
+
+define_switch!(FIXINGS, "root.fixings", true, "Reduced-cost fixing in the first-order root");
 
 impl FirstOrderRoot {
     /// Adds what the duals of the current round prove for the points up to `threshold`. Each round has other
@@ -16,7 +19,7 @@ impl FirstOrderRoot {
         let mut bounds =
             BTreeMap::from_iter(old_bounds.map(|&(column, lower, upper)| (column, (lower, upper))));
         // The cuts say nothing about a point above their objective limit.
-        if threshold <= self.objective_limit {
+        if threshold <= self.objective_limit && FIXINGS.is_on() {
             for tightening in reduced_costs.get_tightenings(threshold.next_up()) {
                 let column = tightening.column;
                 let (lower, upper) = bounds

@@ -21,7 +21,7 @@ const CUT_SHARE: f64 = 0.4;
 const ENCLOSED_SHARE: f64 = 0.55;
 /// Limits those rows for each row of the region, because one long row can enclose the whole model.
 const MAX_ENCLOSED_FACTOR: usize = 3;
-const MAX_BOUNDARY_CHANGE: f64 = 0.1;
+const MAX_BOUNDARY_CHANGE: f64 = 0.05;
 
 /// The form in which a region travels.
 #[derive(Clone, Serialize, Deserialize)]

@@ -231,8 +231,12 @@ impl RelaxSource {
             let size_factor = root.schedule.get_size_factor();
             root.divider.start_divisions(&root.lp, capacity, size_factor, context.get_random());
         }
-        let should_stop =
-            || collection.is_complete() || context.should_stop() || !self.is_combiner();
+        let should_stop = || {
+            collection.poll_messages();
+            self.job.is_state_requested(TaskKind::Relax)
+                || context.should_stop()
+                || !self.is_combiner()
+        };
         root.certify_short_round(thread_count, &should_stop, &mut |offer| {
             context.offer_bound(offer)
         });

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shunter_settings::define_number;
 
 const FIRST_ITERATION_LIMIT: u64 = 1000;
 /// Short rounds find cuts sooner, and long rounds turn them into a bound. The length grows by `GROWTH`
@@ -10,7 +11,8 @@ const FIRST_ITERATION_LIMIT: u64 = 1000;
 const MIN_ITERATION_LIMIT: u64 = 600;
 const MAX_ITERATION_LIMIT: u64 = 3000;
 const SHORT_ITERATION_LIMIT: u64 = 500;
-const OVERLAPPED_ITERATION_LIMIT: u64 = 300;
+define_number!(OVERLAPPED_ITERATION_LIMIT: usize, "root.overlapped_iterations", 300, 50..=10_000, "LP iterations between the separations of a large cluster");
+define_number!(MIN_SEPARATION_FACTOR: f64, "root.separation_factor", 0.4, 0.1..=3.0, "The least time of a separation over that of its LP");
 const SLOW_GAIN: f64 = 1e-4;
 const GROWTH: f64 = 1.25;
 /// A round is extended by half, up to this often, while the error of its objectives is more than
@@ -113,8 +115,9 @@ impl RoundSchedule {
         let limit =
             (self.effort * MAX_SEPARATION_DURATION).max(lp_duration.mul_f64(SLOW_LP_FACTOR));
         let max_duration = lp_duration.mul_f64(factor).min(limit);
-        // A step in a region gains less than one on the whole LP, so further steps only fill the time of the LP.
-        let min_factor = SEPARATION_FACTOR.min(f64::from(self.effort));
+        // A step in a region gains less than one on the whole LP, so more rounds are worth more than further steps.
+        let min_factor =
+            SEPARATION_FACTOR.min(f64::from(self.effort) * MIN_SEPARATION_FACTOR.get_value());
         let step_duration = self.get_step_limit() as u32 * MAX_STEP_DURATION;
         let min_duration = lp_duration.mul_f64(min_factor).min(limit).min(step_duration);
         sweep_duration.min(max_duration).max(min_duration)
@@ -141,7 +144,7 @@ impl RoundSchedule {
         let limit = match length {
             RoundLength::Long => self.iteration_limit,
             RoundLength::Short => SHORT_ITERATION_LIMIT,
-            RoundLength::Overlapped => OVERLAPPED_ITERATION_LIMIT,
+            RoundLength::Overlapped => OVERLAPPED_ITERATION_LIMIT.get_value() as u64,
         };
         self.remaining_iteration_count = limit * u64::from(self.effort);
         self.extension_count = if length == RoundLength::Long { 0 } else { EXTENSION_LIMIT };
@@ -263,14 +266,14 @@ mod tests {
     }
 
     #[test]
-    fn separation_lasts_one_sweep_but_at_least_as_long_as_the_lp() {
+    fn separation_lasts_one_sweep_within_limits_that_follow_the_lp() {
         let compute_seconds = |(relative_gain, sweep_seconds)| {
-            let [lp_duration, sweep_duration] = [2, sweep_seconds].map(Duration::from_secs);
+            let [lp_duration, sweep_duration] = [5, sweep_seconds].map(Duration::from_secs);
             let schedule = run_rounds(20, relative_gain);
             schedule.compute_separation_duration(lp_duration, sweep_duration).as_secs()
         };
         let cases = [(1e-3, 100), (1e-3, 3), (1e-3, 0), (1e-7, 0)];
-        assert_eq!(cases.map(compute_seconds), [6, 3, 2, 6]);
+        assert_eq!(cases.map(compute_seconds), [8, 3, 2, 8]);
     }
 
     #[test]
