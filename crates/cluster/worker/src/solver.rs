@@ -25,12 +25,12 @@ use shunter_search::{
 use shunter_settings::{MethodStatistics, Scope};
 use shunter_task::Job;
 use shunter_transport::run_blocking;
-use shunter_tree::{Branch, Decision, Frontier, Statistics};
+use shunter_tree::{Branch, Cutoff, Decision, Frontier, Statistics};
 
 use crate::{
-    CertificateEvaluator, EventSender, GuestEvaluator, LeafRepeater, PreparedJob, PresolvedModel,
-    ReformulationSetup, Search, SearchBackend, SearchEvent, SearchSetup, memory::measure_memory,
-    stopping::watch_stopped_work,
+    CertificateEvaluator, EventSender, GuestEvaluator, LeafRepeater, ModelBuilder, PreparedJob,
+    PresolvedModel, ReformulationSetup, Search, SearchBackend, SearchEvent, SearchSetup,
+    memory::measure_memory, stopping::watch_stopped_work,
 };
 
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -47,6 +47,7 @@ pub struct SolverBackend;
 pub struct SolverSearch {
     pool: SearchPool,
     config: PoolConfig,
+    scope: Scope,
     memory_limit_bytes: Option<u64>,
     next_memory_check_at: Cell<Instant>,
 }
@@ -135,6 +136,7 @@ impl SearchBackend for SolverBackend {
             Ok(SolverSearch {
                 pool,
                 config,
+                scope: setup.scope,
                 memory_limit_bytes: setup.memory_limit_bytes,
                 next_memory_check_at: Instant::now().into(),
             })
@@ -261,6 +263,21 @@ impl Search for SolverSearch {
 
     fn reserve_threads(&self, thread_count: usize) {
         self.pool.reserve_threads(thread_count);
+    }
+
+    fn take_due_presolve(&self, cutoff: Cutoff, thread_count: usize) -> Option<ModelBuilder> {
+        let presolve = self.pool.take_due_presolve(cutoff.threshold)?;
+        let (problem, scope) = (self.config.prepared.get_problem().clone(), self.scope.clone());
+        if !has_memory_for_copy(&problem, 0, self.memory_limit_bytes) {
+            return None;
+        }
+        Some(Box::new(move |stop| {
+            let build = || {
+                create_thread_pool(&problem, thread_count)
+                    .run_work(|| presolve.run_presolve(stop).as_ref().map(encode_prepared))
+            };
+            scope.run_inside(|| catch_unwind(AssertUnwindSafe(build))).ok()?
+        }))
     }
 
     fn export_hints(&self) -> Option<Vec<u8>> {

@@ -49,6 +49,7 @@ pub use lp_session::{BasisStatus, LpOutcome, LpSession};
 pub use pool::{PoolConfig, SearchEvent, StartOutcome};
 pub use prepare::{PrepareOptions, Prepared, prepare, prepare_reformulated, prepare_with_blocks};
 pub use repetition::RegionResult;
+pub use root::FurtherPresolve;
 pub use search_pool::SearchPool;
 pub use settings::{FirstOrderProbes, NodeCuts, Settings};
 use shunter_propagate as domain;

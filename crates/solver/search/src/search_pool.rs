@@ -27,6 +27,7 @@ pub struct SearchPool {
     threads: Vec<JoinHandle<()>>,
     root_schedule: root::RootSchedule,
     root_exchange: root::RootExchange,
+    presolve_trigger: root::PresolveTrigger,
     reported_cpu_time: Mutex<Duration>,
 }
 
@@ -71,6 +72,7 @@ impl SearchPool {
             threads: Vec::new(),
             root_schedule: Default::default(),
             root_exchange: Default::default(),
+            presolve_trigger: root::PresolveTrigger::new(shared.prepared.get_problem()),
             reported_cpu_time,
         };
         // If a spawn fails, dropping `pool` stops the threads that have started.
@@ -125,6 +127,11 @@ impl SearchPool {
             self.root_schedule.start_due_jobs(&self.shared);
             self.root_exchange.schedule_step(&self.shared, assignment.job_bound);
         });
+    }
+
+    /// Returns the inputs of a further presolve for the points up to the committed `threshold`, if one is due.
+    pub fn take_due_presolve(&self, threshold: f64) -> Option<root::FurtherPresolve> {
+        self.presolve_trigger.take_due_presolve(&self.shared, threshold)
     }
 
     /// Runs `access` under the pool's lock, then wakes threads for added leaves and interrupts the

@@ -115,11 +115,11 @@ pub(super) fn is_behind_published_root(shared: &Shared) -> bool {
     has_state && !shared.lock_state().is_root_solved()
 }
 
-fn is_search_long(shared: &Shared) -> bool {
+pub(super) fn is_search_long(shared: &Shared) -> bool {
     super::restart::is_tree_large(shared) || get_search_age(shared) > SHORT_SEARCH_DURATION
 }
 
-fn get_current_root(shared: &Shared) -> Option<Arc<RootModel>> {
+pub(super) fn get_current_root(shared: &Shared) -> Option<Arc<RootModel>> {
     let state = shared.lock_state();
     let formulation = state.formulation.as_ref().filter(|_| !state.frontier.is_provisional())?;
     formulation.root.clone()?.downcast().ok()

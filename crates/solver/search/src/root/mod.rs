@@ -17,6 +17,7 @@ mod dense_guard;
 mod diophantine;
 mod early_conflict;
 mod exchange;
+mod further_presolve;
 mod integer_rays;
 mod knapsack;
 mod large;
@@ -42,9 +43,11 @@ use shunter_engine::SearchContext;
 use shunter_first_order::Certification;
 use shunter_relax::{Basis, CertifiedBound, LpStatus, Simplex};
 
+pub use self::further_presolve::FurtherPresolve;
 pub(crate) use self::{
     conflict::{report_conflict, report_conflict_of_unsolved_root, report_conflict_with_bound},
     exchange::RootExchange,
+    further_presolve::PresolveTrigger,
     local::{Derivation, LocalRoot},
     model::{NodeSample, RootModel},
     restart::schedule_restart,

@@ -2,7 +2,7 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use parking_lot::Mutex;
@@ -120,8 +120,6 @@ pub(crate) struct RootModel {
     pub is_superseded: AtomicBool,
     /// [`RootInput::should_separate`] for a restart.
     pub should_separate: AtomicBool,
-    /// The column count of the root on which the current tree began.
-    pub tree_column_count: AtomicUsize,
     /// Whether the nodes below this root separate cuts of their own.
     pub has_node_cuts: AtomicBool,
     node_sample: Mutex<Option<Arc<NodeSample>>>,
@@ -150,7 +148,6 @@ impl RootModel {
             relaxation: relaxation.clone(),
             columns: input.columns.clone(),
             presolved: input.presolved.clone(),
-            tree_column_count: relaxation.problem.column_count().into(),
             has_node_cuts: AtomicBool::new(false),
             is_superseded: AtomicBool::new(false),
             should_separate: AtomicBool::new(input.should_separate),
