@@ -84,8 +84,10 @@ class MatrixBuilder:
         used_indices = list(self._variable_indices.values())
         for constraint in model.component_data_objects(SOSConstraint, active=True, sort=SORTER):
             self._add_set(constraint)
-        self._add_omitted_variables(model, is_counting)
-        omitted_indices = list(self._variable_indices.values())[len(used_indices) :]
+        other_indices = [*map(self._add_variable, list_declared_variables(model, is_counting))]
+        other_indices += [index for _, _, weights in self._sets for index in weights]
+        used_set = set(used_indices)
+        omitted_indices = [index for index in other_indices if index not in used_set]
         # Indices of `components`.
         self.columns = list(dict.fromkeys(self._costs.variables + omitted_indices + used_indices))
 
@@ -168,17 +170,6 @@ class MatrixBuilder:
         weights = {self._add_variable(variable): weight for variable, weight in members}
         self._sets.append((component, constraint.level, weights))
 
-    def _add_omitted_variables(self, model: Any, is_counting: bool) -> None:
-        """Add the fixed variables, and the unused integer ones, which multiply a count."""
-        variables = [item for item in model.component_data_objects(Var) if item.fixed]
-        if is_counting:
-            declared_variables = model.component_data_objects(Var, active=True)
-            variables += [item for item in declared_variables if item.is_integer()]
-        for variable in variables:
-            # A column cannot be fixed at an infinite or missing value.
-            if not variable.fixed or has_finite_value(variable):
-                self._add_variable(variable)
-
     def build_model(
         self, names: Sequence[str], labels: Sequence[str], row_labels: Sequence[str]
     ) -> ModelCore:
@@ -205,6 +196,16 @@ class MatrixBuilder:
             terms = Terms(list(weights), list(weights.values()))
             core.sets.append(OrderedSet(labels[component], order, map_terms(component, terms)))
         return core
+
+
+def list_declared_variables(model: Any, is_counting: bool) -> list[Any]:
+    """Return those that are columns even if unused: the fixed ones, and the integers of a count."""
+    variables = [item for item in model.component_data_objects(Var) if item.fixed]
+    if is_counting:
+        active_variables = model.component_data_objects(Var, active=True)
+        variables += [item for item in active_variables if item.is_integer()]
+    # A column cannot be fixed at an infinite or missing value.
+    return [item for item in variables if not item.fixed or has_finite_value(item)]
 
 
 def describe_variable(variable: Any, name: str) -> tuple[float, float, bool]:

@@ -10,6 +10,7 @@ from contextlib import AbstractContextManager, contextmanager, nullcontext
 from pathlib import Path
 from typing import Any
 
+from pyomo.common.gc_manager import PauseGC
 from pyomo.common.tempfiles import TempfileManager
 
 from .errors import convert_os_errors
@@ -31,7 +32,8 @@ def solve_model(
     """`arguments` has the options of `shunter.solve`, and `match_labels`."""
     options = dict(arguments)
     with convert_os_errors(), create_model_directory(keeps_files) as directory:
-        with time_step("to write file", reports_timing):
+        # Each collection would traverse the whole Pyomo model.
+        with time_step("to write file", reports_timing), PauseGC():
             converted = ConvertedModel(model, has_symbolic_labels, options)
         options.pop("match_labels", None)
         translate_options(converted, options, Path(directory))

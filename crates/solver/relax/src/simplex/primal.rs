@@ -28,9 +28,13 @@ impl Simplex {
                 self.is_factorized = false;
             }
             if !self.is_factorized {
+                let variables = self.working_set.variables.clone();
                 self.synchronize();
                 self.compute_basic_values();
-                weights = vec![1.0; self.working_set.get_slot_count()];
+                // A weight belongs to a slot, and stays valid until the slots are assigned anew.
+                if variables != self.working_set.variables {
+                    weights = vec![1.0; self.working_set.get_slot_count()];
+                }
             }
             let Some(slot) = self.select_primal_entering_slot(&weights, tolerance) else {
                 return LpStatus::Optimal;

@@ -23,6 +23,7 @@ use self::{
     accuracy::{ErrorBudget, iterate_violations},
     components::{Component, iterate_components},
     nearest_point::{find_nearest_point, measure_violation_gain},
+    support::may_be_vertex,
 };
 use crate::accurate_lp::{AccurateResult, Vertex, refine_solution, solve_rationally};
 
@@ -59,17 +60,17 @@ pub(crate) fn complete_solution(
     let (components, budget) = find_violated_components(problem, &values);
     let (mut solution, mut remaining_count) =
         (Vertex::from_values(values.clone()), OPTIMIZED_NONZERO_COUNT);
-    // Its candidate is a vertex. If that is degenerate, the nearest feasible point is harder to find than the optimum.
     let is_linear_program = !problem.is_integer.contains(&true);
     for component in components {
         let (part, given) = component.extract_problem(problem, &values);
         let cost = SETUP_NONZERO_COUNT + part.nonzero_count();
         let is_small = cost <= remaining_count;
         remaining_count -= if is_small { cost } else { 0 };
-        let corrected = (is_linear_program && !is_small)
-            .then(|| correct_on_support(&part, &given, None, should_stop));
+        // At a degenerate vertex, the nearest feasible point is harder to find than the optimum.
+        let is_lp_vertex = is_linear_program && !is_small && may_be_vertex(&part, &given);
+        let corrected = is_lp_vertex.then(|| correct_on_support(&part, &given, None, should_stop));
         let completed = corrected.flatten().or_else(|| {
-            complete_component(&part, given, &budget, is_small || is_linear_program, should_stop)
+            complete_component(&part, given, &budget, is_small || is_lp_vertex, should_stop)
         })?;
         component.merge_solution(completed, &mut solution);
     }

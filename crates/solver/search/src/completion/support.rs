@@ -1,10 +1,25 @@
 //! Removes the rounding error of a vertex of an LP. Only its basic columns move, which are few in a wide LP.
 
-use shunter_model::{Problem, SparseMatrix};
+use shunter_model::{MAX_ALLOWANCE, Problem, SparseMatrix};
 use shunter_relax::{Basis, Simplex};
 
 use super::accuracy::{has_only_rounding_error, iterate_violations};
 use crate::accurate_lp::{AccurateResult, Vertex, correct_vertex};
+
+/// Returns whether the columns between their bounds are no more than the rows at a side, as at each vertex.
+pub(super) fn may_be_vertex(problem: &Problem, values: &[f64]) -> bool {
+    let is_inside = |&column: &usize| {
+        problem.column_lower[column] < values[column]
+            && values[column] < problem.column_upper[column]
+    };
+    let is_tight = |&row: &usize| {
+        let (activity, magnitude) = problem.compute_activity_and_magnitude(row, values);
+        (activity - problem.row_lower[row]).min(problem.row_upper[row] - activity)
+            <= MAX_ALLOWANCE * (1.0 + magnitude)
+    };
+    let is_basic = |column: &usize| values[*column] != 0.0 && is_inside(column);
+    (0..values.len()).filter(is_basic).count() <= (0..problem.row_count()).filter(is_tight).count()
+}
 
 /// Returns an accurate point of `problem` next to the nearly feasible vertex `values`. Without a `basis`, the columns
 /// between their bounds count as basic. `None` proves nothing.
