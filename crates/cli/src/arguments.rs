@@ -25,8 +25,8 @@ pub struct Cli {
     pub log_format: LogFormat,
 }
 
-const EXIT_CODE_HELP: &str =
-    "Exit codes: 0 for any answer, 1 for a failure, 2 for bad input, 3 for no quorum.";
+const EXIT_CODE_HELP: &str = "As a solver of AMPL, JuMP or GAMS: shunter STUB -AMPL [OPTION=VALUE ...]\n\n\
+     Exit codes: 0 for any answer, 1 for a failure, 2 for bad input, 3 for no quorum.";
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum LogFormat {

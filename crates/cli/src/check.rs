@@ -24,6 +24,7 @@ pub fn check_solution_file(
     let solution = read_solution(solution_file, &model).map_err(ApiError::bad_file)?;
     let mut matched = model.match_solution(&solution);
     matched.assign_fixed_columns(&model.problem);
+    matched.assign_auxiliary_columns(&model, &logic);
     let CheckReport { objective, violations, canonical_violations } =
         check_solution(&model, &logic, &matched.to_dense(), feasibility_tolerance);
     let mut warnings = Vec::new();

@@ -8,6 +8,7 @@
 
 mod address_limit;
 mod allocator;
+mod ampl;
 mod arguments;
 mod check;
 mod client_commands;
@@ -59,6 +60,11 @@ const PURGE_DELAY_MS: std::ffi::c_long = 100;
 
 fn main() -> ExitCode {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    let plain_output = Output { is_json: false, is_quiet: false };
+    let arguments = Vec::from_iter(std::env::args_os().skip(1));
+    if let Some(result) = ampl::run_if_requested(&arguments, plain_output) {
+        return result.unwrap_or_else(|error| plain_output.report_error(&error, LogFormat::Text));
+    }
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) if error.use_stderr() && std::env::args_os().any(|word| word == "--json") => {

@@ -6,6 +6,7 @@
 mod activity;
 mod allowances;
 mod array;
+mod auxiliary;
 mod blob;
 mod compressed_blob;
 mod conflict;
@@ -33,6 +34,7 @@ pub use allowances::{
     has_inexact_number,
 };
 pub use array::Array;
+pub use auxiliary::{AuxiliaryColumns, is_auxiliary_name};
 pub use blob::{
     BlobReader, BlobWriter, DecodeError, VariableKeys, add_optional_lists, decode_attachment,
     decode_literal_sides, decode_row_blocks, decode_stated_constraints, decode_variable_keys,
@@ -54,7 +56,9 @@ pub use problem::{Model, Problem, ProblemBuilder, Sense};
 pub use read::{
     Format, ModelSize, ParsedModel, ReadError, SizeCheck,
     decomposition::{RowBlocks, parse_decomposition},
-    decompress_stream, get_repeated_label, parse_model, read_model, read_model_with_warnings,
+    decompress_stream, get_repeated_label,
+    nl::{AmplModel, parse_ampl_model},
+    parse_model, read_model, read_model_with_warnings,
     solution::{parse_solution, read_solution},
 };
 pub use solution_encoding::{

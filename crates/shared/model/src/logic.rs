@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Array, Problem};
+use crate::{Array, AuxiliaryColumns, Problem};
 
 /// The constraints of a model file that are not linear. The [`Problem`] beside them is their
 /// relaxation: the row of an indicator is free, and the bounds of a semicontinuous column include 0.
@@ -12,6 +12,8 @@ pub struct Logic {
     pub indicators: Vec<Indicator>,
     pub sets: Vec<OrderedSet>,
     pub semicontinuous: Vec<Semicontinuous>,
+    /// Of the general constraints, which the rows and the indicators already state.
+    pub auxiliary_columns: Vec<AuxiliaryColumns>,
 }
 
 /// A binary column has `value`.

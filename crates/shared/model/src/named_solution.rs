@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Model, Problem};
+use crate::{Logic, Model, Problem, is_auxiliary_name};
 
 /// Precedes [`NamedSolution::violated_row_count`] in the first line of a file.
 pub(crate) const VIOLATED_ROW_COMMENT: &str = "# violated_row_count";
@@ -49,6 +49,18 @@ impl MatchedSolution {
         });
     }
 
+    /// Derives the auxiliary columns of `model` from the others, of which an undecided one counts as 0.
+    pub fn assign_auxiliary_columns(&mut self, model: &Model, logic: &Logic) {
+        let mut values = self.to_dense();
+        logic.auxiliary_columns.iter().for_each(|columns| columns.assign_values(&mut values));
+        for column in self
+            .missing_columns
+            .extract_if(.., |column| is_auxiliary_name(&model.column_names[*column]))
+        {
+            self.values[column] = Some(values[column]);
+        }
+    }
+
     /// Returns one value per column, with 0 for the undecided ones.
     pub fn to_dense(&self) -> Vec<f64> {
         self.values.iter().map(|value| value.unwrap_or(0.0)).collect()
@@ -58,7 +70,11 @@ impl MatchedSolution {
 impl Model {
     /// Names the nonzero `values`, for example to start the solve of another model from them.
     pub fn name_solution(&self, values: &[f64]) -> NamedSolution {
-        let entries = self.column_names.iter().zip(values).filter(|&(_, &value)| value != 0.0);
+        let entries = self
+            .column_names
+            .iter()
+            .zip(values)
+            .filter(|&(name, &value)| value != 0.0 || is_auxiliary_name(name));
         NamedSolution {
             objective: Some(self.sense.convert_objective(self.problem.compute_objective(values))),
             violated_row_count: None,
@@ -70,7 +86,10 @@ impl Model {
     pub fn match_solution(&self, solution: &NamedSolution) -> MatchedSolution {
         let columns: HashMap<&str, usize> =
             self.column_names.iter().map(String::as_str).zip(0..).collect();
-        let mut values = vec![solution.omits_zeros.then_some(0.0); self.column_names.len()];
+        // No solution file has the auxiliary columns.
+        let get_default =
+            |name: &String| (solution.omits_zeros && !is_auxiliary_name(name)).then_some(0.0);
+        let mut values = Vec::from_iter(self.column_names.iter().map(get_default));
         let (mut listed_values, mut unknown_names) = (Vec::new(), Vec::new());
         for (name, value) in &solution.values {
             match columns.get(name.as_str()) {
@@ -78,6 +97,7 @@ impl Model {
                     values[column] = Some(*value);
                     listed_values.push((column, *value));
                 }
+                None if is_auxiliary_name(name) => {}
                 None => unknown_names.push(name.clone()),
             }
         }

@@ -1,6 +1,8 @@
 //! The penalty on the distance from a reference solution.
 
-use shunter_model::{EXACT_INTEGER_LIMIT, add_decimals_exactly, multiply_decimals_exactly};
+use shunter_model::{
+    EXACT_INTEGER_LIMIT, add_decimals_exactly, is_auxiliary_name, multiply_decimals_exactly,
+};
 
 use crate::{
     ChangePenalty, MAX_PENALTY,
@@ -22,7 +24,9 @@ impl Draft {
         for (column, value) in options.reference.iter().enumerate() {
             let Some(value) = value.filter(|_| self.columns.is_integer[column]) else { continue };
             let (reference, name) = (value.round(), &self.model.column_names[column]);
-            if reference.abs() > MAX_REFERENCE {
+            if is_auxiliary_name(name) {
+                continue;
+            } else if reference.abs() > MAX_REFERENCE {
                 return Err(format!(
                     "change_penalty: the start value {value:e} of {name} exceeds {MAX_REFERENCE:e}"
                 ));

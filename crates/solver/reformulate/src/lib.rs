@@ -37,7 +37,7 @@ pub use level_limit::{CompletedLevel, LevelSolution};
 pub use magnitudes::check_integer_magnitudes;
 pub use penalties::Penalties;
 pub use relaxation::RowPattern;
-use shunter_model::{Logic, Model, ObjectiveLevel};
+use shunter_model::{AuxiliaryColumns, Logic, Model, ObjectiveLevel};
 pub use stated_model::restore_fractional_bounds;
 
 /// With a larger penalty, a sum of penalties would round the costs away.
@@ -74,6 +74,13 @@ pub fn reformulate_model(
     }
     if options.is_counting && has_penalties {
         return Err("count cannot be combined with relax_rows or change_penalty".into());
+    }
+    let is_unique =
+        |columns: &AuxiliaryColumns| matches!(columns, AuxiliaryColumns::Product { .. });
+    if options.is_counting && !logic.auxiliary_columns.iter().all(is_unique) {
+        return Err(
+            "count cannot be combined with MAX, MIN, ABS or piecewise-linear functions".into()
+        );
     }
     if !options.levels.is_empty() && options.is_counting {
         return Err("count cannot be combined with several objectives".into());

@@ -128,7 +128,7 @@ pub(crate) fn match_rows(
         let has_row_number = pattern.to_string().contains("(row");
         let is_match = |name: &str| match get_repeated_label(name) {
             Some(label) => pattern.matches(label) || has_row_number && pattern.matches(name),
-            None => pattern.matches(name),
+            None => pattern.matches(name) && !shunter_model::is_auxiliary_name(name),
         };
         let mut rows = (0..names.len()).filter(|&row| is_match(&names[row])).peekable();
         if rows.peek().is_none() {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use shunter_client::{ApiError, ErrorCode, JobDuals, MAX_DUALS_SECONDS, NamedValue};
-use shunter_model::{Model, StatedConstraint};
+use shunter_model::{Model, StatedConstraint, is_auxiliary_name};
 use shunter_reformulate::{DualOptions, DualProgram};
 use shunter_search::{DualSolution, compute_duals};
 use tokio::sync::Semaphore;
@@ -30,7 +30,12 @@ fn name_duals(model: &Model, program: &DualProgram, solution: &DualSolution) -> 
             name: name.clone(),
             value: model.sense.convert_objective(value),
         };
-        names.iter().zip(values).filter(|entry| entry.1 != 0.0).map(name_value).collect()
+        names
+            .iter()
+            .zip(values)
+            .filter(|entry| entry.1 != 0.0 && !is_auxiliary_name(entry.0))
+            .map(name_value)
+            .collect()
     };
     JobDuals {
         is_optimal: solution.is_optimal,

@@ -8,7 +8,9 @@ use shunter_ledger::{
     BlobHash, CheckedStart, Incumbent, Job, JobId, JobRecord, JobSpec, Start, StartOutcome,
     compare_level_values,
 };
-use shunter_model::{MAX_ALLOWANCE, Problem, decode_solution, write_named_values};
+use shunter_model::{
+    MAX_ALLOWANCE, Problem, decode_solution, is_auxiliary_name, write_named_values,
+};
 use shunter_reformulate::JobModel;
 use shunter_search::{CompletedStart, complete_start, misses_side_by_rounding};
 use shunter_transport::run_blocking;
@@ -66,7 +68,12 @@ pub fn format_solution(
         .map_or(true_cost, |objective| linear.sense.convert_objective(objective));
     let names = &linear.column_names[..model.get_user_column_count()];
     let lists_zeros = needs_complete_fixing(model, &JobMetadata::decode(record)?, values);
-    let entries = || names.iter().zip(values).filter(|&(_, &value)| lists_zeros || value != 0.0);
+    let entries = || {
+        names
+            .iter()
+            .zip(values)
+            .filter(|&(name, &value)| (lists_zeros || value != 0.0) && !is_auxiliary_name(name))
+    };
     format_text(|text| write_named_values(objective, violated_row_count, entries(), text))
 }
 

@@ -5,6 +5,7 @@ use shunter_acceptance::{accept_solution, compute_check_tolerance, round_file_va
 use shunter_client::{ApiError, StartMatch, Upload};
 use shunter_model::{
     MAX_ALLOWANCE, MatchedSolution, Model, NamedSolution, Problem, ViolationKind, encode_solution,
+    is_auxiliary_name,
 };
 use shunter_reformulate::{JobModel, StatedResult};
 use shunter_transport::run_blocking;
@@ -87,7 +88,9 @@ pub fn prepare_start(job: &JobModel, solution: &NamedSolution) -> PreparedStart 
         matched_count: matched.listed_values.len(),
         unknown_name_count: matched.unknown_names.len(),
         unknown_names: select_examples(&matched.unknown_names),
-        undecided_count: matched.missing_columns.len(),
+        undecided_count: (matched.missing_columns.iter())
+            .filter(|&&column| !is_auxiliary_name(&model.column_names[column]))
+            .count(),
         violated_row_count: violated_rows.len(),
         violated_rows: select_examples(violated_rows.iter().map(|&row| &model.row_names[row])),
         violated_column_count,

@@ -80,6 +80,7 @@ fn logical_constraints_get_the_allowances_of_rows_and_bounds() {
     let mut builder = build_row(1.0, false, (-INFINITY, INFINITY));
     let condition = Condition { column: builder.add_column(0.0, 0.0, 1.0, true), value: true };
     let logic = Logic {
+        auxiliary_columns: Vec::new(),
         indicators: vec![Indicator { condition, row: 0, lower: 0.150001, upper: INFINITY }],
         semicontinuous: vec![Semicontinuous { column: 0, lower: 0.333333, upper: 100.0 }],
         sets: vec![],

@@ -6,6 +6,7 @@ use super::{
     ParsedModel,
     encoding::{ComposedNames, FileEncoding},
     error::{ParseResult, bail, try_push},
+    general::GeneralDraft,
     lines::LineReader,
     logic_draft::LogicDraft,
     names::NameTable,
@@ -65,6 +66,7 @@ pub(super) struct ModelDraft {
     /// The line number of each row whose side may be rounded above 2^53.
     pub rounded_rows: BTreeMap<usize, u64>,
     pub logic: LogicDraft,
+    pub general: GeneralDraft,
     pub layout: Layout,
     pub encoding: FileEncoding,
     composed_column_names: ComposedNames,
@@ -148,6 +150,11 @@ impl ModelDraft {
             + self.objectives.iter().map(|objective| objective.entries.len()).sum::<usize>()
     }
 
+    /// Estimates the rows of the linear form, which has about two for each operand, point and product.
+    fn count_general_rows(&self) -> usize {
+        2 * self.general.item_count
+    }
+
     pub fn get_size(&self) -> ModelSize {
         let LogicDraft { indicators, sets, member_count, semicontinuous_columns, .. } = &self.logic;
         ModelSize {
@@ -157,7 +164,10 @@ impl ModelDraft {
             row_name_bytes: self.row_names.count_bytes() + self.free_rows.count_bytes(),
             column_name_bytes: self.column_names.count_bytes() + self.logic.set_name_bytes,
             indicator_count: indicators.len(),
-            disjunction_count: sets.len() + member_count + semicontinuous_columns.len(),
+            disjunction_count: sets.len()
+                + member_count
+                + semicontinuous_columns.len()
+                + self.count_general_rows(),
             objective_count: self.objectives.len(),
             line_buffer_bytes: 0,
         }
@@ -167,7 +177,10 @@ impl ModelDraft {
     pub fn check_density(&self, lines: &LineReader) -> ParseResult {
         lines.check_size(self.get_size())?;
         // The linear form has a row for each member of a set.
-        let row_count = self.row_lower.len() + self.logic.sets.len() + self.logic.member_count;
+        let row_count = self.row_lower.len()
+            + self.logic.sets.len()
+            + self.logic.member_count
+            + self.count_general_rows();
         lines.check_expansion("rows", row_count as u64, ROW_DENSITY_LIMIT)?;
         let column_count = self.objective.len() as u64;
         lines.check_expansion("columns", column_count, COLUMN_DENSITY_LIMIT)?;

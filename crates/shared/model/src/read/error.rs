@@ -39,7 +39,7 @@ pub(crate) const SOS_MARKERS: &str = "SOS markers in COLUMNS, unlike an SOS sect
 pub(crate) const EQUIVALENCE: &str = "reverse and two-way indicator constraints";
 pub(crate) const PARTIAL_INTEGERS: &str = "partial integer variables";
 pub(crate) const SCENARIOS: &str = "multiple scenarios";
-pub(crate) const NONLINEAR: &str = "general, conic and piecewise-linear constraints";
+pub(crate) const NONLINEAR: &str = "cones, and general constraints in other forms than Gurobi's,";
 
 impl ParseError {
     #[cold]
@@ -52,6 +52,10 @@ impl ParseError {
         let message =
             format!("{feature} are not supported; the model must be mixed-integer linear");
         Self { line_number: None, message, unsupported_feature: Some(feature) }
+    }
+
+    pub fn with_remark(self, remark: &str) -> Self {
+        Self { message: format!("{}; {remark}", self.message), ..self }
     }
 
     /// Sets the line, unless it is already set.

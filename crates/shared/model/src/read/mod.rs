@@ -7,12 +7,14 @@ mod draft;
 pub(crate) mod encoding;
 mod error;
 mod escapes;
+mod general;
 mod large_sides;
 mod lines;
 mod logic_draft;
 mod lp;
 mod mps;
 mod names;
+pub(crate) mod nl;
 mod objectives;
 mod or_library;
 mod size;
@@ -100,7 +102,7 @@ impl ParsedModel {
         format: Option<Format>,
         check_size: SizeCheck,
     ) -> Result<ParsedModel, ReadError> {
-        let (draft, logic, levels) =
+        let (draft, logic, levels, general) =
             lines::parse_limited_stream(input, file_name, check_size, |lines| {
                 let mut draft = match format.map_or_else(|| detect_format(lines), Ok)? {
                     Format::Mps => mps::parse_mps(lines),
@@ -110,11 +112,14 @@ impl ParsedModel {
                 lines.check_size(draft.get_size())?;
                 draft.check_large_sides()?;
                 let logic = draft.extract_logic()?;
+                let general = draft.extract_general_constraints()?;
                 let levels = draft.combine_objectives()?;
-                Ok((draft, logic, levels))
+                Ok((draft, logic, levels, general))
             })?;
         let pool = shunter_parallel::ThreadPool::for_nonzero_count(draft.count_nonzeros());
-        Ok(pool.run_work(|| draft.build(file_name, logic, levels)))
+        let mut parsed = pool.run_work(|| draft.build(file_name, logic, levels));
+        general.linearize(&mut parsed.model, &mut parsed.logic);
+        Ok(parsed)
     }
 }
 

@@ -91,12 +91,13 @@ fn unsupported_features_are_refused_by_name() {
         (mps("ENDATA\nQMATRIX\n x x 1"), "quadratic"),
         (mps(" S1 s 'MARKER' 'SOSORG'"), "SOS"),
         (mps("INDICATORS\n IFF c x 1"), "reverse"),
-        (mps("GENCONS\n MAX g"), "general"),
+        (mps("GENCONS\n EXP g"), "general"),
         (lp("+ [ x^2 ] / 2"), "quadratic"),
         (lp("\nst\n x * y <= 1"), "quadratic"),
         (lp("\nst\n c: b = 1 <-> x <= 1"), "reverse"),
         (lp("\nPartial Integers\n x >= 2"), "partial"),
-        (lp("\nGeneral Constraints\n g: y = MAX ( x )"), "general"),
+        (lp("\nGeneral Constraints\n g: x = EXP ( x )"), "general"),
+        (mps("CSECTION k 0 QUAD\n x"), "cones"),
     ] {
         let error = get_error(&text, None);
         assert!(

@@ -160,6 +160,7 @@ impl LpParser<'_, '_> {
         if self.lexer.token != Token::EndOfFile {
             return self.lexer.reject_token("nothing after End");
         }
+        self.resolve_general_names()?;
         self.check_names()?;
         self.check_repeated_columns()?;
         let draft = &mut self.draft;

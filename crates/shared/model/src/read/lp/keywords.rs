@@ -16,19 +16,23 @@ pub(super) enum Section {
     Semicontinuous,
     SemiIntegers,
     Sets,
+    GeneralConstraints,
+    PiecewiseCosts,
     Unsupported(&'static str),
     End,
 }
 
 /// Longer keywords precede their prefixes.
-const KEYWORDS: [(&[&str], Section); 14] = [
+const KEYWORDS: [(&[&str], Section); 16] = [
     (&["minimize", "minimise", "minimum", "min"], Section::Minimize),
     (&["maximize", "maximise", "maximum", "max"], Section::Maximize),
     (&["subject to", "such that", "s.t.", "st.", "st"], Section::Constraints),
     (&["lazy constraints 1", "lazy constraints 2", "lazy constraints 3"], Section::Constraints),
     (&["lazy constraints", "user cuts", "delayed rows", "model cuts"], Section::Constraints),
     (&["bounds", "bound"], Section::Bounds),
-    (&["general constraints", "genconstrs", "pwlobj", "pwl"], Section::Unsupported(NONLINEAR)),
+    (&["general constraints", "genconstrs"], Section::GeneralConstraints),
+    (&["pwlobj"], Section::PiecewiseCosts),
+    (&["pwl"], Section::Unsupported(NONLINEAR)),
     (&["generals", "general", "gen", "integers", "integer", "int"], Section::Integers),
     (&["binaries", "binary", "bin"], Section::Binaries),
     (&["semi integers", "semi integer", "semi-integers", "semi-integer"], Section::SemiIntegers),

@@ -38,6 +38,7 @@ pub(super) enum Token {
     Sign(f64),
     Times,
     Implies,
+    OpeningBracket,
     /// `S1::` or `S2::`.
     SetOrder(usize),
     Relation(Relation),
@@ -46,6 +47,8 @@ pub(super) enum Token {
 
 /// Comments by which CPLEX, CBC and HiGHS mark their files.
 const OTHER_WRITER_COMMENTS: [&str; 2] = ["Problem name:", "File written by HiGHS"];
+/// An unrestricted number of bytes, and a further number for each stored byte of a compressed file.
+const BRACKET_DENSITY_LIMIT: (u64, u64) = (50_000_000, 300);
 /// A generated name starts within this many tokens of a word. Each attempt scans the whole word.
 const MAX_WORD_SCAN_COUNT: usize = 8;
 
@@ -222,6 +225,66 @@ impl<'a, 'b> Lexer<'a, 'b> {
         self.advance_token()
     }
 
+    /// Replaces `text` with the current line from `start` on, or else with the next line, without its comment. Returns
+    /// false before a line that has only a keyword, and at the end of the file. `skip_line` then continues there.
+    pub fn read_section_line(
+        &mut self,
+        start: Option<usize>,
+        text: &mut Vec<u8>,
+    ) -> ParseResult<bool> {
+        if start.is_none() {
+            let Some(line) = self.lines.read_line()? else { return Ok(false) };
+            if find_keyword(line)
+                .is_some_and(|keyword| strip_comment(&line[keyword.end..]).is_empty())
+            {
+                self.lines.unread_line();
+                return Ok(false);
+            }
+        }
+        strip_comment(&self.get_line()[start.unwrap_or(0)..]).clone_into(text);
+        Ok(true)
+    }
+
+    /// Consumes the current opening bracket, and returns the text up to its closing one, and whether `/ 2` follows that.
+    pub fn read_bracket(&mut self) -> ParseResult<(Vec<u8>, bool)> {
+        let (mut content, mut line, mut depth) = (Vec::new(), Vec::new(), 1);
+        let mut start = Some(self.position);
+        while self.read_section_line(start, &mut line)? {
+            let is_closing = |&byte: &u8| {
+                depth += i64::from(byte == b'[') - i64::from(byte == b']');
+                depth == 0
+            };
+            let end = line.iter().position(is_closing);
+            content.extend_from_slice(&line[..end.unwrap_or(line.len())]);
+            content.push(b' ');
+            self.lines.check_expansion(
+                "bytes in brackets",
+                content.len() as u64,
+                BRACKET_DENSITY_LIMIT,
+            )?;
+            if let Some(end) = end {
+                self.position = start.unwrap_or(0) + end + 1;
+                return Ok((content, self.skip_divisor()?));
+            }
+            start = None;
+        }
+        bail!("the bracket lacks its \"]\"")
+    }
+
+    /// Advances to the next token, and past `/ 2` if that is next.
+    fn skip_divisor(&mut self) -> ParseResult<bool> {
+        self.advance_token()?;
+        if self.token == Token::EndOfFile || !self.get_text().starts_with(b"/") {
+            return Ok(false);
+        }
+        self.position = self.text_start + 1;
+        self.advance_token()?;
+        if self.token != Token::Number(2.0) {
+            return self.reject_token("the divisor 2");
+        }
+        self.advance_token().map(|()| true)
+    }
+
     pub fn advance_token(&mut self) -> ParseResult {
         self.previous_line_number = self.get_line_number();
         self.scan_next_token().map_err(|error| self.locate_error(error))
@@ -324,7 +387,7 @@ fn check_label_prefix(label: &[u8]) -> ParseResult {
 }
 
 /// Returns the token at the start of `text`, the length of its text, and the length to consume.
-fn scan_token(
+pub(super) fn scan_token(
     text: &[u8],
     starts_line: bool,
     is_generated: bool,
@@ -344,7 +407,8 @@ fn scan_token(
     let (token, length) = match text {
         [b'-', b'>', ..] => (Token::Implies, 2),
         [b'<', b'-', b'>', ..] => return Err(ParseError::refuse_feature(EQUIVALENCE)),
-        [b'[' | b'^', ..] | [b'*', b'*', ..] => return Err(ParseError::refuse_feature(QUADRATIC)),
+        [b'[', ..] => (Token::OpeningBracket, 1),
+        [b'^', ..] | [b'*', b'*', ..] => return Err(ParseError::refuse_feature(QUADRATIC)),
         [b'*', ..] => (Token::Times, 1),
         [b'+', ..] => (Token::Sign(1.0), 1),
         [b'-', ..] => (Token::Sign(-1.0), 1),

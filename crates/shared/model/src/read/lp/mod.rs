@@ -3,6 +3,7 @@
 mod ambiguity;
 mod bounds;
 mod columns;
+mod general;
 mod keywords;
 mod lexer;
 mod logic;
@@ -46,6 +47,10 @@ struct LpParser<'a, 'b> {
     exponent_names: HashMap<Box<[u8]>, u64>,
     /// The first column that an expression or a section lists twice, and the line.
     repeated_column: Option<(usize, u64)>,
+    is_in_objective: bool,
+    products: Vec<general::NamedProduct>,
+    /// The line of each term `__pwl(COLUMN)` whose column has had no entry in `PWLObj` yet.
+    announced_costs: HashMap<Box<[u8]>, u64>,
 }
 
 /// A lower and an upper bound, where stated.
@@ -103,6 +108,9 @@ pub(super) fn parse_lp(lines: &mut LineReader) -> ParseResult<ModelDraft> {
         indented_keywords: HashMap::default(),
         exponent_names: HashMap::default(),
         repeated_column: None,
+        is_in_objective: true,
+        products: Vec::new(),
+        announced_costs: HashMap::default(),
     };
     (parser.draft.layout, parser.draft.writer) = (Layout::ByRow, parser.lexer.writer);
     // The lookahead may already be on a later line when a statement turns out to be invalid.
@@ -115,6 +123,7 @@ pub(super) fn parse_lp(lines: &mut LineReader) -> ParseResult<ModelDraft> {
 impl LpParser<'_, '_> {
     fn parse_sections(&mut self) -> ParseResult {
         self.parse_objective()?;
+        self.is_in_objective = false;
         loop {
             let Some(keyword) = self.get_keyword() else {
                 return self.lexer.reject_token("+, - or a section keyword");
@@ -122,6 +131,13 @@ impl LpParser<'_, '_> {
             if !keyword.is_alone_and_unindented {
                 let line_number = self.lexer.get_line_number();
                 self.indented_keywords.entry(self.lexer.get_text().into()).or_insert(line_number);
+            }
+            if matches!(keyword.section, Section::GeneralConstraints | Section::PiecewiseCosts) {
+                self.parse_general_section(
+                    keyword.end,
+                    keyword.section == Section::PiecewiseCosts,
+                )?;
+                continue;
             }
             let opens_pulp_list = matches!(self.lexer.get_text(), b"Generals" | b"Binaries");
             self.lexer.skip_keyword(keyword)?;
@@ -238,18 +254,29 @@ impl LpParser<'_, '_> {
     fn parse_expression(&mut self, may_be_limit: bool) -> ParseResult<DecimalSum> {
         self.terms.clear();
         self.has_negative_continuation = false;
-        let mut constant = DecimalSum::default();
-        let mut has_term = matches!(self.lexer.token, Token::Sign(_) | Token::Number(_))
-            || self.is_at_column()
-            || self.is_at_infinity();
+        let (mut constant, product_count) = (DecimalSum::default(), self.products.len());
+        let mut has_term =
+            matches!(self.lexer.token, Token::Sign(_) | Token::Number(_) | Token::OpeningBracket)
+                || self.is_at_column()
+                || self.is_at_infinity();
         while has_term {
             let sign = self.parse_signs()?;
+            if self.lexer.token == Token::OpeningBracket {
+                self.parse_products(sign)?;
+                has_term = matches!(self.lexer.token, Token::Sign(_));
+                continue;
+            }
             let has_number = matches!(self.lexer.token, Token::Number(_)) || self.is_at_infinity();
             if has_number {
                 self.record_exponent_name();
             }
             let coefficient = if has_number { sign * self.parse_number()? } else { sign };
-            if has_number && may_be_limit && self.terms.is_empty() && self.lexer.starts_line {
+            if has_number
+                && may_be_limit
+                && self.terms.is_empty()
+                && self.products.len() == product_count
+                && self.lexer.starts_line
+            {
                 constant.add_term(normalize_bound(coefficient));
                 return Ok(constant);
             }
@@ -259,7 +286,7 @@ impl LpParser<'_, '_> {
             }
             if has_number && !is_product && !self.is_at_column() {
                 constant.add_term(normalize_bound(coefficient));
-            } else {
+            } else if !(self.is_in_objective && self.skip_cost_announcement(coefficient)?) {
                 let coefficient = check_coefficient(coefficient)?;
                 let column = self.parse_column()?;
                 self.add_term(column, coefficient)?;
@@ -297,7 +324,10 @@ impl LpParser<'_, '_> {
     /// Parses `[LIMIT RELATION] EXPRESSION [RELATION LIMIT]` with at least one relation.
     fn parse_statement(&mut self, has_label: bool) -> ParseResult<Statement> {
         let mut interval = Interval::default();
+        let product_count = self.products.len();
         let mut constant = self.parse_expression(false)?;
+        let has_terms =
+            |parser: &Self| !parser.terms.is_empty() || parser.products.len() > product_count;
         let left = constant.to_f64();
         if self.lexer.is_generated && left != 0.0 && !self.terms.is_empty() {
             bail!(
@@ -306,7 +336,7 @@ impl LpParser<'_, '_> {
             );
         }
         let relation = self.parse_relation()?;
-        if self.terms.is_empty() {
+        if !has_terms(self) {
             let left_constant = std::mem::replace(&mut constant, self.parse_expression(true)?);
             if matches!(self.lexer.token, Token::Relation(_)) {
                 if self.has_negative_continuation && !has_label && !self.lexer.has_writer_comment {
@@ -317,7 +347,7 @@ impl LpParser<'_, '_> {
                 }
                 interval.add_bound(reverse_relation(relation), left)?;
                 interval.add_bound(self.parse_relation()?, self.parse_limit()?)?;
-            } else if self.terms.is_empty() {
+            } else if !has_terms(self) {
                 let right = std::mem::replace(&mut constant, left_constant).to_f64();
                 interval.add_bound(relation, right)?;
             } else {
@@ -350,11 +380,13 @@ impl LpParser<'_, '_> {
         };
         let label = self.parse_label()?;
         let row = self.draft.row_lower.len();
+        let product_count = self.products.len();
         let mut statement = self.parse_statement(label.is_some())?;
+        let is_linear = self.products.len() == product_count;
         if self.lexer.token == Token::Implies {
             let condition = match (&self.terms[..], statement) {
                 ([(column, coefficient)], Statement::Row { interval, constant })
-                    if coefficient.to_f64() == 1.0 && constant.to_f64() == 0.0 =>
+                    if is_linear && coefficient.to_f64() == 1.0 && constant.to_f64() == 0.0 =>
                 {
                     Some(*column).zip(interval.lower.filter(|_| interval.lower == interval.upper))
                 }
@@ -372,6 +404,9 @@ impl LpParser<'_, '_> {
         }
         let (interval, constant) = match statement {
             Statement::Row { interval, constant } => (interval, constant),
+            Statement::Set { .. } if !is_linear => {
+                return Err(ParseError::refuse_feature(QUADRATIC));
+            }
             Statement::Set { order } => {
                 let set = self.draft.logic.add_set(label.as_deref(), order, line_number)?;
                 for (column, weight) in &self.terms {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::general::QuadraticForm;
 use crate::read::{
     error::{NONLINEAR, QUADRATIC, SCENARIOS},
     text::{parse_number, split_words},
@@ -98,6 +99,9 @@ pub(super) enum Section {
     Bounds,
     Sets,
     Indicators,
+    GeneralConstraints,
+    PiecewiseCosts,
+    Quadratic(QuadraticForm),
     /// Refused at its first data line, because some writers emit empty sections.
     Unsupported(&'static str),
     End,
@@ -108,7 +112,10 @@ impl Section {
     /// with an argument counts only at the start of the line.
     #[inline]
     pub fn parse_header(line: &[u8], fields: &[&[u8]], current: Self) -> Option<Self> {
-        if fields.len() > 1 && line[0].is_ascii_whitespace() {
+        // An operand of a general constraint is alone on its line.
+        if (fields.len() > 1 || current == Self::GeneralConstraints && fields[0] != b"ENDATA")
+            && line[0].is_ascii_whitespace()
+        {
             return None;
         }
         let section = match fields[0].to_ascii_uppercase().as_slice() {
@@ -127,16 +134,23 @@ impl Section {
             b"RHS" => Self::RightHandSide,
             b"RANGES" => Self::Ranges,
             b"BOUNDS" => Self::Bounds,
-            b"QUADOBJ" | b"QMATRIX" | b"QSECTION" | b"QCMATRIX" => Self::Unsupported(QUADRATIC),
+            b"QUADOBJ" => Self::Quadratic(QuadraticForm::Triangle),
+            b"QMATRIX" => Self::Quadratic(QuadraticForm::Full),
+            b"QCMATRIX" => Self::Quadratic(QuadraticForm::Row),
+            b"QSECTION" => Self::Unsupported(QUADRATIC),
             b"SOS" | b"SETS" => Self::Sets,
             b"INDICATORS" => Self::Indicators,
-            b"GENCONS" | b"PWLOBJ" | b"PWLNAM" | b"PWLCON" | b"PWL" => Self::Unsupported(NONLINEAR),
+            b"GENCONS" => Self::GeneralConstraints,
+            b"PWLOBJ" => Self::PiecewiseCosts,
+            b"PWLNAM" | b"PWLCON" | b"PWL" => Self::Unsupported(NONLINEAR),
             b"SCENARIOS" => Self::Unsupported(SCENARIOS),
             b"ENDATA" => Self::End,
             _ => return None,
         };
-        let takes_argument =
-            matches!(section, Self::ObjectiveSense | Self::ObjectiveName | Self::Unsupported(_));
+        let takes_argument = matches!(
+            section,
+            Self::ObjectiveSense | Self::ObjectiveName | Self::Quadratic(_) | Self::Unsupported(_)
+        );
         (fields.len() <= 1 + usize::from(takes_argument)).then_some(section)
     }
 }

@@ -53,7 +53,7 @@ impl MpsParser {
         }
     }
 
-    fn strip_comment<'a>(&self, fields: &'a [&'a [u8]]) -> &'a [&'a [u8]] {
+    pub(super) fn strip_comment<'a>(&self, fields: &'a [&'a [u8]]) -> &'a [&'a [u8]] {
         let is_data = |field: &&&[u8]| {
             !is_comment(field)
                 || self.find_row(field).is_some()

@@ -8,6 +8,7 @@ mod batches;
 mod bounds;
 mod columns;
 mod fields;
+mod general;
 mod logic;
 mod stated_constraints;
 
@@ -18,7 +19,7 @@ use self::{
 use super::{
     decimal_sum::add_file_numbers,
     draft::ModelDraft,
-    error::{ParseError, ParseResult, bail, try_push},
+    error::{ParseError, ParseResult, QUADRATIC, bail, try_push},
     escapes::parse_escape_comment,
     large_sides::{is_large_side, is_rounded_side},
     lines::LineReader,
@@ -85,6 +86,8 @@ struct MpsParser {
     is_fixed: bool,
     is_in_integer_block: bool,
     has_objective_sense: bool,
+    /// Whether the current section has begun a general constraint.
+    has_general_header: bool,
     has_or_tools_comment: bool,
     pulp_maximize_line_number: Option<u64>,
     /// The number of constraints that SCIP's header states, and the number of that line.
@@ -173,8 +176,9 @@ impl MpsParser {
 
     fn start_section(&mut self, section: Section, line: &[u8], fields: &[&[u8]]) -> ParseResult {
         self.section = section;
-        self.set_name = None;
+        (self.set_name, self.has_general_header) = (None, false);
         match section {
+            Section::Quadratic(_) => self.set_name = fields.get(1).map(|&name| name.into()),
             Section::Name => {
                 let name = line.trim_ascii()[fields[0].len()..].trim_ascii();
                 check_name_length(name)?;
@@ -206,6 +210,9 @@ impl MpsParser {
             }
             (Section::Sets, _) => self.handle_set_line(fields),
             (Section::Indicators, _) => self.handle_indicator(fields),
+            (Section::GeneralConstraints, _) => self.handle_general_line(fields),
+            (Section::PiecewiseCosts, _) => self.handle_cost_point(fields),
+            (Section::Quadratic(form), _) => self.handle_product(form, fields),
             (Section::Bounds, [kind, rest @ ..]) if !rest.is_empty() => {
                 self.handle_bound(kind, rest)
             }
@@ -432,6 +439,7 @@ impl MpsParser {
 fn check_trailing_line(line: &[u8], fields: &[&[u8]]) -> ParseResult {
     match Section::parse_header(line, fields, Section::End) {
         Some(Section::Unsupported(feature)) => Err(ParseError::refuse_feature(feature)),
+        Some(Section::Quadratic(_)) => Err(ParseError::refuse_feature(QUADRATIC)),
         Some(Section::End) | None => Ok(()),
         Some(_) => bail!("section {} follows ENDATA", quote_text(fields[0])),
     }
