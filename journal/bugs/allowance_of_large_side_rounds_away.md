@@ -22,3 +22,6 @@ That was not built into the canonical model. A repeated submit rebuilds the mode
 unless the builder kept both rules. A stored job also keeps its false `infeasible` either way, because its blob lacks the column.
 
 **Test.** `test_allowance_of_large_side_rounds_away`, which is expected to fail.
+
+**A design that is not built.** Give such a row an auxiliary column between 0 and its lost allowance, as a new variant of `Definition`, from cluster version 6 on. `literal_sides.columns` fixes it at 0 for the limit of a level.
+The builder needs the job's rules, so that a repeated submit rebuilds the stored model. Counts, indicators, relaxed rows, bounds and `--conflict` each need their own handling, and the oracle's `raise_side` must become exact.

@@ -14,4 +14,4 @@ The testers saw or suspected these, and none has a test.
 | `inspect` ends at its start under a `ulimit` within a window of 256 KiB near 1 GiB | Seen |
 | `check` refuses CPLEX's solution for the range rows of an LP file, and SCIP's with `indslack_*` variables | Seen |
 | `test_worker_churn_stalls_rail` failed once on a slow machine, with a gap of 10.04% at its limit of 240 s. It needs 43 to 210 s of processor time, depending on the machine | 44 repetitions passed |
-| `test_reserve_resize_passes_space_check` failed its set-up once, on a machine that needed 102 s to fill the log. No snapshot followed, probably because the job's state had grown to half of the log | 55 repetitions passed |
+| `test_reserve_resize_passes_space_check` failed its set-up once, on a machine that needed 102 s to fill the log. The state does not reach half of the log: it has 196 KB after 5 s, and 222 KB after 109 s. But from 256 KiB on, with the remaining entries, the reserve is a step larger than the one size that the test waited for. It now accepts both. That is the likely cause, and was not reproduced | 55 repetitions passed |

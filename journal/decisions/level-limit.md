@@ -36,6 +36,19 @@ so a gain of over 0.1% keeps them. That threshold first counted the largest cost
 
 **A plan at 0.** The refined LP can end at 3e-13 although a point at 0 exists, and rows amplified that limit to 0.7% of the cost. A worse optimum now counts only with a certificate, or from rational arithmetic.
 
+## Result
+
+`python -m differential.levels --first-seed 13000000 --seed-count 10000`, on seeds that no change had seen: 9,988 models have an exact optimum, and each is solved three times.
+No last level is over 0.1% above that optimum, and no earlier one beyond its margin, apart from plans that need allowances. Eight models fail another check:
+
+| Count | Fault | Cause |
+|---|---|---|
+| 6 | `cutoff`, for the job's own plan as a start with its objective as the cutoff | The first job had ended a level within its optimality tolerance, and the second proves a better value. Version 0.4.0 does so on 3 of them |
+| 1 | With `--feasibility-tolerance 0`, a violation of 1e-14 gives a cheaper plan than the feasible model has | A known issue, also in 0.4.0 |
+| 1 | No result after 100 s, and no processor time used (seed 13,007,641, with its start) | Unknown. The machine had a load of 90, and it did not repeat. That incremental build also crashed in `free` at each exit, unlike other builds of the same code |
+
+Of 831 audit exports from seed 1,000,000 on, the checker's rational completion refuted no limit.
+
 ## Cost
 
 [The benchmarks](../../docs/benchmarks/interface.md#level-limits) have the figures. On one connected LP of 266,000 columns, the second completion takes 1.4 times as long as the search of that level with fixed integers.

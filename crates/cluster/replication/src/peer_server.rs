@@ -78,6 +78,23 @@ fn check_committed_entries(node: &Node, request: &AppendEntriesRequest<Types>) -
     report_log_conflict(request.vote, conflict)
 }
 
+/// Returns the part of the commit of `request` that this replica's log has, or gets from `request`.
+///
+/// openraft keeps the commit even of a request that it rejects, and applies it once its own log ends in a later term.
+/// That is safe if every later leader has the entry. A replica that leads from a restored disk does not have it.
+fn limit_leader_commit(
+    request: &AppendEntriesRequest<Types>,
+    own_vote: Option<Vote>,
+    has_entry: impl Fn(LogId) -> bool,
+) -> Option<LogId> {
+    if request.leader_commit.is_none_or(&has_entry) {
+        return request.leader_commit;
+    }
+    let accepted_entry = request.entries.last().filter(|_| Some(request.vote) >= own_vote);
+    let last_log_id = accepted_entry.map(|entry| entry.log_id).or(request.prev_log_id);
+    request.leader_commit.min(last_log_id).filter(|_| request.prev_log_id.is_none_or(has_entry))
+}
+
 /// As [`check_committed_entries`], for the snapshot of the leader with `vote`.
 fn check_snapshot(node: &Node, vote: Vote, snapshot: &Snapshot) -> io::Result<()> {
     let committed = node
@@ -211,6 +228,9 @@ impl PeerSession {
                 self.node
                     .stop_signal
                     .stop_on_error(check_committed_entries(&self.node, &request))?;
+                request.leader_commit = self.node.storage.log.with_image(|image| {
+                    limit_leader_commit(&request, image.vote, |log_id| image.covers_log_id(log_id))
+                });
                 if !is_enabled(Defect::AcknowledgeWithoutBlob) {
                     let blobs = request.entries.iter_mut().flat_map(list_entry_blobs_mut);
                     self.obtain_blobs(blobs.collect()).await?;
@@ -357,4 +377,37 @@ async fn commit_barrier(
     node.storage.log.merge_admissions(&admissions);
     let response = timeout(MAX_DATA_TIMEOUT, raft.write_blank()).await;
     Some(Reply::BarrierCommitted(history, response.ok()?.ok()?.log_id, admissions))
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::entry::RaftEntry;
+
+    use super::*;
+    use crate::types::{Entry, create_log_id};
+
+    #[test]
+    fn commit_never_passes_the_entries_that_the_log_will_have() {
+        let create_id = |index| create_log_id(7, 2, index);
+        // The log ends at index 5, and the leader of term 7 has committed index 18.
+        for (own_term, prev_index, entry_indices, expected) in [
+            (7, None, 0..0, None),
+            (7, Some(18), 0..0, None),
+            (7, Some(5), 0..0, Some(5)),
+            (7, Some(5), 6..9, Some(8)),
+            (7, Some(5), 6..30, Some(18)),
+            (7, Some(9), 10..30, None),
+            (9, Some(5), 6..30, Some(5)),
+        ] {
+            let request = AppendEntriesRequest {
+                vote: Vote::new_committed(7, 2),
+                prev_log_id: prev_index.map(create_id),
+                entries: entry_indices.map(|index| Entry::new_blank(create_id(index))).collect(),
+                leader_commit: Some(create_id(18)),
+            };
+            let own_vote = Some(Vote::new_committed(own_term, 2));
+            let commit = limit_leader_commit(&request, own_vote, |log_id| log_id.index <= 5);
+            assert_eq!(commit, expected.map(create_id), "{own_term} {prev_index:?}");
+        }
+    }
 }

@@ -16,10 +16,6 @@ from support.commands import require_success, run_shunter
 REFUSALS = ["holds as committed", "lacks the committed entry"]
 
 
-class UnsettledReplicaError(Exception):
-    """A replica has neither joined nor been refused."""
-
-
 def submit_as_new_user(cluster, monkeypatch, name):
     """No commit mark reveals the rollback."""
     monkeypatch.setenv("XDG_STATE_HOME", str(cluster.directory / f"state-{name}"))
@@ -57,10 +53,11 @@ def assert_refusal_or_equal_jobs(cluster, replica_ids):
     def have_all_joined():
         leader_count = sum(cluster.api.fetch_path(i, "/v1/leader")[0] == 204 for i in replica_ids)
         is_ready = all(cluster.api.fetch_path(i, "/readyz")[0] == 200 for i in replica_ids)
-        return leader_count == 1 and is_ready
+        # A replica that still leads alone is ready too, as are the others just after their pause.
+        return leader_count == 1 and is_ready and cluster.get_healthy_status(replica_ids)
 
-    if not wait_until(lambda: is_any_refused() or have_all_joined(), 60):
-        raise UnsettledReplicaError
+    is_settled = wait_until(lambda: is_any_refused() or have_all_joined(), 60)
+    assert is_settled, "a replica has neither joined nor been refused"
     stop_replicas(cluster)
     disks = [cluster.get_data_directory(replica_id) for replica_id in replica_ids]
     names = [run_shunter("recover", "--data-dir", disk)["jobs"][0]["name"] for disk in disks]
@@ -93,14 +90,7 @@ def test_recent_disk_joins_rolled_back_cluster(directory, is_control, monkeypatc
         assert_refusal_or_equal_jobs(cluster, cluster.replica_ids)
 
 
-RARE_STALL = pytest.mark.xfail(
-    reason="in 2% of the runs, the restored replica stays without a leader and logs no refusal",
-    raises=UnsettledReplicaError,
-    strict=False,
-)
-
-
-@pytest.mark.parametrize("is_restarted", [pytest.param(False, marks=RARE_STALL), True])
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_k16_restored_replica_diverges_after_growth(
     directory, is_control, monkeypatch, is_restarted
 ):
@@ -131,10 +121,6 @@ def test_k16_restored_replica_diverges_after_growth(
             cluster.start_coordinator(1)
         try:
             assert_refusal_or_equal_jobs(cluster, [1, 2, 3])
-        except UnsettledReplicaError:
-            statuses = [cluster.api.fetch_path(i, "/v1/leader")[0] for i in [1, 2, 3]]
-            assert statuses[0] != 204 and statuses.count(204) == 1, statuses
-            raise
         finally:
             stop_replicas(cluster)
             for replica_id in [2, 3]:
