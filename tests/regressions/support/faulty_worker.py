@@ -11,7 +11,7 @@ import time
 from support.base import wait_until
 from support.commands import require_success
 
-MIN_VERSION, MAX_VERSION = 4, 5
+MIN_VERSION, MAX_VERSION = 5, 6
 EMPTY_LOAD = {
     "assignment_count": 0,
     "finished_release_serial": 0,
