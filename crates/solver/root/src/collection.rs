@@ -135,6 +135,7 @@ impl<'a> Collection<'a> {
     /// Returns the results, with the late ones of earlier rounds.
     pub fn take_results(self) -> Vec<SeparationResult> {
         self.receive_results();
+        self.source.discard_unclaimed_regions();
         let state = self.state.into_inner();
         state.distributor.finish_round(state.last_result_at - self.started_at);
         state.results

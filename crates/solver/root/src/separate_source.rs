@@ -114,6 +114,11 @@ impl SeparateSource {
         let _old_batch = std::mem::replace(&mut self.queue.lock().batch, batch);
     }
 
+    /// They keep the whole LP of their round in memory. Threads that go on during the next LP still take them.
+    pub(crate) fn discard_unclaimed_regions(&self) {
+        let _old_batch = self.queue.lock().batch.take_if(|batch| !batch.1.settings.is_continued);
+    }
+
     /// Returns how many threads the unfinished regions can use.
     pub(crate) fn count_usable_threads(&self) -> usize {
         let queue = self.queue.lock();
