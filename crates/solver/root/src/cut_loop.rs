@@ -347,9 +347,14 @@ impl FirstOrderRoot {
         };
         let view = Arc::new(LpView::from_lp(&self.lp));
         let duration = self.schedule.compute_separation_duration(lp_duration, sweep_duration);
-        let min_duration = if self.is_polishing_due() { self.last_polishing.1 } else { duration };
+        let duration = match self.round_length {
+            _ if !self.is_polishing_due() => duration,
+            RoundLength::Overlapped => duration.max(self.last_polishing.1),
+            // The threads of the LP separate after the polishing.
+            _ => duration + self.last_polishing.1,
+        };
         RegionBatch {
-            duration: duration.max(min_duration),
+            duration,
             regions: regions
                 .into_iter()
                 .map(|rows| RegionSource::Rows(view.clone(), rows))

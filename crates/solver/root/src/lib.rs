@@ -8,6 +8,7 @@
 //! - The published state is all that a new combiner needs. An unreadable state is ignored, because it
 //!   can be recomputed.
 //! - A round waits for other tasks and processes only until its deadline, and advances without them.
+//! - The fixings name the committed threshold that they assume, and neither the LP nor a cut uses them.
 
 mod certificate;
 mod collection;
