@@ -113,6 +113,8 @@ pub struct SubMip<'a> {
     /// Continues a [`SubMipEffort::Proof`] of the same problem and bounds in the open leaves of this
     /// tree. The result then holds for those leaves only.
     pub tree: Option<&'a SubMipTree>,
+    /// Whether a [`SubMipEffort::Proof`] spends as much on its engine and its branching as a job does.
+    pub is_whole_search: bool,
     /// Sums of columns with integer coefficients, on which the search may branch.
     pub sums: &'a [SparseVector<'a>],
     /// Polled during the search, with the context of the calling task.
@@ -133,6 +135,7 @@ impl<'a> SubMip<'a> {
             solved_deadline: None,
             effort: SubMipEffort::Solutions,
             tree: None,
+            is_whole_search: false,
             sums: &[],
             should_cancel: None,
         }

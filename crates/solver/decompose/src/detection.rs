@@ -46,6 +46,11 @@ pub fn detect_partition(problem: &Problem) -> Option<Partition> {
     detector.build_partition(problem)
 }
 
+/// Returns whether `problem` falls into unconnected parts, none of which is nearly all of it.
+pub fn has_independent_blocks(problem: &Problem) -> bool {
+    Clustering::from_components(problem).compute_entropy() >= MIN_ENTROPY
+}
+
 /// A detection that can pause after each level, which takes a few passes over the nonzeros.
 pub(crate) struct PartitionDetector {
     components: Clustering,

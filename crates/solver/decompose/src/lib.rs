@@ -45,6 +45,6 @@ mod structure;
 pub use certificate::{
     BlockRecord, Certificate, CutRecord, TreeRecord, evaluate_certificate, read_certificate,
 };
-pub use detection::detect_partition;
+pub use detection::{detect_partition, has_independent_blocks};
 pub use partition::{Partition, PartitionSummary};
 pub use source::DecomposeSource;

@@ -150,6 +150,7 @@ impl ProofRequest {
         let result = context.solve_sub_mip(&SubMip {
             start: start.as_ref().map(|start| &*start.1),
             tree: self.region.as_ref().map(|region| &region.tree),
+            is_whole_search: block.links.is_empty(),
             ..describe_proof(limits.create_sub_mip(&problem), &sums)
         });
         bound = bound.max(scaling.convert_bound(result.bound.get_value()));

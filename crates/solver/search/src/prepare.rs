@@ -34,6 +34,7 @@ pub struct Prepared {
     /// Empty for a problem that is not the model of a job.
     pub(crate) penalties: Penalties,
     cost_relaxation: OnceLock<Option<CostRelaxation>>,
+    has_independent_blocks: OnceLock<bool>,
 }
 
 /// Presolves `original`. Once `stop` is set it returns a valid, less reduced result. An infeasible
@@ -106,8 +107,9 @@ impl From<Presolved> for Prepared {
 
 impl Prepared {
     fn from_outcome(outcome: Outcome) -> Self {
-        let (reformulation, penalties, cost_relaxation) = Default::default();
-        Self { reformulation, outcome, penalties, cost_relaxation }
+        let (reformulation, penalties, cost_relaxation, has_independent_blocks) =
+            Default::default();
+        Self { reformulation, outcome, penalties, cost_relaxation, has_independent_blocks }
     }
 
     /// Presolves [`Self::get_problem`] within the column bounds `lower` and `upper`, for a job that does not count.
@@ -155,6 +157,12 @@ impl Prepared {
     /// Returns the relaxation that the task sources use, if a large problem has retained cost totals.
     pub(crate) fn get_cost_relaxation(&self) -> Option<&CostRelaxation> {
         self.cost_relaxation.get_or_init(|| relax_cost_totals(self.get_presolved()?)).as_ref()
+    }
+
+    pub(crate) fn has_independent_blocks(&self) -> bool {
+        *self
+            .has_independent_blocks
+            .get_or_init(|| shunter_decompose::has_independent_blocks(self.get_problem()))
     }
 
     /// Returns the continuous columns that some optimal solution has integral values in.

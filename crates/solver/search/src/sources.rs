@@ -15,6 +15,7 @@ use shunter_root::{RelaxSource, SeparateSource};
 use shunter_settings::{Switch, define_switch};
 use shunter_task::{ByKind, Job, TaskKind, TaskSource};
 
+use crate::Prepared;
 use crate::pool::{PoolSource, Shared, SourceTable, State, ThreadContext};
 
 define_switch!(RELAX, "task.relax", true, "The first-order root relaxation");
@@ -155,10 +156,11 @@ pub(crate) fn create_sources(shared: &Shared, state: &State) -> Option<SourceTab
     let separation = Arc::new(OnceLock::new());
     let create_lazy_source = |kind| {
         get_switch(kind).filter(|switch| switch.is_on())?;
-        let (problem, job, separation) = (problem.clone(), job.clone(), separation.clone());
+        let (prepared, job, separation) =
+            (shared.prepared.clone(), job.clone(), separation.clone());
         Some(Arc::new(LazySource {
             kind,
-            problem,
+            prepared,
             job,
             separation,
             source: OnceLock::new(),
@@ -170,14 +172,18 @@ pub(crate) fn create_sources(shared: &Shared, state: &State) -> Option<SourceTab
 }
 
 pub(crate) fn are_sources_due(shared: &Shared, state: &State) -> bool {
-    are_due(shared.prepared.get_problem(), state)
+    are_due(&shared.prepared, state)
 }
 
-/// A special engine has heuristics of its own.
-fn are_due(problem: &Problem, state: &State) -> bool {
+/// A special engine has heuristics of its own. One tree would multiply the trees of independent blocks.
+fn are_due(prepared: &Prepared, state: &State) -> bool {
     let is_general = state.formulation.as_ref().is_none_or(|formulation| formulation.is_best_first);
     let age = state.sources.as_ref().map(SourceTable::get_age);
-    age.is_some_and(|age| is_large(problem) || (is_general && age >= SMALL_PROBLEM_DELAY))
+    age.is_some_and(|age| {
+        is_large(prepared.get_problem())
+            || prepared.has_independent_blocks()
+            || (is_general && age >= SMALL_PROBLEM_DELAY)
+    })
 }
 
 /// Returns zero for a pool without sources.
@@ -206,7 +212,7 @@ pub(crate) fn is_simplex_root_due(shared: &Shared) -> bool {
 
 struct LazySource {
     kind: TaskKind,
-    problem: Problem,
+    prepared: Arc<Prepared>,
     job: Arc<Job>,
     /// The source of Separate, on which that of Relax builds.
     separation: Arc<OnceLock<Arc<SeparateSource>>>,
@@ -220,13 +226,13 @@ impl PoolSource for LazySource {
         // On one thread, a small problem with a solution gains more from its tree.
         let is_left_to_tree = || {
             self.job.get_assignment().cluster_thread_count == 1
-                && !is_large(&self.problem)
+                && !is_large(self.prepared.get_problem())
                 && state.incumbent_objective.is_some()
         };
         match self.source.get() {
             Some(None) => 0,
             _ if self.is_disabled.load(Relaxed)
-                || !are_due(&self.problem, state)
+                || !are_due(&self.prepared, state)
                 || is_left_to_tree() =>
             {
                 0

@@ -255,11 +255,17 @@ impl<'a> SubMipSearch<'a> {
 
     fn derive_settings(&self, parent_settings: &Settings) -> Settings {
         if self.sub_mip.effort == SubMipEffort::Proof {
-            let settings = Settings {
+            let mut settings = Settings {
                 is_approximate: true,
                 window_round_limit: 20,
                 ..Settings::default().restrict_to_sub_mip()
             };
+            if self.sub_mip.is_whole_search {
+                let Settings { limits_engine_work, node_cuts, strong_branching_share, .. } =
+                    Settings::default();
+                settings =
+                    Settings { limits_engine_work, node_cuts, strong_branching_share, ..settings };
+            }
             // A continued proof has had its heuristics, and is unlikely to end. So only its bound counts.
             return match self.sub_mip.tree {
                 Some(_) => {

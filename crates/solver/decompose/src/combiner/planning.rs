@@ -79,9 +79,11 @@ impl Combiner {
         let tree_gain = if self.estimates.is_tractable { TREE_GAIN_FRACTION * gap } else { 0.0 };
         let forecast = self.estimates.bound + self.forecast_multiplier_gain() + tree_gain;
         let own_bound = self.bounding.best_bound.get_value().max(self.inherited_bound);
+        // Without links, the trees of the blocks end at the optimum, even if another bound is ahead now.
+        let is_exact = self.bundle.centre.is_empty() && self.estimates.is_tractable;
         if self.has_raised_bound && own_bound >= job_bound - SIGNIFICANT_FRACTION * gap {
             Rating::Strongest
-        } else if self.is_sample_above(job_bound) || self.is_renewal_above(job_bound) {
+        } else if is_exact || self.is_sample_above(job_bound) || self.is_renewal_above(job_bound) {
             Rating::SampleStronger
         } else if forecast > job_bound + SIGNIFICANT_FRACTION * gap {
             Rating::ForecastStronger
