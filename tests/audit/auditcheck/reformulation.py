@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable
 
-from . import diagrams, extension, network_paths, network_projection
+from . import diagrams, extension, line_options, network_paths, network_projection
 from .claims import Check
 from .export import AuditError, Export, JsonObject, require
 from .model import Model, read_presolved_model
@@ -13,12 +13,13 @@ StepChecker = Callable[[Model, Model, JsonObject], Iterable[Check]]
 
 STEP_CHECKERS: dict[str, StepChecker] = {
     "extension": extension.list_checks,
+    "line_options": line_options.list_checks,
     "network_projection": network_projection.list_checks,
     "network_paths": network_paths.list_checks,
     "decision_diagrams": diagrams.list_checks,
 }
 #: These methods map the feasible points one to one.
-COUNTING_METHODS = ("extension", "network_paths")
+COUNTING_METHODS = ("extension", "line_options", "network_paths")
 
 
 def replay_steps(export: Export, original: Model) -> tuple[Model, list[Check]]:

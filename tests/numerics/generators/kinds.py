@@ -56,6 +56,8 @@ STRUCTURE_BUILD_FUNCTIONS: list[Callable[[Builder], None]] = [
     networks.build_track_network,
     networks.build_train_paths,
     networks.build_crew_roster,
+    structures.build_line_cars,
+    structures.build_track_transfers,
 ]
 
 

@@ -1,13 +1,18 @@
 """Small models with a structure that the solver reformulates, and their near misses."""
 
 from dataclasses import replace
+from itertools import pairwise, product
 
 from gmpy2 import mpq
 
 from generators.builder import Builder
 
-# Lowers the sizes from which a step applies to those that the oracle can solve.
-SMALL_MODEL_SETTINGS = ("structure.min_section_length=8",)
+# Enables all steps, and lowers the sizes from which they apply to those that the oracle can solve.
+SMALL_MODEL_SETTINGS = (
+    "structure.enabling_sums=on",
+    "structure.min_columns_per_count=1",
+    "structure.min_section_length=8",
+)
 
 
 def perturb_model(builder: Builder) -> None:
@@ -113,3 +118,35 @@ def build_line_plan(builder: Builder) -> None:
         for offset in 1, 3:
             loads = {name: capacity * (2 * value + offset) for name, value in terms.items()}
             builder.add_row(loads, ">=", capacity * random.randint(3, 9))
+
+
+def build_line_cars(builder: Builder) -> None:
+    """Each line may have further cars, which add to its capacity."""
+    random = builder.random
+    capacity, lines = random.choice([1, 0.1, 95]), []
+    for _ in range(8):
+        line = builder.add_binary(random.randint(5, 30))
+        cars = builder.add_column(random.randint(1, 90) / 10, 0, random.randint(1, 3), True)
+        builder.add_row({cars: 1, line: -1}, "<=", 0)
+        lines.append((line, cars))
+    for _ in range(6):
+        base, loads = random.randint(1, 4), dict[str, float]()
+        for line, cars in lines:
+            loads |= {line: capacity * base, cars: capacity}
+        builder.add_range(capacity * random.randint(3, 9), loads, capacity * 12)
+
+
+def build_track_transfers(builder: Builder) -> None:
+    """Three trains take one of three tracks, and a transfer costs or earns by both tracks."""
+    random = builder.random
+    trains = [[builder.add_binary(random.randint(-5, 9)) for _ in range(3)] for _ in range(3)]
+    for names in trains:
+        builder.add_row(dict.fromkeys(names, 1), random.choice(["=", "=", "<="]), 1)
+    has_limits, is_integer = random.random() < 0.5, random.random() < 0.5
+    for first, second in pairwise(trains):
+        for factors in product(first, second):
+            if random.random() < 0.8:
+                name = builder.add_column(random.randint(-9 * has_limits, 9), 0, 1, is_integer)
+                builder.add_row({name: 1} | dict.fromkeys(factors, -1), ">=", -1)
+                for factor in factors * has_limits:
+                    builder.add_row({name: 1, factor: -1}, "<=", 0)

@@ -6,6 +6,7 @@ use shunter_presolve::Postsolve;
 use crate::{
     diagrams::DiagramMap,
     extension::Definitions,
+    line_options::OptionMap,
     networks::{paths::PathMap, projection::ProjectionMap},
 };
 
@@ -19,6 +20,7 @@ pub(crate) enum ColumnMap {
     Projection(ProjectionMap),
     Paths(PathMap),
     Diagrams(DiagramMap),
+    LineOptions(OptionMap),
 }
 
 impl ColumnMap {
@@ -33,6 +35,7 @@ impl ColumnMap {
             Self::Projection(map) => map.restore_solution(values),
             Self::Paths(map) => map.restore_solution(values),
             Self::Diagrams(map) => map.restore_solution(values),
+            Self::LineOptions(map) => map.restore_solution(values),
         }
     }
 
@@ -47,6 +50,7 @@ impl ColumnMap {
             Self::Projection(map) => map.reduce_solution(values),
             Self::Paths(map) => map.reduce_solution(values),
             Self::Diagrams(map) => map.reduce_solution(values),
+            Self::LineOptions(map) => map.reduce_solution(values),
         }
     }
 }

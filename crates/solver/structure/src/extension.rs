@@ -23,6 +23,20 @@ pub(crate) struct Row {
     pub entries: Vec<(u32, f64)>,
 }
 
+impl Row {
+    /// Adds up the coefficients of equal columns in `terms`, which are small integers.
+    pub fn from_terms(lower: f64, upper: f64, terms: impl IntoIterator<Item = (u32, f64)>) -> Self {
+        let mut entries = Vec::from_iter(terms);
+        entries.sort_unstable_by_key(|entry| entry.0);
+        entries.dedup_by(|next, kept| {
+            kept.1 += if next.0 == kept.0 { next.1 } else { 0.0 };
+            next.0 == kept.0
+        });
+        entries.retain(|entry| entry.1 != 0.0);
+        Self { lower, upper, entries }
+    }
+}
+
 /// The value of an appended column. Its terms may include earlier appended ones.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Definition {

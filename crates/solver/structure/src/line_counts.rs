@@ -27,6 +27,14 @@ shunter_settings::define_number!(
     "The fewest integer columns of a row that gets counts. Cuts handle a shorter one directly"
 );
 
+shunter_settings::define_number!(
+    MIN_COLUMNS_PER_COUNT: usize,
+    "structure.min_columns_per_count",
+    5,
+    0..=1_000_000,
+    "A model with fewer columns for each count gets no counts, whose rows would slow its LP down"
+);
+
 /// A section has this many columns for each class, on average.
 const MIN_MEAN_CLASS_SIZE: usize = 4;
 /// Sections with several classes have at least this part of the nonzeros. Elsewhere they are side constraints.
@@ -52,17 +60,23 @@ struct Count<'a> {
     members: &'a [u32],
 }
 
-pub(crate) fn reformulate(context: &Context) -> Option<StepResult> {
-    let problem = &context.problem;
-    let mut sections = detect_sections(context);
+pub(crate) fn is_line_plan(context: &Context) -> bool {
+    SWITCH.is_on() && detect_line_plan(context).is_some()
+}
+
+fn detect_line_plan(context: &Context) -> Option<Vec<Section>> {
+    let (problem, sections) = (&context.problem, detect_sections(context));
     let mixed_sections = sections.iter().filter(|section| section.classes.len() > 1);
     let nonzero_count: usize =
         mixed_sections.map(|section| section.rows.len() * section.count_columns()).sum();
-    if nonzero_count == 0
-        || (nonzero_count as f64) < MIN_NONZERO_FRACTION * problem.nonzero_count() as f64
-    {
-        return None;
-    }
+    let class_count: usize = sections.iter().map(|section| section.classes.len()).sum();
+    let is_line_plan = nonzero_count as f64 > MIN_NONZERO_FRACTION * problem.nonzero_count() as f64
+        && class_count * MIN_COLUMNS_PER_COUNT.get_value() <= problem.column_count();
+    is_line_plan.then_some(sections)
+}
+
+pub(crate) fn reformulate(context: &Context) -> Option<StepResult> {
+    let (problem, mut sections) = (&context.problem, detect_line_plan(context)?);
     sections.sort_by_key(Section::count_columns);
     let (mut extension, mut counts) = (Extension::new(context), Vec::<Count>::new());
     let mut counts_by_column = vec![Vec::new(); problem.column_count()];

@@ -30,6 +30,16 @@ pub(crate) const STEPS: &[Step] = &[
     Step { switch: &paths::SWITCH, keeps_count: true, reformulate: paths::reformulate },
     Step { switch: &diagrams::SWITCH, keeps_count: false, reformulate: diagrams::reformulate },
     Step {
+        switch: &crate::line_options::SWITCH,
+        keeps_count: true,
+        reformulate: crate::line_options::reformulate,
+    },
+    Step {
+        switch: &crate::products::SWITCH,
+        keeps_count: true,
+        reformulate: crate::products::reformulate,
+    },
+    Step {
         switch: &crate::line_counts::SWITCH,
         keeps_count: true,
         reformulate: crate::line_counts::reformulate,
@@ -68,6 +78,11 @@ impl<'a> Context<'a> {
             choices: OnceLock::new(),
             path_networks: OnceLock::new(),
         }
+    }
+
+    /// Returns a context in which a step can test what a later one would find in its result `problem`.
+    pub fn create_trial(&self, problem: Problem) -> Self {
+        Self::new(problem, Vec::new(), false, self.stop)
     }
 
     pub fn should_stop(&self) -> bool {

@@ -3,19 +3,20 @@
 use shunter_model::Problem;
 use shunter_parallel::{filter_map_indices, map_indices};
 
-use super::{
-    dominant::{IntegerRow, MAX_DIMENSION, System},
-    inequality::Inequality,
-};
+use super::dominant::{IntegerRow, MAX_DIMENSION, System};
 use crate::{
     choices::{Choices, is_binary},
+    inequality::Inequality,
     steps::Context,
 };
 
 shunter_settings::define_switch!(
+    /// It gives `rail`, `hiring` and `outsourcing` the bound of their first two cut rounds at once. It is off because the
+    /// longer rows delay the first good plan by more. Turn it on for a bound within seconds, or beside a good start
+    /// (`journal/decisions/reformulation-stage.md`).
     ENABLING_SUMS,
     "structure.enabling_sums",
-    true,
+    false,
     "Hulls also of blocks whose columns need a sum of other columns, such as licensed duties"
 );
 

@@ -7,7 +7,6 @@
 
 mod detection;
 mod dominant;
-mod inequality;
 
 use std::hash::Hash;
 
@@ -195,16 +194,5 @@ fn create_row(hull: &Hull, facet: &Facet) -> Row {
         entries.extend(sum.iter().map(|&column| (column, value as f64)));
     }
     entries.extend(hull.switch.map(|switch| (switch, -side as f64)));
-    // Sums can share a column.
-    entries.sort_unstable_by_key(|entry| entry.0);
-    entries.dedup_by(|next, kept| {
-        kept.1 += if next.0 == kept.0 { next.1 } else { 0.0 };
-        next.0 == kept.0
-    });
-    entries.retain(|entry| entry.1 != 0.0);
-    Row {
-        lower: if hull.switch.is_some() { 0.0 } else { side as f64 },
-        upper: f64::INFINITY,
-        entries,
-    }
+    Row::from_terms(if hull.switch.is_some() { 0.0 } else { side as f64 }, f64::INFINITY, entries)
 }

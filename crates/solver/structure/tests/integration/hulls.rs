@@ -84,7 +84,8 @@ fn hulls_of_connections_keep_all_points() {
 
 #[test]
 fn hulls_with_enabling_sums_keep_all_points() {
-    check_generated_problems("hulls", 300, generate_licences);
+    let scope = Scope::new(Overrides::parse_entries([("structure.enabling_sums", "on")]).unwrap());
+    scope.run_inside(|| check_generated_problems("hulls", 300, generate_licences));
 }
 
 /// The train needs 2 `x` or 1 `y`. The relaxation takes a whole `y` from a third of the connection `s`.

@@ -2,3 +2,4 @@ mod common;
 mod hulls;
 mod line_counts;
 mod networks;
+mod products;

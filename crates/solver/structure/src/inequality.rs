@@ -4,7 +4,7 @@ use shunter_model::Problem;
 
 /// All its columns are nonnegative, so it stays valid without any of its negative terms.
 #[derive(Clone, Copy)]
-pub(super) struct Inequality<'a> {
+pub(crate) struct Inequality<'a> {
     problem: &'a Problem,
     pub row: usize,
     /// 1 for the lower side of the row, and -1 for the upper one.
