@@ -37,6 +37,7 @@ mod progress;
 mod projection;
 mod root_loop;
 mod separator;
+mod sequencing;
 mod splits;
 mod switches;
 mod variable_bounds;

@@ -200,6 +200,11 @@ impl<'a> Separator<'a> {
                 generator.separate_cliques(&self.cliques, row_duals)
             });
         }
+        if kinds.contains(CutKind::Cycle) {
+            generator.run_separator(&switches::SEQUENCING, |generator| {
+                generator.separate_sequences(self.model_row_count)
+            });
+        }
         let row_kinds = [CutKind::MixedIntegerRounding, CutKind::KnapsackCover, CutKind::FlowCover];
         if row_kinds.into_iter().any(|kind| kinds.contains(kind)) {
             let work_budget = generator.work_budget;

@@ -56,8 +56,12 @@ impl Section {
 }
 
 struct Count<'a> {
-    column: u32,
+    rows: &'a [u32],
     members: &'a [u32],
+    /// The index of the earlier count from which it differs least.
+    parent: Option<usize>,
+    /// An estimate of the nonzeros of its definition.
+    length: usize,
 }
 
 pub(crate) fn is_line_plan(context: &Context) -> bool {
@@ -78,26 +82,42 @@ fn detect_line_plan(context: &Context) -> Option<Vec<Section>> {
 pub(crate) fn reformulate(context: &Context) -> Option<StepResult> {
     let (problem, mut sections) = (&context.problem, detect_line_plan(context)?);
     sections.sort_by_key(Section::count_columns);
-    let (mut extension, mut counts) = (Extension::new(context), Vec::<Count>::new());
-    let mut counts_by_column = vec![Vec::new(); problem.column_count()];
-    for section in sections.iter().take_while(|_| !context.should_stop()) {
-        for members in &section.classes {
-            let parent = find_similar_count(members, &counts, &counts_by_column);
-            let column = define_count(&mut extension, members, parent);
-            for &row in &section.rows {
-                extension.substitute_definition(
-                    row,
-                    column,
-                    get_coefficient(problem, row, members[0]),
-                );
-            }
+    let counts = plan_counts(problem, &sections);
+    let removed_count: usize =
+        counts.iter().map(|count| count.rows.len() * (count.members.len() - 1)).sum();
+    let added_count: usize = counts.iter().map(|count| count.length).sum();
+    if 3 * removed_count < 3 * added_count + problem.nonzero_count() {
+        return None;
+    }
+    let (mut extension, mut columns) = (Extension::new(context), Vec::new());
+    for count in counts.iter().take_while(|_| !context.should_stop()) {
+        let parent = count.parent.map(|index| (columns[index], counts[index].members));
+        let column = define_count(&mut extension, count.members, parent);
+        for &row in count.rows {
+            extension.substitute_definition(
+                row,
+                column,
+                get_coefficient(problem, row, count.members[0]),
+            );
+        }
+        columns.push(column);
+    }
+    extension.finish(format!("{} counts in {} sections", counts.len(), sections.len()))
+}
+
+fn plan_counts<'a>(problem: &Problem, sections: &'a [Section]) -> Vec<Count<'a>> {
+    let (mut counts, mut counts_by_column) = (Vec::new(), vec![Vec::new(); problem.column_count()]);
+    for Section { rows, classes } in sections {
+        for members in classes {
+            let similar = find_similar_count(members, &counts, &counts_by_column)
+                .filter(|similar| similar.0 < members.len());
             members.iter().for_each(|&member| counts_by_column[member as usize].push(counts.len()));
-            counts.push(Count { column, members });
+            let (length, parent) =
+                similar.map_or((members.len(), None), |(length, index)| (length, Some(index)));
+            counts.push(Count { rows, members, parent, length: length + 1 });
         }
     }
-    let result =
-        extension.finish(format!("{} counts in {} sections", counts.len(), sections.len()));
-    result.filter(|result| 3 * result.problem.nonzero_count() <= 2 * problem.nonzero_count())
+    counts
 }
 
 fn get_coefficient(problem: &Problem, row: u32, column: u32) -> f64 {
@@ -142,37 +162,36 @@ fn detect_sections(context: &Context) -> Vec<Section> {
     sections.into_iter().flatten().collect()
 }
 
-/// Returns the count with the fewest columns of difference to `members`, if that shortens the definition.
-fn find_similar_count<'a>(
+/// Returns the fewest terms that define `members` by its difference from one of `counts`, and the index of that.
+fn find_similar_count(
     members: &[u32],
-    counts: &'a [Count],
+    counts: &[Count],
     counts_by_column: &[Vec<usize>],
-) -> Option<&'a Count<'a>> {
+) -> Option<(usize, usize)> {
     let mut overlaps = FxHashMap::<usize, usize>::default();
     for &member in members {
         for &index in counts_by_column[member as usize].iter().rev().take(MAX_CANDIDATE_COUNT) {
             *overlaps.entry(index).or_default() += 1;
         }
     }
-    let measure_distance = |(index, overlap): (usize, usize)| {
-        (members.len() + counts[index].members.len() - 2 * overlap, index)
+    let count_terms = |(index, overlap): (usize, usize)| {
+        (members.len() + counts[index].members.len() - 2 * overlap + 3, index)
     };
-    let (distance, index) = overlaps.into_iter().map(measure_distance).min()?;
-    (distance + 3 < members.len()).then(|| &counts[index])
+    overlaps.into_iter().map(count_terms).min()
 }
 
-/// Returns the column for the sum of `members`. With a `parent`, two more columns count the added and the
-/// dropped members.
-fn define_count(extension: &mut Extension, members: &[u32], parent: Option<&Count>) -> u32 {
+/// Returns the column for the sum of `members`. With `parent`, a column and its members, two more columns count
+/// the added and the dropped members.
+fn define_count(extension: &mut Extension, members: &[u32], parent: Option<(u32, &[u32])>) -> u32 {
     let mut define_sum = |columns: &[u32]| {
         extension.append_defined_column(&Vec::from_iter(columns.iter().map(|&column| (column, 1))))
     };
-    let Some(parent) = parent else { return define_sum(members) };
-    if parent.members == members {
-        return parent.column;
+    let Some((parent_column, parent_members)) = parent else { return define_sum(members) };
+    if parent_members == members {
+        return parent_column;
     }
-    let mut terms = vec![(parent.column, 1.0)];
-    for (first, second, sign) in [(members, parent.members, 1.0), (parent.members, members, -1.0)] {
+    let mut terms = vec![(parent_column, 1.0)];
+    for (first, second, sign) in [(members, parent_members, 1.0), (parent_members, members, -1.0)] {
         let difference =
             first.iter().copied().filter(|column| second.binary_search(column).is_err());
         let difference = Vec::from_iter(difference);

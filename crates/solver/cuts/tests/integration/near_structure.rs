@@ -8,6 +8,7 @@ use shunter_cuts::{ApproximateSolution, CutKind, CutKinds, SeparationMethod, Sep
 use shunter_model::{Problem, ProblemBuilder};
 use shunter_presolve::CliqueTable;
 use shunter_relax::{Limits, LpStatus, Simplex};
+use shunter_settings::{Overrides, Scope};
 
 const INFINITY: f64 = f64::INFINITY;
 
@@ -117,6 +118,45 @@ fn generate_near_line_plan(rng: &mut impl Rng) -> Problem {
     builder.build()
 }
 
+/// Returns three or four events on one track, with fixed orders, unequal distances, and pairs that need no order.
+fn generate_near_machine(rng: &mut impl Rng) -> Problem {
+    let mut builder = ProblemBuilder::default();
+    let event_count = if rng.random_bool(0.1) { 4 } else { 3 };
+    for _ in 0..event_count {
+        let (cost, lower) =
+            (rng.random_range(1..9), choose_value(rng, &[-2.0, 0.0, 1.5, 3.1, 6.0]));
+        builder.add_column(cost.into(), lower, 60.0, false);
+    }
+    for (first, second) in
+        (0..event_count).flat_map(|second| (0..second).map(move |first| (first, second)))
+    {
+        let upper = if rng.random_bool(0.03) { 2.0 } else { 1.0 };
+        let order =
+            builder.add_column(rng.random_range(-1..=1).into(), 0.0, upper, rng.random_bool(0.97));
+        for (tail, head, value) in [(first, second, 1.0), (second, first, 0.0)] {
+            let (distance, scale) = (
+                choose_value(rng, &[2.0, 3.0, 4.3, 5.0, 7.0, -1.0]),
+                choose_value(rng, &[1.0, 1.0, 0.3]),
+            );
+            let big_m = if value == 1.0 && rng.random_bool(0.1) { 0.0 } else { 70.0 };
+            let weight = if rng.random_bool(0.03) { 1.25 } else { 1.0 };
+            let entries = [
+                (head, scale),
+                (tail, -scale * weight),
+                (order, scale * big_m * (1.0 - 2.0 * value)),
+            ];
+            let side = scale * (distance - big_m * value);
+            match rng.random_bool(0.5) {
+                true => builder.add_row(side, INFINITY, entries),
+                false => {
+                    builder.add_row(-INFINITY, -side, entries.map(|entry| (entry.0, -entry.1)))
+                }
+            };
+        }
+    }
+    builder.build()
+}
+
 /// Checks the cuts of `kind` and of `methods` at the LP optimum, and returns their number.
 fn check_cuts(
     generate_problem: fn(&mut Xoshiro256PlusPlus) -> Problem,
@@ -188,6 +228,13 @@ fn demand_for_cars_gives_a_demand_for_trains() {
 #[test]
 fn cycle_cuts_are_valid_on_near_timetables() {
     assert!(check_cuts(generate_near_timetable, CutKind::Cycle, &[]) > 50);
+}
+
+#[test]
+fn sequencing_cuts_are_valid_on_near_machines() {
+    let overrides = Overrides::parse_entries([("separator.cycles", "off")]).unwrap();
+    Scope::new(overrides)
+        .run_inside(|| assert!(check_cuts(generate_near_machine, CutKind::Cycle, &[]) > 200));
 }
 
 #[test]
