@@ -4,9 +4,10 @@ import math
 from fractions import Fraction
 
 from .claims import Check
+from .decimals import convert_decimal, scale_row
 from .export import JsonObject, require
 from .model import Model, Row
-from .rewrite import Rewrite, convert_decimal, describe_column, scale_row
+from .rewrite import Rewrite, describe_column
 
 
 def list_checks(before: Model, after: Model, proof: JsonObject) -> list[Check]:

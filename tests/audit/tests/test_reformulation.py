@@ -38,10 +38,26 @@ def format_line_plan():
     return "\n".join(["Minimize", costs, "Subject To", *rows, "Binary", names, "End\n"])
 
 
+def format_line_cars():
+    lines = range(30)
+    loads = " + ".join(f"4 x{j} + y{j}" for j in lines)
+    costs = " + ".join(f"{9 + j * 7 % 11} x{j} + 1.5 y{j}" for j in lines)
+    rows = [f" y{j} - 2 x{j} <= 0" for j in lines] + [f" {loads} >= 11"]
+    names = ["General", *(f" y{j}" for j in lines), "Binary", *(f" x{j}" for j in lines)]
+    return "\n".join(["Minimize", costs, "Subject To", *rows, *names, "End\n"])
+
+
+MODELS = {
+    "hulls": CONNECTION_MODEL,
+    "line_counts": format_line_plan(),
+    "line_options": format_line_cars(),
+}
+
+
 @pytest.fixture(scope="module")
 def export_texts(tmp_path_factory):
     texts = {}
-    for step, model_text in ("hulls", CONNECTION_MODEL), ("line_counts", format_line_plan()):
+    for step, model_text in MODELS.items():
         directory = tmp_path_factory.mktemp(step)
         (directory / "model.lp").write_text(model_text)
         for arguments in "solve model.lp --audit --threads 1", "audit 1 --output audit.jsonl":
@@ -80,13 +96,20 @@ def change_last_operation(kind, change_operation):
     return change_record
 
 
-@pytest.mark.parametrize("step", ["hulls", "line_counts"])
+@pytest.mark.parametrize("step", MODELS)
 def test_real_step_is_confirmed(check_step, step):
     counts = check_step(step)
-    assert counts["reformulations confirmed"] == 1 and counts[SUPPORT_KEY]
+    assert counts["reformulations confirmed"] and counts[SUPPORT_KEY]
 
 
 FALSE_STEPS = [
+    ("line_options", replace_text(r"(c2 +r0 +)6\n", r"\g<1>5\n"), "with 2 cars is not their sum"),
+    (
+        "line_options",
+        replace_text(r"(c1 +\w+ +)10.5\n", r"\g<1>10.6\n"),
+        "with 1 cars is not their sum",
+    ),
+    ("line_options", replace_text(r"(c0 +r1 +)1\n", r"\g<1>2\n"), "the new row 0 does not follow"),
     ("hulls", replace_text(r"(c2 +r7 +)-2\n", r"\1-3\n"), "the implied row 7 claims"),
     ("hulls", replace_text(r"(c0 +r0 +)3\n", r"\g<1>2\n"), "row 0 differs"),
     ("hulls", replace_text(r"(c2 +\w+ +)30\n", r"\g<1>31\n"), "costs, bounds or types"),

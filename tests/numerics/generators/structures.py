@@ -142,7 +142,8 @@ def build_track_transfers(builder: Builder) -> None:
     trains = [[builder.add_binary(random.randint(-5, 9)) for _ in range(3)] for _ in range(3)]
     for names in trains:
         builder.add_row(dict.fromkeys(names, 1), random.choice(["=", "=", "<="]), 1)
-    has_limits, is_integer = random.random() < 0.5, random.random() < 0.5
+    # Integer products without limits would have too many points to count.
+    has_limits, is_integer = random.choice([(False, False), (True, False), (True, True)])
     for first, second in pairwise(trains):
         for factors in product(first, second):
             if random.random() < 0.8:
