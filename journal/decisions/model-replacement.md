@@ -39,6 +39,9 @@ A failed attempt on `depots 600` takes 0.05 s.
 It never replaced the model in 17 other runs of up to 12 s (MIPLIB models with many columns, and `crew`), in four runs of `rail` with 4,000 and 7,000 variables, or in five of those models with their optimum as `--cutoff`.
 The deleted restart did not occur in them either. So the rule is not yet measured where reduced costs drive it, which on record is bab6 without its reformulation, after 39 s on many cores.
 
+rail03, shuffled, on three replicas and four one-thread workers that shared 2 cores: the leader was killed while the reformulation was uploaded, 4.5 s after the submit.
+The next leader committed it, and the job was optimal after 7.9 s. The audit checker confirmed both steps and the tree, with `--skip-original`.
+
 ## What remains
 
 1. Carry the cuts, the pseudocosts and the first-order iterate into the new model. A replacement now repeats the root, which is why it needs half of the columns.

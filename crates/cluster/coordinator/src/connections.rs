@@ -90,12 +90,17 @@ async fn serve_connection(coordinator: Coordinator, mut connection: Connection) 
         | Request::StoreCertificate { boot_id, .. }
         | Request::SubmitPresolve { boot_id, .. }
         | Request::ReplaceModel { boot_id, .. }
+        | Request::TakeProgram { boot_id, .. }
             if boot_id != coordinator.shared.boot_id =>
         {
             Err(io::Error::other("another process has admitted the sender of this blob"))
         }
         Request::StoreCertificate { is_durable, .. } => {
             coordinator.hold_blob(connection, is_durable).await
+        }
+        Request::TakeProgram { id, .. } => {
+            coordinator.shared.remote_programs.accept_connection(id, connection);
+            Ok(())
         }
         Request::FetchBlob(hash) => coordinator.serve_blob(hash, &mut connection.writer).await,
         Request::CommitRoot { run_id, kind, version, bound, .. } => {
@@ -240,6 +245,10 @@ async fn serve_worker(
     let registration = receive_registration(&mut connection).await?;
     let id = term.allocate_connection_id();
     let (sender, mut outgoing) = mpsc::channel(MAX_QUEUED_MESSAGES);
+    if connection.protocol_version >= 6 {
+        let name = registration.description.name.clone();
+        coordinator.shared.remote_programs.add_worker(name, &sender);
+    }
     term.send_event(id, WorkerEvent::Registration(Box::new(registration), sender)).await?;
     let outdated = coordinator.wait_until_outdated(connection.protocol_version);
     let Connection { reader, writer, .. } = &mut connection;

@@ -99,6 +99,7 @@ pub(crate) struct Shared {
     pub earlier_workers: Arc<()>,
     /// Each result of [`Coordinator::delay_version_raise`] is a clone.
     pub version_delays: Arc<()>,
+    pub remote_programs: crate::remote_programs::RemotePrograms,
     pub mark_key: Option<MarkKey>,
     pub scheduler_config: SchedulerConfig,
     pub wall_clock: WallClock,
@@ -151,6 +152,7 @@ impl Coordinator {
             endpoint,
             earlier_workers: Arc::default(),
             version_delays: Arc::default(),
+            remote_programs: Default::default(),
             mark_key: config.mark_key,
             scheduler_config: config.scheduler,
             wall_clock: config.wall_clock,

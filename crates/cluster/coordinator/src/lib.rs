@@ -19,6 +19,7 @@ mod level_completions;
 mod lost_blobs;
 mod machine;
 mod problem_cache;
+mod remote_programs;
 mod served_blobs;
 mod solution_pool;
 mod solutions;

@@ -34,8 +34,21 @@ pub enum Request {
     /// Followed by the certificate of a bound as a blob. The reply is `()`. The leader then serves the blob
     /// until this connection closes. Only a durable one can be named in the ledger.
     StoreCertificate { boot_id: u64, is_durable: bool },
+    /// Answers [`crate::ToWorker::SolveProgram`]. The reply is the program as a blob, and the worker goes on with
+    /// [`ProgramProgress`].
+    TakeProgram { boot_id: u64, id: u64 },
     /// Opens a link to another worker, which closes the connection unless its topology has that link.
     OpenLink { scope: LinkScope, sender: PeerId, recipient: PeerId },
+}
+
+pub const PROGRAM_HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ProgramProgress {
+    /// Repeated at [`PROGRAM_HEARTBEAT_INTERVAL`].
+    Running,
+    /// Followed by the result as a blob.
+    Solved,
 }
 
 /// The commits that the state of a worker's job depends on.

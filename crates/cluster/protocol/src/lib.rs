@@ -22,8 +22,8 @@ mod transfer;
 mod vector_history;
 
 pub use connection::{
-    Admission, AssumedState, JobShare, LeaderIdentity, MemoryShortage, Registration, Request,
-    Resumption, WorkerDescription,
+    Admission, AssumedState, JobShare, LeaderIdentity, MemoryShortage, PROGRAM_HEARTBEAT_INTERVAL,
+    ProgramProgress, Registration, Request, Resumption, WorkerDescription,
 };
 pub use peer::{LinkScope, Neighbour, PeerId, PeerMessage, Topology};
 pub use sharing::{

@@ -72,6 +72,8 @@ pub enum ToWorker {
     EvaluateAsGuest(Box<GuestEvaluation>),
     /// Ends that evaluation of a certificate. The worker's own job can have an equal one.
     ReleaseGuest(JobId, BlobHash),
+    /// Offers a linear program of a request, apart from any job. Sent from protocol version 6 on.
+    SolveProgram(u64),
 }
 
 /// The worker fetches all three blobs from the leader.

@@ -118,6 +118,10 @@ impl Endpoint {
         self.min_version.fetch_max(version.min(self.max_version), Relaxed);
     }
 
+    pub fn is_in_process(&self) -> bool {
+        self.tls.is_none()
+    }
+
     pub fn get_cluster_id(&self) -> ClusterId {
         self.cluster_id
     }

@@ -114,6 +114,17 @@ pub trait SearchBackend: Clone + Send + Sync + 'static {
         setup: SearchSetup,
     ) -> impl Future<Output = Result<Self::Search, String>> + Send;
 
+    /// Returns the encoded result of a linear program of the leader, on the calling thread. Returns `None` after
+    /// `stop`, at the memory limit, or if this backend solves none.
+    fn solve_program(
+        &self,
+        _program: Bytes,
+        _memory_limit_bytes: Option<u64>,
+        _stop: Arc<AtomicBool>,
+    ) -> Option<Bytes> {
+        None
+    }
+
     /// Decodes a job on the calling thread. Returns `None` if this backend cannot evaluate its certificates.
     fn create_guest_evaluator(&self, _model: Bytes, _presolved: Bytes) -> Option<GuestEvaluator> {
         None

@@ -15,6 +15,7 @@ mod cgroup;
 mod config;
 mod guest_evaluations;
 mod job_tasks;
+mod leader_programs;
 mod lending;
 mod link;
 mod members;

@@ -19,8 +19,8 @@ use shunter_protocol::{
     MemberStatus, Repetition, RepetitionResult, SingleThreadRun, Team, TreeShortage,
 };
 use shunter_search::{
-    PoolConfig, PrepareOptions, Prepared, RegionResult, SearchPool, Settings, explain_conflict,
-    prepare_reformulated, prepare_with_blocks,
+    PoolConfig, PrepareOptions, Prepared, ProgramGoal, RegionResult, SearchPool, Settings,
+    explain_conflict, prepare_reformulated, prepare_with_blocks,
 };
 use shunter_settings::{MethodStatistics, Scope};
 use shunter_task::Job;
@@ -34,6 +34,7 @@ use crate::{
 };
 
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const PROGRAM_MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// A repeated leaf and a model that replaces the searched one each have a presolve of their own.
 const COPY_BYTES_PER_NONZERO: u64 = 400;
 const MIN_REPETITION_BYTES: u64 = 128 << 20;
@@ -142,6 +143,28 @@ impl SearchBackend for SolverBackend {
             })
         })
         .await
+    }
+
+    fn solve_program(
+        &self,
+        program: Bytes,
+        memory_limit_bytes: Option<u64>,
+        stop: Arc<AtomicBool>,
+    ) -> Option<Bytes> {
+        let (problem, goal) = ProgramGoal::decode_program(Array::from_owner(program)).ok()?;
+        // No estimate bounds the fill of the factors.
+        let checked_at = parking_lot::Mutex::new(Instant::now());
+        let should_stop = Arc::new(move || {
+            let checked_at = &mut *checked_at.lock();
+            if checked_at.elapsed() >= PROGRAM_MEMORY_CHECK_INTERVAL {
+                *checked_at = Instant::now();
+                let usage = measure_memory(memory_limit_bytes);
+                stop.fetch_or(usage.is_some_and(|usage| usage.get_spare_bytes() == 0), Relaxed);
+            }
+            stop.load(Relaxed)
+        });
+        let solve = AssertUnwindSafe(|| goal.solve_program(&problem, should_stop));
+        Some(catch_unwind(solve).ok()??.encode().into())
     }
 
     fn create_guest_evaluator(&self, model: Bytes, presolved: Bytes) -> Option<GuestEvaluator> {

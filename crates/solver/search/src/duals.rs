@@ -20,7 +20,7 @@ const FIRST_ORDER_TOLERANCE: f64 = 1e-8;
 /// The rounding error of the duals of a basis.
 const RELATIVE_DUAL_ERROR: f64 = 1e-12;
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct DualSolution {
     pub is_optimal: bool,
     pub objective: f64,

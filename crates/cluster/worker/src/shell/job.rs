@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::{TryFutureExt, future::OptionFuture};
 use rand::Rng;
 use shunter_ledger::Rules;
 use shunter_protocol::{
@@ -18,6 +18,7 @@ use crate::{
     Search, SearchBackend, SearchEvent,
     certificates::Certificates,
     job_tasks::{self, TaskResult},
+    leader_programs::solve_program,
     lending::Grant,
     memory::{measure_memory, measure_resident_bytes},
     peers::{LinkEvent, PeerLinks},
@@ -71,6 +72,15 @@ impl<B: SearchBackend> Shell<B> {
                     (self.backend.clone(), self.blobs.clone()),
                     borrowed_limit.or(self.config.memory_limit_bytes),
                 );
+            }
+            (&ToWorker::SolveProgram(id), job) => {
+                let borrowed_limit = job.as_ref().and_then(|job| job.memory_limit_bytes);
+                let limit_bytes = borrowed_limit.or(self.config.memory_limit_bytes);
+                let task = solve_program(self.backend.clone(), self.blobs.clone(), id, limit_bytes);
+                tokio::spawn(task.inspect_err(
+                    |error| tracing::info!(%error, "cannot solve a linear program for the leader"),
+                ));
+                return;
             }
             (&ToWorker::ReleaseGuest(job_id, blob), _) => {
                 return self.guest_evaluations.release_certificate(job_id, blob);

@@ -8,7 +8,7 @@ use std::{
 use shunter_client::{ApiError, ErrorCode, JobDuals, MAX_DUALS_SECONDS, NamedValue};
 use shunter_model::{Model, StatedConstraint, is_auxiliary_name};
 use shunter_reformulate::{DualOptions, DualProgram};
-use shunter_search::{DualSolution, compute_duals};
+use shunter_search::DualSolution;
 use tokio::sync::Semaphore;
 
 use super::{
@@ -117,10 +117,12 @@ impl Service {
         }
         let time_limit = reservation.get_wait_timeout().unwrap_or(time_limit);
         let is_out_of_memory = Arc::new(create_memory_guard(self.memory.clone(), solver_bytes));
+        let coordinator = self.coordinator.clone();
         let result = run_preparation(move |cancellation| {
             let (_permit, cancellation) = (permit, cancellation.clone());
             let is_cancelled = Arc::new(move || cancellation.is_cancelled());
-            compute_duals(&program.problem, time_limit, is_cancelled, is_out_of_memory)
+            coordinator
+                .compute_duals(&program.problem, time_limit, is_cancelled, is_out_of_memory)
                 .map(|solution| name_duals(&model.linear, &program, &solution))
         });
         result.await.map_err(|cause| {

@@ -12,7 +12,7 @@ use shunter_model::{
     MAX_ALLOWANCE, Problem, decode_solution, is_auxiliary_name, write_named_values,
 };
 use shunter_reformulate::JobModel;
-use shunter_search::{CompletedStart, complete_start, misses_side_by_rounding};
+use shunter_search::{CompletedStart, misses_side_by_rounding};
 use shunter_transport::run_blocking;
 use tokio::sync::Semaphore;
 
@@ -178,8 +178,9 @@ impl Service {
             |message: &str| Ok(CheckedStart::create_pending(blob, message.to_owned()));
         let Some(values) = feasible_values else { return create_pending("") };
         let guard = self.create_completion_guard(&problem);
+        let coordinator = self.coordinator.clone();
         let check = move |should_stop: &dyn Fn() -> bool| {
-            complete_start(&problem, values, limit, &should_stop)
+            coordinator.complete_start(&problem, values, limit, should_stop)
         };
         let key = (spec.model, blob, START_CHECK_TIMEOUT, limit.map(f64::to_bits));
         match self.start_checks.run_check(key, guard, check).await {

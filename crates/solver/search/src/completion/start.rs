@@ -12,7 +12,7 @@ use super::{
 use crate::accurate_lp::AccurateResult;
 
 /// An accepted solution with the integer values of a start.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct CompletedStart {
     pub objective: f64,
     pub values: Vec<f64>,

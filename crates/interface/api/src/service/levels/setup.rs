@@ -15,7 +15,7 @@ use shunter_model::{
     Array, Problem, add_optional_lists, decode_row_blocks, decode_solution, encode_solution,
 };
 use shunter_reformulate::{CompletedLevel, JobModel, LevelSolution};
-use shunter_search::{complete_levels, complete_start};
+use shunter_search::complete_levels;
 use shunter_transport::run_blocking;
 
 use crate::service::{Service, error::convert_error, start_checks::run_with_timeout};
@@ -307,8 +307,9 @@ impl Service {
         values: Vec<f64>,
     ) -> Result<Option<Incumbent>, ApiError> {
         let (problem, limit) = (search.problem.clone(), search.objective_limit);
+        let coordinator = self.coordinator.clone();
         let complete = move |problem: &Problem, should_stop: &dyn Fn() -> bool| {
-            complete_start(problem, values, limit, should_stop)
+            coordinator.complete_start(problem, values, limit, should_stop)
         };
         let Ok(Some(start)) =
             self.run_completion(problem, search.completion_timeout, complete).await
