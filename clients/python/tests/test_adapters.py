@@ -112,3 +112,25 @@ def test_pyomo_finds_the_solver_in_both_factories(location):
         solver.solve(model)
     results = solver.solve(model, raise_exception_on_nonoptimal_result=False, load_solutions=False)
     assert results.termination_condition == TerminationCondition.provenInfeasible
+
+
+def test_pyomo_command_solves_with_the_plugin(tmp_path, monkeypatch, capsys):
+    from pyomo.scripting.pyomo_main import main
+
+    monkeypatch.chdir(tmp_path)
+    lines = ["from pyomo.environ import *", "model = ConcreteModel()"]
+    lines += [
+        "model.x = Var(within=Integers, bounds=(1.5, 9))",
+        "model.cost = Objective(expr=model.x)",
+    ]
+    (tmp_path / "fleet.py").write_text("\n".join(lines))
+    solve, limits = shunter.pyomo.solve_model, []
+
+    def record_time_limit(model, options, **arguments):
+        limits.append(options.get("time_limit"))
+        return solve(model, options, **arguments)
+
+    monkeypatch.setattr(shunter.pyomo, "solve_model", record_time_limit)
+    main(["solve", "--solver=shunter", "--solver-options=threads=1", "fleet.py"])
+    assert "Function Value: 2" in capsys.readouterr().out
+    assert limits == [None]

@@ -3,7 +3,7 @@
 import math
 import shlex
 import warnings
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from numbers import Number
 from typing import Any, Self, get_args, get_type_hints
@@ -79,6 +79,13 @@ class Shunter:
 
     def executable(self) -> str | None:
         return find_binary(self.options.get("executable"))
+
+    def config_block(self, init: bool = False) -> Any:
+        """Return the configuration from which the command `pyomo solve` builds its options."""
+        return OptSolver.config_block(self, init)
+
+    def set_options(self, options: str | Mapping[str, Any]) -> None:
+        self.options.update(parse_options_string(options) if isinstance(options, str) else options)
 
     def license_is_valid(self) -> bool:
         return True
