@@ -216,7 +216,7 @@ def test_tampered_proof_is_refuted(tmp_path, kind, tamper, message):
         (lambda lines: lines[:-1], "truncated"),
         (lambda lines: lines[1:], "not a header"),
         (lambda lines: lines[:2] + lines[3:], "refinement_count"),
-        (lambda lines: [lines[0].replace('version": 1', 'version": 4'), *lines[1:]], "version"),
+        (lambda lines: [lines[0].replace('version": 1', 'version": 5'), *lines[1:]], "version"),
         (lambda lines: [lines[0].replace('"bound": -8', '"bound": -7', 1), *lines[1:]], "header's"),
     ],
 )
