@@ -20,7 +20,8 @@ const SECONDS_PER_SIZE: f64 = 300e-6;
 const CHECKPOINT_SECONDS: f64 = 12.0;
 /// A block that reaches this limit keeps its bound. An unbounded block does so at once.
 const MAX_TIME_LIMIT_SECONDS: f64 = 3600.0;
-/// A block without links is solved only once, so its first task gets the time for a whole small search.
+/// A block without links is solved only once. Unless another thread waits for its leaves, it gets the time for a
+/// whole small search.
 const MIN_INDEPENDENT_SECONDS: f64 = 1.0;
 const MAX_TASKS_PER_BLOCK: usize = 16;
 /// A task with fewer new nodes has ended in its root.
@@ -82,7 +83,6 @@ pub(crate) fn get_first_time_limit(block_size: f64) -> f64 {
 
 impl BlockProof {
     fn new(block: &Block, problem_hash: ContentHash, generation: u64, time_factor: f64) -> Self {
-        let min_seconds = if block.links.is_empty() { MIN_INDEPENDENT_SECONDS } else { 0.0 };
         Self {
             problem_hash,
             generation,
@@ -92,8 +92,7 @@ impl BlockProof {
             has_result: false,
             is_closed: false,
             is_tractable: false,
-            time_limit_seconds: get_first_time_limit(time_factor * block.get_size())
-                .max(min_seconds),
+            time_limit_seconds: get_first_time_limit(time_factor * block.get_size()),
             spent_seconds: 0.0,
             running_count: 0,
             is_lp_assigned: false,
@@ -277,6 +276,9 @@ impl Evaluation {
         proof.is_lp_assigned |= is_lp_only;
         proof.running_count += usize::from(!is_lp_only);
         let multipliers = bundle.structure.blocks[block].gather_multipliers(&self.multipliers);
+        if multipliers.is_empty() && open_count > thread_count {
+            proof.time_limit_seconds = proof.time_limit_seconds.max(MIN_INDEPENDENT_SECONDS);
+        }
         let request = ProofRequest {
             block,
             start: bundle.pools[block].list_best_points(&multipliers, 1).pop(),

@@ -150,7 +150,8 @@ impl ProofRequest {
         let result = context.solve_sub_mip(&SubMip {
             start: start.as_ref().map(|start| &*start.1),
             tree: self.region.as_ref().map(|region| &region.tree),
-            is_whole_search: block.links.is_empty(),
+            // A single block is the problem of the job, whose own root has tried those engines.
+            is_whole_search: block.links.is_empty() && structure.blocks.len() > 1,
             ..describe_proof(limits.create_sub_mip(&problem), &sums)
         });
         bound = bound.max(scaling.convert_bound(result.bound.get_value()));
