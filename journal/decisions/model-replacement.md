@@ -16,6 +16,7 @@ And a cutoff could shrink only the root of one process, by removing fixed column
 | One thread, and counts | The presolve waits for the same task. | A second code path inside the presolve task, which was the first version. A replacement at a point of counted work: the inherited bound would depend on the timing of checkpoints. |
 | Threads | The search of that worker parks half of its threads. | Extra threads: a job would exceed `--threads`. A kind of task: the pool does not exist before the presolve. |
 | A model under a cutoff | It names the cutoff, which must be justified and then limits the bound. The record keeps the last unrestricted blob, for a level that is resumed with a smaller gap. | Presolving anew in that case: a search with a bound but no tree would be a new state for every reader. |
+| A search that 0.4.0 began | It keeps its model. | Reformulating it at its resume, which was the first version: it discarded the tree and the root state that an upgrade promises to keep. |
 | Two lattices | The new one, unless a cutoff from before is no proof under it. Then none. | Always the new one: at an objective of 1e12 the tolerance is many steps, so a closed tree would end as `gap_limit` with `--gap 0`. |
 | When to presolve again | Run it beside the search when fixings or a min-max objective promise a gain, and replace the model only if half of the columns are gone. | Predicting the result: one bound on a min-max objective fixes nothing by itself, and 78% of the columns through the packing rows. |
 | The incumbent | The bounds are widened to keep it. | The exact fixings: the neighbourhood searches could not start from it. Not measured. |
@@ -39,6 +40,9 @@ A failed attempt on `depots 600` takes 0.05 s.
 It never replaced the model in 17 other runs of up to 12 s (MIPLIB models with many columns, and `crew`), in four runs of `rail` with 4,000 and 7,000 variables, or in five of those models with their optimum as `--cutoff`.
 The deleted restart did not occur in them either. So the rule is not yet measured where reduced costs drive it, which on record is bab6 without its reformulation, after 39 s on many cores.
 
+Small jobs, as medians of 9 runs on 2 threads with `structure.*` off and on: 27 and 28 ms for `examples/small.lp`, 46 and 44 ms for p0201, and **103 and 225 ms** for `rail` with 1,000 variables, which is reformulated and did not need it.
+On one thread that model takes 116 and 176 ms. Six one-thread solves of a reformulated `rail` model to a gap of 1% gave the same plan, bound and node count.
+
 rail03, shuffled, on three replicas and four one-thread workers that shared 2 cores: the leader was killed while the reformulation was uploaded, 4.5 s after the submit.
 The next leader committed it, and the job was optimal after 7.9 s. The audit checker confirmed both steps and the tree, with `--skip-original`.
 
@@ -50,4 +54,5 @@ The next leader committed it, and the job was optimal after 7.9 s. The audit che
 4. Export the fixings with their certificates, so that an audited job can be presolved again.
 5. All tasks move to the new model. If a reformulation is found to hurt the plans, give `construct` and `improve` the columns and rows of the first model. For a step that only appends, those are a prefix.
 6. The tree is discarded whatever its progress, up to an age of 10 minutes. A race of both models on a large cluster would decide by measurement.
-7. A worker's solution that it has not yet offered is lost at the replacement.
+7. A job that ends within tenths of a second can lose as much by its reformulation. Holding the commit back would only move that loss to slightly longer jobs.
+8. A worker's solution that it has not yet offered is lost at the replacement.

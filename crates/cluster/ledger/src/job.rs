@@ -173,6 +173,8 @@ impl Job {
         match preparation {
             Preparation::Presolved { blob, lattice } => {
                 (self.record.presolved_blob, self.record.lattice) = (Some(blob), lattice);
+                self.record.has_pending_reformulation =
+                    self.record.get_rules() >= crate::Rules::Version6;
                 self.search.tree = self.get_root_id().map(OpenTree::new);
             }
             Preparation::Infeasible(Conflict { message, .. })

@@ -55,9 +55,15 @@ impl JobRecord {
         self.replaced_model.is_some_and(|model| model.is_reformulated)
     }
 
+    /// A search that an earlier version began keeps its tree and its root state.
+    pub fn allows_reformulation(&self) -> bool {
+        self.allows_model_replacement()
+            && (self.presolved_blob.is_none() || self.has_pending_reformulation)
+    }
+
     /// Returns whether a [`ModelReplacement`] can apply now. A count would begin again, so a counting job
     /// takes one only in place of its presolve.
-    pub fn allows_model_replacement(&self) -> bool {
+    fn allows_model_replacement(&self) -> bool {
         self.get_rules() >= Rules::Version6
             && !self.is_waiting_for_switch()
             && !(self.spec.options.is_counting && self.presolved_blob.is_some())
@@ -70,6 +76,7 @@ impl Job {
         let Some(model) = self.describe_replacement(origin) else { return Reply::Ignored };
         let record = &mut self.record;
         record.epoch += 1;
+        record.has_pending_reformulation &= !model.is_reformulated;
         (record.presolved_blob, record.lattice) = (Some(blob), lattice);
         record.replaced_model = Some(ReplacedModel { first_epoch: record.epoch, ..model });
         let cutoff = model.restriction.map_or(f64::INFINITY, |restriction| restriction.cutoff);
@@ -87,8 +94,8 @@ impl Job {
         let previous = record.replaced_model.unwrap_or_default();
         match origin {
             ModelOrigin::Reformulation { model } => (model == record.get_search_model()
-                && !previous.is_reformulated)
-                .then_some(ReplacedModel { is_reformulated: true, ..ReplacedModel::default() }),
+                && record.allows_reformulation())
+            .then_some(ReplacedModel { is_reformulated: true, ..ReplacedModel::default() }),
             ModelOrigin::Presolve { presolved_blob, cutoff } => {
                 let is_justified = cutoff >= self.get_cutoff().value
                     || is_enabled(Defect::AcceptUncommittedCutoff);

@@ -169,6 +169,9 @@ pub struct JobRecord {
     /// `None` while `presolved_blob` is the result of the first presolve.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replaced_model: Option<crate::ReplacedModel>,
+    /// The search has begun beside its reformulation, which is not committed. One of an earlier version has not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_pending_reformulation: bool,
 }
 
 impl JobRecord {
@@ -201,6 +204,7 @@ impl JobRecord {
             last_gain: None,
             rules: Rules::default(),
             replaced_model: None,
+            has_pending_reformulation: false,
         }
     }
 

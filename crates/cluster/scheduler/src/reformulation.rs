@@ -49,8 +49,7 @@ impl ReformulationTask {
     }
 
     fn is_due(&self, record: &JobRecord) -> bool {
-        record.allows_model_replacement()
-            && !record.is_reformulated()
+        record.allows_reformulation()
             && !self.tried_models.contains(&record.get_search_model())
             && self.lost_worker_count < MAX_LOST_WORKER_COUNT
             && record.get_level_seconds() < MAX_SEARCH_SECONDS

@@ -110,6 +110,19 @@ fn count_and_job_of_earlier_rules_keep_their_models() {
 }
 
 #[test]
+fn upgraded_job_is_reformulated_only_if_its_search_has_not_begun() {
+    for (is_presolved, expected) in [(true, Reply::Ignored), (false, Reply::Done)] {
+        let mut fixture = Fixture(Ledger::default());
+        fixture.apply(make_submit("first", JobOptions::default(), None)).unwrap();
+        is_presolved.then(|| fixture.apply(create_preparation(INTEGERS)).unwrap());
+        fixture.apply(Action::AdoptRules(Rules::LATEST)).unwrap();
+        fixture.apply(Action::UpgradeJob(JOB, JobUpgrade::Keep)).unwrap();
+        fixture.apply(create_preparation(INTEGERS)).unwrap();
+        assert_eq!(fixture.apply(create_reformulation("model")), Ok(expected));
+    }
+}
+
+#[test]
 fn further_presolve_needs_a_justified_cutoff_which_then_limits_the_bound() {
     let mut fixture = start_job(JobOptions { gap: 0.1, ..JobOptions::default() });
     assert_eq!(fixture.apply(create_presolve("presolved", 91.0)), Ok(Reply::Ignored));

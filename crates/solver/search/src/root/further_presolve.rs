@@ -110,7 +110,11 @@ impl PresolveTrigger {
             // A special engine drops fixed columns by itself.
             None => !shared.lock_state().has_final_formulation(),
         };
-        let is_due = (has_fixings || has_tighter_costs) && is_search_dispensable;
+        // After a fault or a `resume`, this process has seen too little of the tree to judge it.
+        let tree_age = Duration::from_secs_f32(job.get_assignment().tree_age_seconds.max(0.0));
+        let is_due = (has_fixings || has_tighter_costs)
+            && is_search_dispensable
+            && tree_age <= 2 * attempt.age;
         is_due.then(|| *last = attempt).map(|()| presolve)
     }
 }
