@@ -50,6 +50,11 @@ A first guess was that the probes of the class cuts needed more than 200 iterati
 The dynamic program knows no persons: a stage is a set of nodes that short rows tie together, and the direction of a network is the one in which the arcs of a node differ least.
 Count columns without a diagram are the same code without local rows.
 
+## Rounded costs
+
+A path's cost is rounded down where no `f64` stands for the sum, which keeps each bound valid. The comparison with the oracle showed that it does not keep a count: with `--cutoff` just below
+a point's objective, that point was counted. A job that counts now takes `paths` only with exact costs.
+
 ## Where the steps do not apply
 
 Before their last conditions, they also changed three other public models, without a gain: `paths` took neos-2746589-doon and rocII-5-11, whose arcs are mostly in other rows than conflicts,

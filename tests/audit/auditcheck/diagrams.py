@@ -243,5 +243,6 @@ def list_checks(before: Model, after: Model, proof: JsonObject) -> list[Check]:
         rows += check_crew(rewrite, record, block, start)
         start += len(record["classes"]) + len(record["arcs"])
     require(start == len(rewrite.new_columns), "a new column is in no diagram")
+    rewrite.require_integer_columns()
     rewrite.require_new_rows(rows)
     return []

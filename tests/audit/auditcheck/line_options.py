@@ -36,6 +36,7 @@ def list_checks(before: Model, after: Model, proof: JsonObject) -> list[Check]:
         expected_rows.append(Row(-math.inf, 1.0, entries))
         option_count += len(options)
     require(option_count == len(rewrite.new_columns), "a new column is no option")
+    rewrite.require_integer_columns()
     rewrite.require_new_rows(expected_rows)
     return []
 

@@ -209,6 +209,7 @@ def list_checks(before: Model, after: Model, proof: JsonObject) -> list[Check]:
         clique = [column for column in row.entries if column >= rewrite.first_column]
         rows.append(Row(-math.inf, 1, dict.fromkeys(clique, 1)))
         stated.add_clique([kept_paths[column - rewrite.first_column] for column in clique])
+    rewrite.require_integer_columns()
     rewrite.require_new_rows(rows)
     removed_rows = [rewrite.rows[row] for row in sorted(rewrite.removed_rows - network_rows)]
     is_complete = absorbed.add_rows(before, removed_rows) and contains_conflicts(stated, absorbed)

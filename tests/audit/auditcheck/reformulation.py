@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable
 
-from . import diagrams, extension, line_options, network_paths, network_projection
+from . import diagrams, extension, line_options, network_paths, network_projection, timetables
 from .claims import Check
 from .export import AuditError, Export, JsonObject, require
 from .model import Model, read_presolved_model
@@ -17,9 +17,11 @@ STEP_CHECKERS: dict[str, StepChecker] = {
     "network_projection": network_projection.list_checks,
     "network_paths": network_paths.list_checks,
     "decision_diagrams": diagrams.list_checks,
+    "tensions": timetables.list_tension_checks,
+    "cycle_basis": timetables.list_cycle_checks,
 }
 #: These methods map the feasible points one to one.
-COUNTING_METHODS = ("extension", "line_options", "network_paths")
+COUNTING_METHODS = ("extension", "line_options", "network_paths", "cycle_basis")
 
 
 def replay_steps(export: Export, original: Model) -> tuple[Model, list[Check]]:

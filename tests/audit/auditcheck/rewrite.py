@@ -1,4 +1,4 @@
-"""What the checkers of the steps that replace single-path networks share."""
+"""What the checkers of the steps that replace blocks share."""
 
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -17,10 +17,10 @@ def iterate_bits(mask: int) -> Iterator[int]:
 
 @dataclass(frozen=True)
 class NewColumn:
-    """An integer column with the lower bound 0."""
-
     cost: float
+    lower: float
     upper: float
+    is_integer: bool
     #: Its coefficients in the kept rows, by their old index.
     entries: dict[int, float]
 
@@ -47,9 +47,7 @@ class Rewrite:
                 is_equal &= old_entries == self.get_kept_entries(kept[index])
                 require(is_equal, f"the kept column {kept[index]} has changed")
                 continue
-            cost, lower, upper, is_integer = describe_column(after, index)
-            require(lower == 0 and is_integer, f"the new column {index} is no integer from 0")
-            self.new_columns.append(NewColumn(cost, upper, old_entries))
+            self.new_columns.append(NewColumn(*describe_column(after, index), old_entries))
         after_rows = after.list_rows()
         for row, new_row in zip(rows, after_rows, strict=False):
             sides = self.rows[row].lower, self.rows[row].upper
@@ -63,6 +61,10 @@ class Rewrite:
     def get_kept_entries(self, column: int) -> dict[int, float]:
         entries = self.model.columns[column]
         return {row: value for row, value in entries if row not in self.removed_rows}
+
+    def require_integer_columns(self) -> None:
+        is_plain = all(column.is_integer and column.lower == 0 for column in self.new_columns)
+        require(is_plain, "a new column is no integer from 0")
 
     def require_new_rows(self, expected_rows: list[Row]) -> None:
         require(len(expected_rows) == len(self.new_rows), "the number of new rows is wrong")

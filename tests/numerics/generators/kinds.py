@@ -2,7 +2,16 @@
 
 from collections.abc import Callable
 
-from generators import accounting, large_values, networks, planning, planted, rounded, structures
+from generators import (
+    accounting,
+    large_values,
+    networks,
+    planning,
+    planted,
+    rounded,
+    structures,
+    timetables,
+)
 from generators.builder import Builder
 from oracle.model import Model
 from oracle.mps import parse_mps
@@ -58,6 +67,8 @@ STRUCTURE_BUILD_FUNCTIONS: list[Callable[[Builder], None]] = [
     networks.build_crew_roster,
     structures.build_line_cars,
     structures.build_track_transfers,
+    timetables.build_event_times,
+    timetables.build_tension_cycles,
 ]
 
 

@@ -103,6 +103,7 @@ impl Separator<'_> {
             work: 0.0,
             effort: 1.0,
             network: None,
+            flips: None,
             model_nonzero_count: self.model_nonzero_count * rows.len()
                 / self.model_row_count.max(1),
             magnitudes: select_values(&self.magnitudes, columns),

@@ -18,6 +18,7 @@ mod cut;
 mod cycles;
 mod descent;
 mod elimination;
+pub mod flips;
 mod flow_cover;
 mod generator;
 mod gomory;

@@ -58,6 +58,7 @@ impl NodeSeparator {
             pool: CutPool::default(),
             lp_cuts: Vec::new(),
             network: None,
+            flips: root.flips.clone(),
             witness: None,
             ..*root
         };

@@ -8,6 +8,7 @@ use shunter_relax::Simplex;
 
 use crate::{
     Cut, CutKind, CutKinds,
+    flips::FlipSeparator,
     generator::Generator,
     gomory::list_fractional_positions,
     magnitudes::compute_magnitudes,
@@ -56,6 +57,8 @@ pub struct Separator<'a> {
     pub(crate) variable_bounds: Vec<VariableBound>,
     /// Detected in the first round of the simplex loop.
     pub(crate) network: Option<Network>,
+    /// `None` unless the problem is a periodic timetable.
+    pub(crate) flips: Option<Arc<FlipSeparator>>,
 }
 
 impl<'a> Separator<'a> {
@@ -78,6 +81,7 @@ impl<'a> Separator<'a> {
             work: 0.0,
             effort: 1.0,
             network: None,
+            flips: FlipSeparator::new(problem).map(Arc::new),
             witness: None,
             model_nonzero_count: problem.nonzero_count(),
             magnitudes: compute_magnitudes(problem, f64::INFINITY),
@@ -144,6 +148,9 @@ impl<'a> Separator<'a> {
             generator.run_separator(&switches::CYCLES, |generator| {
                 generator.separate_cycles(self.model_row_count, self.round_count)
             });
+        }
+        if let Some(flips) = self.flips.as_ref().filter(|_| kinds.contains(CutKind::Cycle)) {
+            generator.run_separator(&switches::FLIPS, |generator| generator.separate_flips(flips));
         }
         if kinds.contains(CutKind::Gomory) {
             let positions = list_fractional_positions(&point, simplex.get_basic_variables());

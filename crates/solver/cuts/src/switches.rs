@@ -12,6 +12,7 @@ define_switch!(pub DESCENT, "separator.descent", true, "Local search over row mu
 define_switch!(pub NETWORK, "separator.network", true, "Cut sets of networks");
 define_switch!(pub CYCLES, "separator.cycles", true, "Cycle inequalities");
 define_switch!(pub SEQUENCING, "separator.sequencing", true, "Events that exclude each other");
+define_switch!(pub FLIPS, "separator.flips", true, "Flip inequalities of periodic timetables");
 define_switch!(pub GOMORY, "separator.gomory", true, "Rounding of tableau rows");
 define_switch!(pub ELIMINATION, "separator.elimination", true, "Rounding after eliminating columns");
 define_switch!(pub LOCAL_HULLS, "separator.local_hulls", true, "Exact hulls of windows of rows");

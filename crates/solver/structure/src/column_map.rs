@@ -8,6 +8,7 @@ use crate::{
     extension::Definitions,
     line_options::OptionMap,
     networks::{paths::PathMap, projection::ProjectionMap},
+    timetables::{cycles::CycleMap, tensions::TensionMap},
 };
 
 /// It is stored in the presolved blob by the index of its variant: append variants, and never change a released one.
@@ -21,6 +22,8 @@ pub(crate) enum ColumnMap {
     Paths(PathMap),
     Diagrams(DiagramMap),
     LineOptions(OptionMap),
+    Tensions(TensionMap),
+    Cycles(CycleMap),
 }
 
 impl ColumnMap {
@@ -36,6 +39,8 @@ impl ColumnMap {
             Self::Paths(map) => map.restore_solution(values),
             Self::Diagrams(map) => map.restore_solution(values),
             Self::LineOptions(map) => map.restore_solution(values),
+            Self::Tensions(map) => map.restore_solution(values),
+            Self::Cycles(map) => map.restore_solution(values),
         }
     }
 
@@ -51,6 +56,8 @@ impl ColumnMap {
             Self::Paths(map) => map.reduce_solution(values),
             Self::Diagrams(map) => map.reduce_solution(values),
             Self::LineOptions(map) => map.reduce_solution(values),
+            Self::Tensions(map) => map.reduce_solution(values),
+            Self::Cycles(map) => map.reduce_solution(values),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Scales decimal numbers and rows to integers, without any error.
 
-use shunter_model::{Decimal, Problem, compute_largest_multiple};
+use shunter_model::{Decimal, Problem, compute_largest_multiple, multiply_decimals_exactly};
 
 /// Distinct decimal numbers with smaller mantissas are distinct `f64` values.
 const MAX_MANTISSA: i64 = 100_000_000_000_000;
@@ -52,6 +52,16 @@ impl IntegerRow {
             _ => compute_largest_multiple(side, std::iter::empty(), divisor),
         };
         Some(Self { divisor, lower: -round_down(-lower), upper: round_down(upper) })
+    }
+
+    /// Returns whether the rounding has moved neither side of `row`, so that its columns may be continuous.
+    pub fn has_exact_sides(self, problem: &Problem, row: usize) -> bool {
+        let sides = [(self.lower, problem.row_lower[row]), (self.upper, problem.row_upper[row])];
+        sides.into_iter().all(|(scaled, side)| {
+            side.is_infinite()
+                || scaled.is_finite()
+                    && multiply_decimals_exactly(scaled, self.divisor) == Some(side)
+        })
     }
 
     /// Converts a coefficient of the row to an integer.

@@ -23,6 +23,7 @@ mod products;
 mod record;
 mod rewrite;
 mod steps;
+mod timetables;
 
 use std::sync::atomic::AtomicBool;
 
@@ -55,7 +56,7 @@ pub fn reformulate_problem(
     options: &Options,
     stop: &AtomicBool,
 ) -> Option<Reformulated> {
-    let mut context = Context::new(original.clone(), Vec::new(), options.is_audited, stop);
+    let mut context = Context::new(original.clone(), Vec::new(), *options, stop);
     let mut reformulation = Reformulation::default();
     for step in STEPS.iter().filter(|step| step.keeps_count || !options.is_counting) {
         let name = step.switch.get_name().trim_start_matches("structure.");
@@ -76,7 +77,7 @@ pub fn reformulate_problem(
             size_after: ProblemSize::measure(&problem),
         };
         reformulation.append_step(report, map, proof.map(|proof| (problem.clone(), proof)));
-        context = Context::new(problem, kept_columns, options.is_audited, stop);
+        context = Context::new(problem, kept_columns, *options, stop);
     }
     let Context { problem, kept_columns, .. } = context;
     reformulation.kept_columns = kept_columns;

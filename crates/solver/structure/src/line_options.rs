@@ -140,14 +140,14 @@ fn create_options(problem: &Problem, line: Line) -> Option<Vec<NewColumn>> {
     let mut cost = problem.objective[switch];
     let mut entries =
         Vec::from_iter(problem.get_column(switch).iter().map(|(row, value)| (row as u32, value)));
-    let mut options = vec![NewColumn { cost, upper: 1.0, entries: entries.clone() }];
+    let mut options = vec![NewColumn::create_integer(cost, 1.0, entries.clone())];
     for _ in 0..line.max_car_count {
         cost = add_decimals_exactly(cost, problem.objective[cars])?;
         for (row, value) in problem.get_column(cars).iter() {
             let position = entries.partition_point(|entry| (entry.0 as usize) < row);
             entries[position].1 = add_decimals_exactly(entries[position].1, value)?;
         }
-        options.push(NewColumn { cost, upper: 1.0, entries: entries.clone() });
+        options.push(NewColumn::create_integer(cost, 1.0, entries.clone()));
     }
     Some(options)
 }

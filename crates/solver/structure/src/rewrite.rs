@@ -4,12 +4,21 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use shunter_model::{Problem, ProblemBuilder};
 
-/// An integer column with the lower bound 0.
 pub(crate) struct NewColumn {
     pub cost: f64,
+    pub lower: f64,
     pub upper: f64,
+    pub is_integer: bool,
+
     /// The coefficients in rows of the old problem. Those in removed rows are ignored.
     pub entries: Vec<(u32, f64)>,
+}
+
+impl NewColumn {
+    /// Returns an integer column with the lower bound 0.
+    pub fn create_integer(cost: f64, upper: f64, entries: Vec<(u32, f64)>) -> Self {
+        Self { cost, lower: 0.0, upper, is_integer: true, entries }
+    }
 }
 
 /// `entries` has distinct columns. The index of new column `i` is `i` plus the column count of the old problem.
@@ -96,7 +105,8 @@ impl<'a> Rewrite<'a> {
         }
         let mut added_entries = vec![Vec::new(); problem.row_count()];
         for column in &self.columns {
-            let index = builder.add_column(column.cost, 0.0, column.upper, true);
+            let index =
+                builder.add_column(column.cost, column.lower, column.upper, column.is_integer);
             new_indices.push(Some(index));
             column
                 .entries

@@ -9,10 +9,12 @@ use shunter_model::Problem;
 use shunter_settings::Switch;
 
 use crate::{
+    Options,
     choices::Choices,
     column_map::ColumnMap,
     diagrams,
     networks::{PathNetwork, detect_path_networks, paths, projection},
+    timetables::{cycles, tensions},
 };
 
 pub(crate) struct Step {
@@ -29,6 +31,8 @@ pub(crate) const STEPS: &[Step] = &[
     Step { switch: &projection::SWITCH, keeps_count: false, reformulate: projection::reformulate },
     Step { switch: &paths::SWITCH, keeps_count: true, reformulate: paths::reformulate },
     Step { switch: &diagrams::SWITCH, keeps_count: false, reformulate: diagrams::reformulate },
+    Step { switch: &tensions::SWITCH, keeps_count: false, reformulate: tensions::reformulate },
+    Step { switch: &cycles::SWITCH, keeps_count: true, reformulate: cycles::reformulate },
     Step {
         switch: &crate::line_options::SWITCH,
         keeps_count: true,
@@ -58,6 +62,8 @@ pub(crate) struct Context<'a> {
     pub kept_columns: Vec<u32>,
     /// Whether the step has to return a proof.
     pub is_audited: bool,
+    /// Whether the step has to keep the number of points below any cutoff.
+    pub is_counting: bool,
     stop: &'a AtomicBool,
     choices: OnceLock<Choices>,
     path_networks: OnceLock<Vec<PathNetwork>>,
@@ -67,13 +73,14 @@ impl<'a> Context<'a> {
     pub fn new(
         problem: Problem,
         kept_columns: Vec<u32>,
-        is_audited: bool,
+        Options { is_audited, is_counting }: Options,
         stop: &'a AtomicBool,
     ) -> Self {
         Self {
             problem,
             kept_columns,
             is_audited,
+            is_counting,
             stop,
             choices: OnceLock::new(),
             path_networks: OnceLock::new(),
@@ -82,7 +89,12 @@ impl<'a> Context<'a> {
 
     /// Returns a context in which a step can test what a later one would find in its result `problem`.
     pub fn create_trial(&self, problem: Problem) -> Self {
-        Self::new(problem, Vec::new(), false, self.stop)
+        Self::new(
+            problem,
+            Vec::new(),
+            Options { is_audited: false, is_counting: self.is_counting },
+            self.stop,
+        )
     }
 
     pub fn should_stop(&self) -> bool {

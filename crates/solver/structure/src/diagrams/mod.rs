@@ -121,11 +121,7 @@ impl CompiledCrew {
                 upper: 0.0,
                 entries: vec![(rewrite.get_next_column(), -1.0)],
             });
-            rewrite.columns.push(NewColumn {
-                cost: 0.0,
-                upper: 0.0,
-                entries: class.entries.clone(),
-            });
+            rewrite.columns.push(NewColumn::create_integer(0.0, 0.0, class.entries.clone()));
         }
         let first_node_row = rewrite.rows.len();
         let supplies = (0..self.diagram.get_sink()).map(|node| f64::from(node == 0));
@@ -136,11 +132,11 @@ impl CompiledCrew {
         }));
         for arc in &self.diagram.arcs {
             let column = rewrite.get_next_column();
-            rewrite.columns.push(NewColumn {
-                cost: arc.cost as f64 / self.interface.cost_scale,
-                upper: 1.0,
-                entries: Vec::new(),
-            });
+            rewrite.columns.push(NewColumn::create_integer(
+                arc.cost as f64 / self.interface.cost_scale,
+                1.0,
+                Vec::new(),
+            ));
             rewrite.rows[first_node_row + arc.tail as usize].entries.push((column, 1.0));
             if (arc.head as usize) < self.diagram.get_sink() {
                 rewrite.rows[first_node_row + arc.head as usize].entries.push((column, -1.0));

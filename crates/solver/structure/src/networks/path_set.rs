@@ -147,7 +147,7 @@ impl<'a> PathSet<'a> {
         let (cost, is_exact) =
             sum_decimals_downward(columns.map(|column| problem.objective[column]));
         let error = if is_exact { 0.0 } else { 2.0 * f64::EPSILON * cost.abs() };
-        Some((NewColumn { cost, upper: 1.0, entries: entries.collect::<Option<_>>()? }, error))
+        Some((NewColumn::create_integer(cost, 1.0, entries.collect::<Option<_>>()?), error))
     }
 }
 

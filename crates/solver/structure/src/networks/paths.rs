@@ -134,7 +134,9 @@ pub(crate) fn reformulate(context: &Context) -> Option<StepResult> {
         entries: Vec::from_iter(clique.iter().map(|&path| (first_column + path, 1.0))),
     }));
     let (new_problem, kept) = rewrite.build_problem();
-    if cost_error > MAX_COST_ERROR
+    // A count below a cutoff would include a point that only a rounded cost admits.
+    let max_cost_error = if context.is_counting { 0.0 } else { MAX_COST_ERROR };
+    if cost_error > max_cost_error
         || new_problem.nonzero_count() > MAX_GROWTH * problem.nonzero_count()
     {
         return None;

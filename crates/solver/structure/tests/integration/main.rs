@@ -3,3 +3,4 @@ mod hulls;
 mod line_counts;
 mod networks;
 mod products;
+mod timetables;

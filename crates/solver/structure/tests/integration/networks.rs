@@ -306,3 +306,22 @@ fn detection_separates_trains_from_tracks_in_any_order() {
         );
     }
 }
+
+/// No `f64` stands for the cost of the longer path, and a cutoff at the next lower one must not count it.
+#[test]
+fn counting_job_gets_no_rounded_path_cost() {
+    let mut builder = ProblemBuilder::default();
+    let first_arcs = [(); 2].map(|()| {
+        let [direct, first, second] =
+            [0.0, 100.0, 1.0 / 3.0].map(|cost| builder.add_column(cost, 0.0, 1.0, true));
+        builder.add_row(1.0, 1.0, [(direct, 1.0), (first, 1.0)]);
+        builder.add_row(0.0, 0.0, [(first, 1.0), (second, -1.0)]);
+        (first, 1.0)
+    });
+    builder.add_row(-INFINITY, 1.0, first_arcs);
+    let problem = builder.build();
+    for is_counting in [false, true] {
+        let result = run_stage(&problem, &Options { is_counting, is_audited: false });
+        assert_eq!(result.is_some(), !is_counting);
+    }
+}

@@ -1,4 +1,4 @@
-"""The checkers of the network steps confirm real exports, and refute each change of them."""
+"""The checkers of replaced blocks confirm real exports, and refute each change of them."""
 
 import copy
 import itertools
@@ -31,6 +31,40 @@ Subject To
  xd - yd = 0
 Binary
  xa xb xc xd ya yb yc yd sa sb sc sd st ab bc at bt ct dt
+End
+"""
+
+
+EVENT_MODEL = """Minimize
+ - 2 a + b + c + 20 p + 10 q
+Subject To
+ 2 <= b - a + 10 p <= 6
+ 3 <= c - b + 10 q <= 9
+ 1 <= a - c + 10 r <= 4
+ 5 <= c - a + 10 s <= 8
+Bounds
+ a <= 9
+ b <= 9
+ c <= 9
+Binary
+ p q r s
+End
+"""
+
+CYCLE_MODEL = """Minimize
+ 3 a + b + 2 c + 5 d
+Subject To
+ a + b + c - 10 p = 3
+ a - d + c - 10 q = 6
+Bounds
+ a <= 9
+ b <= 4
+ c <= 5
+ d <= 3
+ -1 <= p <= 2
+ -1 <= q <= 2
+General
+ p q
 End
 """
 
@@ -80,6 +114,7 @@ def format_crew():
 
 
 MODEL_TEXTS = {"projection": TRACK_MODEL, "paths": format_trains(), "diagrams": format_crew()}
+MODEL_TEXTS |= {"tensions": EVENT_MODEL, "cycles": CYCLE_MODEL}
 
 
 @pytest.fixture(scope="module")
@@ -113,7 +148,8 @@ def iterate_changes(model):
     box, row_box = model.box, model.row_box
     for values in model.costs, box.lower, box.upper, row_box.lower, row_box.upper:
         for index, value in enumerate(values):
-            values[index] = value - 1 if abs(value) < float("inf") else 0
+            step = 1 if values is box.lower else -1
+            values[index] = value + step if abs(value) < float("inf") else 0
             yield
             values[index] = value
     for entries in model.columns:
@@ -173,6 +209,9 @@ def test_paths_without_a_clique_are_refuted(exports):
         ("paths", 10, 2, "excludes a point"),
         ("paths", 12, 2, "excludes a point"),
         ("diagrams", 17, 32, "differs from that of its block"),
+        ("tensions", 0, 7, "the tension of the offset 3 differs"),
+        ("tensions", 0, 6.5, "column 3 is no offset"),
+        ("cycles", 0, 4, "no cycle of the period"),
     ],
 )
 def test_step_of_a_tighter_model_is_refuted(exports, step, row, upper, message):
@@ -187,4 +226,21 @@ def test_projection_of_a_network_with_one_arc_less_is_refuted(exports):
     # The arc from b to c now starts at a.
     before.columns[before.names.index("bc")][0] = 2, -1.0
     with pytest.raises(AuditError, match="need no arc between them"):
+        check_step(before, after, proof)
+
+
+@pytest.mark.parametrize("step", ["tensions", "cycles"])
+def test_timetable_with_a_restrictive_offset_is_refuted(exports, step):
+    before, after, proof = read_step(exports, step)
+    before.box.upper[before.names.index("p")] = 0
+    with pytest.raises(AuditError, match="are restrictive"):
+        check_step(before, after, proof)
+
+
+def test_cycle_with_another_side_is_refuted(exports):
+    before, after, proof = read_step(exports, "cycles")
+    after.row_box.lower[0] += 1
+    after.row_box.upper[0] += 1
+    after.box.lower[4], after.box.upper[4] = -9, 9
+    with pytest.raises(AuditError, match="a new cycle is not implied"):
         check_step(before, after, proof)
