@@ -24,7 +24,7 @@ message passing. The work clock showed 15 s after 18.5 s.
 
 - **Uncounted work stretches deadlines.** Before the separators counted theirs, 0.5 s on the work clock took 25 s, and the gap after 30 s was 6.3%.
   The decomposition still counts only its sub-MIPs and LPs.
-- A small model leaves the tasks once it has a solution, so that its tree keeps the whole thread. The alternative was not measured.
+- A small model leaves the tasks once it has a solution, so that its tree keeps the whole thread. That cost up to ten times the gap, and [no longer holds](threads-follow-gain.md#one-thread).
 - The reported bound can still differ, because offers are committed by the system clock. Log messages read the clock, so another
   log level can give another plan.
 

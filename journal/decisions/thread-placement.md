@@ -1,5 +1,7 @@
 # Reservations, ordered claims and turns
 
+[One rule on measured gain](threads-follow-gain.md) has replaced the orders and weights of this entry. The reservations and the turns remain.
+
 **Problem.** Seven crates claimed a minimum share, each in every process, and the claims were scaled down together.
 
 - On 1,000 cores the root LP had 3 or 4 of its worker's 8 threads, and 4 to 106 threads separated.

@@ -110,7 +110,7 @@ impl Assignment {
             cluster_thread_count: thread_count,
             is_combiner: ByKind::from_fn(|_| is_combiner),
             diver: None,
-            shares: ByKind::from_fn(Share::create_initial),
+            shares: ByKind::from_fn(|_| Share::from_weight(1.0)),
             has_tree: false,
             job_bound: f64::NEG_INFINITY,
             tree_age_seconds: 0.0,

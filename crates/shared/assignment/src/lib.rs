@@ -12,7 +12,7 @@ pub use assignment::{
     Assignment, ByKind, Diver, MIN_DEDICATING_PROCESS_COUNT, Recipient, TaskKind,
 };
 pub use report::{Report, Usage, get_batch_interval, get_report_interval};
-pub use share::{MAX_CLAIMED_FRACTION, MAX_RESERVED_FRACTION, Share, reserve_thread};
+pub use share::{MAX_RESERVED_FRACTION, Share, reserve_thread};
 
 /// The method of a solution that repairs a start.
 pub const START_REPAIR_METHOD: &str = "repair of a start";

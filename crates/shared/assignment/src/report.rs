@@ -44,7 +44,8 @@ pub struct Report {
     /// idle, because multithreaded tasks have serial phases.
     pub reserved_seconds: f32,
     pub node_count: u64,
-    /// The nodes of the engine that stands in for a simplex root. `node_count` excludes them.
+    /// The nodes of the engine that stands in for a simplex root. `node_count` excludes them. Only a leader of
+    /// protocol version 5 reads it.
     pub window_node_count: u64,
     /// The roles that the process holds, which a new leader confirms.
     #[serde(with = "crate::by_kind")]

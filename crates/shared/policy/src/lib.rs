@@ -14,6 +14,7 @@ mod memory;
 mod placement;
 mod policy;
 mod roles;
+pub mod rule;
 mod shares;
 
 pub use allocator::{Slot, ThreadAllocator};

@@ -2,21 +2,19 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use shunter_settings::Scope;
+
 use crate::{
     Assignment, ByKind, Report, TaskKind,
     divers::elect_divers,
     gains::GainTracker,
     get_report_interval,
-    placement::{ClusterShares, Schedule},
+    placement::{ClusterShares, POOR_PLAN_GAP},
     roles::{Member, Roles},
 };
 
 /// A change of the members is passed on after this fraction of the report interval.
 const URGENT_INTERVAL_FRACTION: f64 = 0.1;
-/// The first dive of each method of the construction claims at least this share, and is expected to close that
-/// fraction of the gap.
-const FIRST_DIVE_CLAIM: f32 = 0.65;
-const FIRST_DIVE_GAIN: f64 = 0.3;
 
 /// `Id` names a process. Times count from any fixed instant.
 pub struct Policy<Id> {
@@ -26,13 +24,16 @@ pub struct Policy<Id> {
     joined_count: u64,
     roles: Roles<Id>,
     gains: GainTracker,
+    is_later_level: bool,
+    scope: Scope,
     updated_at: Option<Duration>,
     first_update_at: Duration,
     is_update_urgent: bool,
 }
 
 impl<Id: Copy + Ord> Policy<Id> {
-    /// Until `first_update_at`, the processes keep the assignments of an earlier policy.
+    /// Until `first_update_at`, the processes keep the assignments of an earlier policy. The settings are those
+    /// of the calling thread.
     pub fn new(first_update_at: Duration) -> Self {
         Self {
             members: Vec::new(),
@@ -40,6 +41,8 @@ impl<Id: Copy + Ord> Policy<Id> {
             joined_count: 0,
             roles: Roles::new(),
             gains: GainTracker::default(),
+            is_later_level: false,
+            scope: Scope::get_current(),
             updated_at: None,
             first_update_at,
             is_update_urgent: false,
@@ -48,7 +51,7 @@ impl<Id: Copy + Ord> Policy<Id> {
 
     /// Records that the search began with the plan of an earlier objective level.
     pub fn record_later_level(&mut self) {
-        self.gains.is_later_level = true;
+        self.is_later_level = true;
     }
 
     /// Records the user's cutoff, which counts as the objective until there is a solution.
@@ -119,32 +122,37 @@ impl<Id: Copy + Ord> Policy<Id> {
             return Vec::new();
         }
         (self.updated_at, self.is_update_urgent) = (Some(now), false);
+        self.scope.clone().run_inside(|| self.update_assignments(bound, objective, now))
+    }
+
+    fn update_assignments(
+        &mut self,
+        bound: f64,
+        objective: Option<f64>,
+        now: Duration,
+    ) -> Vec<(Id, Assignment)> {
         self.gains.record_progress(bound, objective);
         self.gains.decay_history(now);
-        let schedule = self.gains.rate_schedule();
-        self.roles.elect_combiners(&self.members, schedule != Schedule::Good, now);
+        let is_plan_poor = self.gains.get_relative_gap() > POOR_PLAN_GAP;
+        self.roles.elect_combiners(&self.members, is_plan_poor, now);
         elect_divers(&mut self.members, &self.roles, now);
         let cluster_thread_count = self.members.iter().map(|member| member.thread_count).sum();
-        self.gains.cluster_thread_count = cluster_thread_count;
-        let relax_index = self.get_combiner(TaskKind::Relax).and_then(|id| self.indices.get(&id));
-        let is_diving =
-            self.members.iter().any(|member| member.claims[TaskKind::PassMessages] > 0.0);
-        let is_first_dive_running = self
-            .members
-            .iter()
-            .any(|member| member.claims[TaskKind::Construct] >= FIRST_DIVE_CLAIM);
+        let count_divers = |kind| {
+            let divers = self.members.iter().filter_map(|member| member.diver);
+            divers.filter(|diver| diver.kind == kind).count()
+        };
+        let relax_index =
+            self.get_combiner(TaskKind::Relax).and_then(|id| self.get_process_index(id));
         let cluster_shares = ClusterShares {
-            weights: self.gains.compute_weights(),
+            expected_gains: self.gains.estimate_gains(),
             relax_claim: relax_index
-                .map_or(0.0, |&index| self.members[index].claims[TaskKind::Relax]),
-            is_relaxation_leading: self.gains.is_relaxation_leading(),
+                .map_or(0.0, |index| self.members[index].claims[TaskKind::Relax]),
+            is_active: self.gains.list_active_kinds(),
+            diver_counts: ByKind::from_fn(count_divers),
             has_solution: objective.is_some(),
-            schedule,
-            is_improvement_gaining: self.gains.is_improvement_gaining(),
-            is_diving,
-            relax_factor: self.gains.rate_rounds(f64::from(is_first_dive_running) * FIRST_DIVE_GAIN)
-                as f32,
-            separation_share: self.gains.compute_separation_share() as f32,
+            is_plan_poor,
+            is_later_level: self.is_later_level,
+            is_relaxation_leading: self.gains.is_relaxation_leading(),
         };
         let mut first_thread_index = 0;
         let assign = |(process_index, member): (usize, &Member<Id>)| {

@@ -1,6 +1,8 @@
 //! Turns the shares of the kinds in one process into numbers of threads.
 
-use shunter_assignment::{ByKind, MAX_CLAIMED_FRACTION, MAX_RESERVED_FRACTION, Share};
+use shunter_assignment::{ByKind, MAX_RESERVED_FRACTION, Share};
+
+use crate::rule;
 
 /// The threads of one kind. They can be fractional.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -8,6 +10,23 @@ pub(crate) struct Target {
     /// The part of `total` that is due at once.
     pub reserved: f64,
     pub total: f64,
+}
+
+/// Returns the relative shares of the kinds that are `is_active`, and 0 for the others.
+///
+/// Each claim leaves its complement of what the others leave, and that rest follows the expected gains. The claims
+/// divide their total by their odds.
+pub(crate) fn compute_weights(shares: ByKind<Share>, is_active: ByKind<bool>) -> ByKind<f64> {
+    let select = |value: fn(Share) -> f32| {
+        shares.map(|kind, share| if is_active[kind] { f64::from(value(share)) } else { 0.0 })
+    };
+    let mut weights = select(|share| share.weight.max(f32::MIN_POSITIVE));
+    rule::divide_time(weights.as_mut_slice());
+    let claims = select(|share| share.claim.min(MAX_RESERVED_FRACTION));
+    let odds = claims.map(|_, claim| claim / (1.0 - claim));
+    let claimed_odds = 1.0 / claims.values().map(|claim| 1.0 - claim).product::<f64>() - 1.0;
+    let total_odds = odds.values().sum::<f64>().max(f64::MIN_POSITIVE);
+    weights.map(|kind, weight| weight + claimed_odds * odds[kind] / total_odds)
 }
 
 /// Divides `thread_count` threads, of which each kind can use its entry of `limits`.
@@ -22,26 +41,13 @@ pub(crate) fn divide_threads(
     let max_count = f64::from(MAX_RESERVED_FRACTION) * thread_count;
     let factor = (max_count / reserved.values().sum::<f64>()).min(1.0);
     let reserved = reserved.map(|_, count| factor * count);
-    let (mut floors, mut kinds) = (reserved, ByKind::from_fn(|kind| kind).into_array());
-    kinds.sort_by_key(|&kind| shares[kind].claim_rank);
-    for peers in
-        kinds.chunk_by(|&first, &second| shares[first].claim_rank == shares[second].claim_rank)
-    {
-        let mut ranges = floors.map(|_, floor| (floor, floor, 1.0));
-        for &kind in peers.iter().filter(|&&kind| shares[kind].claim > 0.0) {
-            let (claim, free_count) =
-                (shares[kind].claim, thread_count - floors.values().sum::<f64>());
-            let fraction = f64::from(claim.clamp(MAX_CLAIMED_FRACTION, MAX_RESERVED_FRACTION));
-            let limit = (f64::from(claim) * thread_count).max(floors[kind]).min(limits[kind]);
-            ranges[kind] = (floors[kind], limit, f64::from(claim));
-            floors[kind] = limit.min(floors[kind] + fraction * free_count);
-        }
-        if peers.len() > 1 {
-            floors = fill_by_weight(floors.values().sum(), ranges);
-        }
-    }
-    let ranges =
-        shares.map(|kind, share| (floors[kind], limits[kind], f64::from(share.weight).max(1e-6)));
+    let is_active = limits.map(|_, limit| limit > 0.0);
+    let weights = compute_weights(shares, is_active);
+    let free_count = max_count - reserved.values().sum::<f64>();
+    let ranges = weights.map(|kind, weight| {
+        let guaranteed = (f64::from(shares[kind].guaranteed) * free_count).min(limits[kind]);
+        (reserved[kind].max(guaranteed), limits[kind], weight)
+    });
     let totals = fill_by_weight(thread_count, ranges);
     ByKind::from_fn(|kind| Target { reserved: reserved[kind], total: totals[kind] })
 }

@@ -47,6 +47,9 @@ const STALL_TIMEOUT_PER_NONZERO: Duration = Duration::from_nanos(300);
 const DIVER_COUNT: usize = 4;
 /// Polishing does not let a dive pass an incumbent whose gap is smaller by more than this factor.
 const MAX_DIVE_GAP_RATIO: f64 = 2.0;
+/// From this size on, a process finds its first schedule little sooner with all its threads than with a third
+/// (`journal/decisions/dedicated-divers.md`).
+const MIN_WIDE_THREAD_COUNT: usize = 16;
 /// The threads of each other attempt while the careful dive runs within a thread budget.
 const SECONDARY_THREAD_COUNT: usize = 2;
 /// The claim of that careful dive. The other kinds of its rank leave it about half of this share.
@@ -106,16 +109,15 @@ impl ConstructionSource {
         count_rounding_threads(&self.problem)
     }
 
-    /// Returns the threads that the search for a first solution gets, if other kinds claim threads in its rank.
+    /// Returns the threads that the search for a first solution takes in a wide process, beside other claims.
     fn estimate_thread_budget(&self) -> Option<usize> {
-        let shares = self.job.get_shares();
-        let own_share = shares[TaskKind::Construct];
-        let peers = shares.values().filter(|share| share.claim_rank == own_share.claim_rank);
-        let claim_sum: f32 = peers.map(|share| share.claim).sum();
-        let is_shared = own_share.claim > 0.0 && claim_sum > own_share.claim;
-        let fraction = own_share.claim / claim_sum.max(1.0);
-        (is_shared && self.job.get_incumbent().is_none())
-            .then(|| (fraction * self.job.thread_count as f32).ceil() as usize)
+        let claims = self.job.get_claims();
+        let (own_claim, claim_sum) = (claims[TaskKind::Construct], claims.values().sum::<f32>());
+        let is_shared = own_claim > 0.0 && claim_sum > own_claim;
+        let is_wide = self.job.thread_count >= MIN_WIDE_THREAD_COUNT;
+        (is_shared && is_wide && self.job.get_incumbent().is_none()).then(|| {
+            (own_claim / claim_sum.max(1.0) * self.job.thread_count as f32).ceil() as usize
+        })
     }
 
     /// Within a thread budget, each lane needs all its useful threads.
@@ -407,17 +409,12 @@ mod tests {
     }
 
     #[test]
-    fn the_lane_count_follows_the_claims_in_the_rank_of_the_construction() {
-        let (problem, job) = (build_circulation_problem(2), Arc::new(Job::new(32, true, |_| {})));
-        let source = ConstructionSource::new(&problem, job.clone());
-        job.set_minimum_share(TaskKind::Construct, TaskKind::Construct, 0.75);
-        for (relax_rank, expected) in [(1, 16), (2, 32)] {
-            let mut assignment = job.get_assignment();
-            assignment.shares.values_mut().for_each(|share| share.claim = 0.0);
-            assignment.shares[TaskKind::Construct].claim_rank = 1;
-            assignment.shares[TaskKind::Relax].claim_rank = relax_rank;
-            assignment.shares[TaskKind::Relax].claim = 0.75;
-            job.set_assignment(assignment);
+    fn a_wide_process_leaves_lanes_to_the_other_claims() {
+        for (thread_count, relax_claim, expected) in [(32, 0.75, 16), (32, 0.0, 32), (8, 0.75, 8)] {
+            let job = Arc::new(Job::new(thread_count, true, |_| {}));
+            let source = ConstructionSource::new(&build_circulation_problem(2), job.clone());
+            job.set_minimum_share(TaskKind::Construct, TaskKind::Construct, 0.75);
+            job.set_minimum_share(TaskKind::Relax, TaskKind::Relax, relax_claim);
             assert_eq!(source.count_lanes(), expected);
         }
     }

@@ -223,20 +223,9 @@ struct LazySource {
 
 impl PoolSource for LazySource {
     fn get_demand(&self, state: &State) -> usize {
-        // On one thread, a small problem with a solution gains more from its tree.
-        let is_left_to_tree = || {
-            self.job.get_assignment().cluster_thread_count == 1
-                && !is_large(self.prepared.get_problem())
-                && state.incumbent_objective.is_some()
-        };
         match self.source.get() {
             Some(None) => 0,
-            _ if self.is_disabled.load(Relaxed)
-                || !are_due(&self.prepared, state)
-                || is_left_to_tree() =>
-            {
-                0
-            }
+            _ if self.is_disabled.load(Relaxed) || !are_due(&self.prepared, state) => 0,
             Some(Some(source)) => source.get_demand(),
             None => 1,
         }

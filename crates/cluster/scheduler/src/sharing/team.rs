@@ -35,7 +35,9 @@ pub(super) struct TeamState {
 impl TeamState {
     pub fn new(job: &Job, is_inherited: bool, now: Duration) -> Self {
         let inherited_until = if is_inherited { now + INHERITANCE_DELAY } else { now };
-        let mut policy = Policy::new(inherited_until);
+        let mut policy = crate::job::describe_job(job)
+            .create_scope()
+            .run_inside(|| Policy::new(inherited_until));
         policy.record_objective_limit(job.record.get_cutoff_rule().objective_limit);
         if job.record.levels.current_index > 0 {
             policy.record_later_level();

@@ -30,7 +30,8 @@ fn one_thread_is_shared_by_weight_whatever_the_lengths_of_the_tasks() {
         time_ms += if start_next_slot(&mut allocator, 0) == Slot::Task(Relax) { 5000 } else { 20 };
     }
     let seconds = allocator.take_thread_seconds();
-    assert!((2.8..3.2).contains(&(seconds[Improve] / seconds[Relax])), "{seconds:?}");
+    // The weights have 80% of the time, and the rest is divided equally.
+    assert!((2.2..2.5).contains(&(seconds[Improve] / seconds[Relax])), "{seconds:?}");
 }
 
 #[test]

@@ -64,6 +64,8 @@ struct Cluster {
     objective: Option<f64>,
     /// In each report.
     improvement_gain: f64,
+    /// Of the relaxation, in each second.
+    bound_gain: f64,
     now: Duration,
     report_at: Duration,
 }
@@ -90,6 +92,7 @@ impl Cluster {
             processes: (0..process_count).map(create_process).collect(),
             objective: Some(1000.0),
             improvement_gain: 0.0,
+            bound_gain: 0.0,
             now: Duration::ZERO,
             report_at: Duration::ZERO,
         }
@@ -110,7 +113,10 @@ impl Cluster {
 
     fn exchange_reports(&mut self) {
         for (id, process) in self.processes.iter_mut().enumerate() {
-            let (thread_count, claims) = (process.slots.len(), process.claims);
+            let (thread_count, mut claims) = (process.slots.len(), process.claims);
+            for kind in [Construct, PassMessages] {
+                claims[kind] *= f32::from(process.assignment.get_diver_index(kind).is_some());
+            }
             let mut report = Report {
                 thread_count,
                 claims,
@@ -122,7 +128,7 @@ impl Cluster {
                 report.usage[kind].thread_seconds = seconds as f32;
                 report.cpu_seconds += seconds as f32;
             }
-            report.usage[Relax].bound = 900.0;
+            report.usage[Relax].bound = 900.0 + self.bound_gain * self.now.as_secs_f64();
             report.usage[Improve].gain = self.improvement_gain;
             self.policy.handle_report(id, &report, self.now);
         }
@@ -154,8 +160,11 @@ fn the_relaxation_has_its_worker_despite_all_claims() {
 #[test]
 fn regions_get_most_of_a_large_cluster_at_once_but_leave_the_leading_dives() {
     for (process_count, thread_count) in [(125, 8), (1000, 1)] {
-        let mut cluster = Cluster::new(process_count, thread_count);
-        cluster.run_steps(5.0);
+        let mut cluster = Cluster { bound_gain: 1.0, ..Cluster::new(process_count, thread_count) };
+        for process in &mut cluster.processes {
+            process.claims[Improve] = 0.0;
+        }
+        cluster.run_steps(10.0);
         cluster.processes.iter_mut().for_each(|process| process.demands[Separate] = 6);
         cluster.run_steps(0.1);
         let counts = cluster.processes.iter().map(|process| process.count_threads(Separate));
@@ -166,15 +175,6 @@ fn regions_get_most_of_a_large_cluster_at_once_but_leave_the_leading_dives() {
             cluster.processes.iter().filter(|process| process.assignment.diver.is_some());
         assert!(divers.all(|process| process.assignment.shares[Separate].reserved == 0.0));
     }
-}
-
-#[test]
-fn regions_yield_to_an_improvement_that_alone_gains() {
-    let mut cluster = Cluster { improvement_gain: 0.01, ..Cluster::new(125, 8) };
-    cluster.processes.iter_mut().for_each(|process| process.demands[Separate] = 6);
-    cluster.run_steps(5.0);
-    let counts = cluster.processes.iter().map(|process| process.count_threads(Separate));
-    assert!((90..=125).contains(&counts.clone().sum::<usize>()), "{:?}", Vec::from_iter(counts));
 }
 
 #[test]
@@ -228,9 +228,9 @@ fn endless_tasks_share_fewer_threads_than_there_are_claims() {
         cluster.processes[0].claims[Relax] = 0.6;
         cluster.run_steps(300.0);
         let seconds = cluster.processes[0].thread_seconds;
-        // The relaxation is served first, and the three ways to a better schedule divide the rest.
+        // The relaxation has its minimum share, and the three ways to a better schedule divide the rest.
         for (kind, expected) in
-            [(Relax, 0.6), (Improve, 0.13), (PassMessages, 0.14), (Construct, 0.13)]
+            [(Relax, 0.4), (Improve, 0.19), (PassMessages, 0.22), (Construct, 0.19)]
         {
             // A kind can be ahead by a debt of 20 thread-seconds.
             let expected = expected * seconds.values().sum::<f64>();
@@ -240,31 +240,30 @@ fn endless_tasks_share_fewer_threads_than_there_are_claims() {
 }
 
 #[test]
-fn a_first_dive_gets_threads_beside_a_repair_and_from_rounds_without_a_gain() {
+fn a_first_dive_gets_threads_beside_a_repair_and_the_rounds() {
     let mut cluster = Cluster::new(1, 32);
     cluster.processes[0].claims[PassMessages] = 0.0;
     cluster.run_steps(20.0);
     let counts = [Construct, Improve, Relax].map(|kind| cluster.processes[0].count_threads(kind));
-    assert!(counts[0] >= 12 && counts[1] >= 12 && counts[2] >= 3, "{counts:?}");
+    assert!(counts[0] >= 9 && counts[1] >= 9 && counts[2] >= 12, "{counts:?}");
 }
 
 #[test]
-fn only_a_wide_process_passes_messages_beside_the_search_for_a_first_solution() {
-    for (thread_count, expected) in [(8, 0..=1), (32, 10..=13)] {
-        let mut cluster = Cluster { objective: None, ..Cluster::new(1, thread_count) };
-        let process = &mut cluster.processes[0];
-        (process.claims[Relax], process.claims[Improve], process.demands[Improve]) = (0.6, 0.0, 0);
-        cluster.run_steps(10.0);
-        let count = cluster.processes[0].count_threads(PassMessages);
-        assert!(expected.contains(&count), "{count} of {thread_count} threads");
-    }
+fn regions_keep_only_their_minimum_share_beside_an_improvement_that_alone_gains() {
+    let mut cluster = Cluster { improvement_gain: 0.01, ..Cluster::new(125, 8) };
+    cluster.processes.iter_mut().for_each(|process| process.claims[Improve] = 0.0);
+    cluster.run_steps(5.0);
+    let shares = cluster.processes.iter().map(|process| process.assignment.shares[Separate]);
+    assert_eq!(shares.fold(0.0, |max, share| share.reserved.max(max)), 0.4);
 }
 
 #[test]
-fn the_first_rounds_yield_only_to_the_search_for_a_first_solution() {
-    for (objective, expected) in [(None, 1..=2), (Some(9000.0), 3..=4), (Some(1400.0), 3..=4)] {
-        let mut cluster = Cluster { objective, ..Cluster::new(1, 8) };
-        cluster.processes[0].claims[Relax] = 0.6;
+fn the_relaxation_keeps_its_minimum_share_beside_all_claims_until_there_is_a_tree() {
+    for (objective, has_tree, expected) in
+        [(None, false, 12..=13), (Some(9000.0), false, 12..=13), (Some(1000.0), true, 0..=1)]
+    {
+        let mut cluster = Cluster { objective, ..Cluster::new(1, 32) };
+        has_tree.then(|| cluster.policy.record_tree());
         cluster.run_steps(10.0);
         let thread_count = cluster.processes[0].count_threads(Relax);
         assert!(expected.contains(&thread_count), "{thread_count} with {objective:?}");

@@ -4,3 +4,4 @@ mod allocator;
 mod cluster;
 mod memory;
 mod policy;
+mod rule;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shunter_assignment::{Assignment, Report, TaskKind, TaskKind::*, Usage};
+use shunter_assignment::{Assignment, Report, TaskKind, TaskKind::*};
 use shunter_policy::Policy;
 
 const STEP: Duration = Duration::from_millis(600);
@@ -100,46 +100,6 @@ fn a_new_policy_confirms_the_roles_that_the_processes_hold() {
 }
 
 #[test]
-fn separation_keeps_a_large_share_while_the_relaxation_has_the_best_bound() {
-    let (mut fixture, mut report) = (Fixture::new(), create_report(8, 1.0));
-    report.usage[Relax] = Usage { bound: 950.0, ..report.usage[Improve] };
-    fixture.run_steps(100, &[(0, report)]);
-    assert!(fixture.get_weight(Separate) > 0.2 + fixture.get_weight(Relax));
-}
-
-#[test]
-fn weight_follows_the_gain_and_keeps_a_minimum() {
-    let (mut fixture, mut report) = (Fixture::new(), create_report(8, 1.0));
-    report.usage[Construct] = Usage { gain: 5.0, ..report.usage[Improve] };
-    // A bound below that of the job is no gain.
-    report.usage[Relax] = Usage { bound: 800.0, ..report.usage[Improve] };
-    fixture.run_steps(30, &[(0, report)]);
-    assert!(fixture.get_weight(Construct) > 5.0 * fixture.get_weight(Improve));
-    assert!((0.01..0.1).contains(&fixture.get_weight(Separate)));
-    // The relaxation guides the construction.
-    assert!((0.3..0.5).contains(&(fixture.get_weight(Relax) / fixture.get_weight(Construct))));
-    (report.usage[Construct].gain, report.usage[Improve].gain) = (0.0, 5.0);
-    fixture.run_steps(30, &[(0, report)]);
-    assert!(fixture.get_weight(Improve) > 5.0 * fixture.get_weight(Construct));
-    // The decomposition limits its own demand, and claims a larger share where it pays.
-    let range = fixture.get_weight(Construct)..fixture.get_weight(Improve);
-    assert!(range.contains(&fixture.get_weight(Decompose)));
-}
-
-#[test]
-fn a_trivial_incumbent_does_not_take_the_threads_from_the_dives() {
-    for (objective, node_count, is_dive_preferred) in
-        [(9000.0, 0, true), (1000.0, 0, false), (9000.0, 100, false)]
-    {
-        let (mut fixture, mut report) =
-            (Fixture { objective: Some(objective), ..Fixture::new() }, create_report(8, 1.0));
-        (report.usage[Improve].gain, report.node_count) = (50.0, node_count);
-        fixture.run_steps(10, &[(0, report)]);
-        assert_eq!(fixture.get_weight(Construct) > fixture.get_weight(Improve), is_dive_preferred);
-    }
-}
-
-#[test]
 fn a_serial_phase_keeps_a_role_and_a_lasting_overload_loses_it() {
     let (mut fixture, healthy) = (Fixture::new(), create_report(8, 1.0));
     assert_eq!(fixture.run_steps(1, &[(0, healthy), (1, healthy)]), 0);
@@ -149,79 +109,42 @@ fn a_serial_phase_keeps_a_role_and_a_lasting_overload_loses_it() {
 }
 
 #[test]
-fn a_slow_tree_outweighs_the_other_kinds_unless_the_relaxation_gains() {
-    let (mut fixture, mut report) = (Fixture::new(), create_report(8, 1.0));
-    (report.has_tree, report.node_count, report.usage[Tree]) = (true, 4, report.usage[Improve]);
-    fixture.run_steps(30, &[(0, report)]);
-    assert!(fixture.get_weight(Tree) > 1.5);
-    for step in 1..=30 {
-        report.usage[Relax].bound = 900.0 + f64::from(step);
-        fixture.run_steps(1, &[(0, report)]);
+fn only_a_bound_above_that_of_the_job_is_a_gain_of_the_relaxation_and_its_cuts() {
+    for (first_bound, is_gain) in [(800.0, false), (900.0, true)] {
+        let (mut fixture, mut report) = (Fixture::new(), create_report(8, 1.0));
+        for step in 0..30 {
+            report.usage[Relax].bound = first_bound + f64::from(step);
+            fixture.run_steps(1, &[(0, report)]);
+        }
+        assert_eq!(fixture.get_weight(Relax) > fixture.get_weight(Improve), is_gain);
+        assert_eq!(fixture.get_weight(Relax), fixture.get_weight(Separate));
     }
-    assert!(fixture.get_weight(Tree) < 0.5);
 }
 
 #[test]
-fn a_cutoff_counts_as_an_incumbent() {
-    for (objective_limit, is_dive_preferred) in [(None, true), (Some(1000.0), false)] {
+fn a_cutoff_defines_the_gap_before_the_first_solution() {
+    for objective_limit in [None, Some(1000.0)] {
         let mut fixture = Fixture { objective: None, ..Fixture::new() };
         fixture.policy.record_objective_limit(objective_limit);
-        fixture.run_steps(10, &[(0, create_report(8, 1.0))]);
-        let shares = fixture.assignments[0].1.shares;
-        assert_eq!(shares[Construct].claim_rank < shares[Relax].claim_rank, is_dive_preferred);
-        assert_eq!(shares[Construct].weight > 0.5, is_dive_preferred);
+        let mut report = create_report(8, 1.0);
+        for step in 0..10 {
+            report.usage[Relax].bound = 900.0 + f64::from(step);
+            fixture.run_steps(1, &[(0, report)]);
+        }
+        let is_gain = fixture.get_weight(Relax) > fixture.get_weight(Construct);
+        assert_eq!(is_gain, objective_limit.is_some());
     }
 }
 
 #[test]
-fn a_heuristic_without_gains_gives_back_the_threads_of_a_large_cluster() {
-    let (mut fixture, mut report) = (Fixture::new(), create_report(8, 1.0));
-    let run_cluster = |fixture: &mut Fixture, report| {
-        fixture.run_steps(100, &Vec::from_iter((0..100).map(|id| (id, report))));
-        (
-            fixture.policy.estimate_useful_thread_count(),
-            fixture.assignments[99].1.shares[Improve].weight,
-        )
-    };
-    report.usage[Improve].gain = 0.02;
-    let (thread_count, weight) = run_cluster(&mut fixture, report);
-    assert!((1500..1700).contains(&thread_count) && weight > 0.9, "{thread_count}, {weight}");
-    report.usage[Improve].gain = 0.0;
-    run_cluster(&mut fixture, report);
-    let (thread_count, weight) = run_cluster(&mut fixture, report);
-    assert!(thread_count < 100 && weight < 0.05, "{thread_count}, {weight}");
-}
-
-#[test]
-fn a_tree_with_few_nodes_gets_the_weight_that_no_kind_earns() {
-    let (mut fixture, mut report) = (Fixture::new(), create_report(32, 1.0));
-    (report.has_tree, report.node_count, report.usage[Tree]) = (true, 1, report.usage[Improve]);
-    fixture.run_steps(100, &[(0, report)]);
-    assert!(fixture.get_weight(Tree) > 5.0 * fixture.get_weight(Improve));
-}
-
-#[test]
-fn a_tree_without_recent_nodes_leads_only_within_a_small_gap() {
-    for (objective, is_leading) in [(920.0, true), (1000.0, false)] {
-        let mut fixture = Fixture { objective: Some(objective), ..Fixture::new() };
-        let mut report = Report { has_tree: true, ..create_report(8, 1.0) };
-        report.usage[Tree] = report.usage[Improve];
-        fixture.run_steps(100, &[(0, report)]);
-        let total: f32 = fixture.assignments[0].1.shares.values().map(|share| share.weight).sum();
-        assert_eq!(fixture.get_weight(Tree) > 0.7 * total, is_leading);
-    }
-}
-
-#[test]
-fn the_improvement_has_a_claim_from_each_gain_until_it_stalls() {
-    let (mut fixture, idle) = (Fixture::new(), create_report(8, 1.0));
-    let mut dive = idle;
-    dive.usage[Construct].gain = 10.0;
-    for (step_count, report, has_claim) in
-        [(20, idle, false), (1, dive, true), (5, idle, true), (20, idle, false)]
+fn the_improvement_is_expected_to_replace_the_poor_plan_of_an_earlier_level() {
+    for (objective, is_later_level, expected) in
+        [(1150.0, true, true), (1100.0, true, false), (1150.0, false, false)]
     {
-        fixture.run_steps(step_count, &[(0, report)]);
-        assert_eq!(fixture.assignments[0].1.shares[Improve].claim > 0.0, has_claim);
+        let mut fixture = Fixture { objective: Some(objective), ..Fixture::new() };
+        is_later_level.then(|| fixture.policy.record_later_level());
+        fixture.run_steps(3, &[(0, create_report(8, 1.0))]);
+        assert_eq!(fixture.get_weight(Improve) > 0.9, expected);
     }
 }
 
@@ -244,7 +167,7 @@ fn a_vacant_role_goes_to_the_process_that_is_likely_to_live_longest() {
 #[test]
 fn a_dive_that_outlasts_the_workers_loses_its_claim_once_there_is_a_schedule() {
     for (claim, objective, is_allowed) in
-        [(0.75, 1000.0, false), (0.75, 9000.0, true), (0.0, 1000.0, true)]
+        [(0.75, 1000.0, false), (0.75, 9000.0, false), (0.0, 1000.0, true)]
     {
         let mut fixture = Fixture { objective: Some(objective), ..Fixture::new() };
         let mut report = create_report(8, 1.0);
@@ -276,16 +199,14 @@ fn short_lived_processes_either_improve_a_trivial_schedule_or_run_one_dive() {
             reports.iter().for_each(|(id, _)| fixture.policy.remove_process(*id, fixture.now));
         }
         fixture.run_steps(2, &[(9, combiner), (10, diver), (11, diver), (12, diver)]);
-        let is_improvement_first = |(_, Assignment { shares, .. }): &&(u32, Assignment)| {
-            shares[Improve].claim > 0.5 && shares[Improve].claim_rank < shares[Construct].claim_rank
-        };
+        let is_improvement_first =
+            |(_, Assignment { shares, .. }): &&(u32, Assignment)| shares[Improve].claim > 0.5;
         let improving_count = fixture.assignments.iter().filter(is_improvement_first).count();
         assert_eq!(improving_count, if is_dive_finished { 0 } else { 2 });
         for assignment @ (_, Assignment { shares, is_short_lived, .. }) in &fixture.assignments {
             assert_eq!(*is_short_lived, !is_dive_finished);
-            assert!(shares[Construct].is_claim_allowed);
-            let is_diving_alone = !is_dive_finished && !is_improvement_first(&assignment);
-            assert_eq!(shares[PassMessages].is_claim_allowed, !is_diving_alone);
+            assert_eq!(shares[Construct].is_claim_allowed, !is_improvement_first(&assignment));
+            assert_eq!(shares[PassMessages].is_claim_allowed, is_dive_finished);
         }
     }
 }
@@ -327,5 +248,5 @@ fn the_relaxation_avoids_the_short_lived_process_that_dives() {
     let (mut fixture, report) = lose_diving_processes(&[10, 10, 10]);
     let combiner = fixture.run_steps(1, &[(3, report), (4, report)]);
     let (_, Assignment { shares, .. }) = fixture.assignments[combiner as usize - 3];
-    assert!(shares[Improve].claim_rank < shares[Construct].claim_rank);
+    assert!(!shares[Construct].is_claim_allowed);
 }

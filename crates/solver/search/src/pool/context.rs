@@ -18,7 +18,7 @@ use shunter_task::TaskKind;
 use shunter_tree::{Exploration, Hint, Statistics, Subtree, SubtreeNode, TaskId};
 
 use super::{
-    Shared,
+    Shared, State,
     schedule::{Attempt, Funding},
 };
 use crate::{formulation::Formulation, restriction::Restriction, sources::is_unraced};
@@ -247,6 +247,7 @@ impl<'a> ThreadContext<'a> {
     pub(super) fn run_attempt(&mut self, attempt: Attempt) {
         let (columns, start_work, start) = (self.columns.take(), self.work, Instant::now());
         self.has_improved.store(false, Relaxed);
+        let start_threshold = self.shared.signals.improvement_threshold.load();
         self.is_preemptible = attempt.funding == Funding::IdleThread;
         let was_in_heuristic = std::mem::replace(&mut self.is_in_heuristic, true);
         let (shared, name) = (self.shared, attempt.heuristic.get_name());
@@ -263,7 +264,19 @@ impl<'a> ThreadContext<'a> {
         if self.shared.settings.logs_progress {
             tracing::trace!(name, work, has_improved, elapsed = ?start.elapsed(), "heuristic");
         }
-        self.shared.lock_state().heuristics.finish_attempt(&attempt, work, has_improved);
+        let mut state = self.shared.lock_state();
+        let gain = if has_improved { self.compute_gain(&state, start_threshold) } else { 0.0 };
+        state.heuristics.finish_attempt(&attempt, work, gain);
+    }
+
+    /// Returns the fraction of the gap that the solutions have closed since `start_threshold`.
+    fn compute_gain(&self, state: &State, start_threshold: f64) -> f64 {
+        let threshold = self.shared.signals.improvement_threshold.load();
+        let job_bound = self.shared.job.as_ref().map(|job| job.get_assignment().job_bound);
+        let bound = state.root_bound.get_value().max(job_bound.unwrap_or(f64::NEG_INFINITY));
+        let gap = if bound.is_finite() { (threshold - bound).max(0.0) } else { threshold.abs() };
+        let gain = (start_threshold - threshold).clamp(f64::MIN_POSITIVE, f64::MAX / 2.0);
+        gain / (gain + gap)
     }
 
     /// Returns the best known solution in the columns of this context. Presolve may have removed

@@ -5,11 +5,14 @@
 
 use std::sync::Arc;
 
+use shunter_policy::rule;
 use shunter_settings::Switch;
 use shunter_tree::Frontier;
 
 use super::{ThreadContext, shared::Job};
 
+/// The search counts as having done this much more work, so that its first gains outlast a few attempts.
+const INITIAL_WORK: f64 = 1e4;
 /// Smaller pools ignore [`Heuristic::needs_thread`].
 const MIN_DEDICATING_THREAD_COUNT: usize = 4;
 
@@ -24,7 +27,7 @@ pub(crate) trait Heuristic: Send + Sync {
 
     fn is_applicable(&self, has_solution: bool) -> bool;
 
-    /// Returns the share of the work that this heuristic deserves before its successes are known.
+    /// Returns the share of the work that this heuristic deserves before its gains are known.
     fn get_weight(&self, _has_solution: bool) -> f64 {
         1.0
     }
@@ -81,8 +84,9 @@ struct Record {
     call_count: u64,
     running_count: u32,
     work: f64,
-    /// The improvements, discounted at each call.
-    success_weight: f64,
+    /// These two decay with the work of the pool.
+    recent_work: f64,
+    recent_gain: f64,
 }
 
 impl Record {
@@ -91,10 +95,9 @@ impl Record {
     }
 
     /// Lower is better. A running call is charged in advance, so that threads choose differently.
-    fn get_priority(&self) -> f64 {
+    fn get_priority(&self, share: f64) -> f64 {
         let mean_work = (self.work + 1.0) / (self.call_count as f64 + 1.0);
-        let work = self.work + f64::from(self.running_count) * mean_work.max(1e3);
-        work / (1.0 + 4.0 * self.success_weight)
+        (self.recent_work + f64::from(self.running_count) * mean_work.max(1e3)) / share
     }
 }
 
@@ -131,12 +134,14 @@ pub(crate) struct HeuristicSchedule {
     entries: Vec<(Arc<dyn Heuristic>, Record)>,
     /// The runs that precede the tree if the first leaf of this pool is the root.
     pub root_leaf_jobs: Vec<Job>,
-    /// The heuristic work per unit of search work, before successes raise it.
+    /// The heuristic work per unit of search work, before gains raise it.
     pub base_share: f64,
     /// The work that heuristics may still spend.
     credit: f64,
     charged_running_count: usize,
-    success_weight: f64,
+    /// Of the nodes and the heuristics: in all, and when the records last decayed.
+    total_work: f64,
+    decayed_at_work: f64,
 }
 
 impl HeuristicSchedule {
@@ -172,7 +177,11 @@ impl HeuristicSchedule {
     /// Returns the heuristic work that one unit of search work earns.
     fn get_share(&self) -> f64 {
         let factors = self.entries.iter().map(|(heuristic, _)| heuristic.get_share_factor());
-        self.base_share * factors.fold(1.0 + 4.0 * self.success_weight.min(3.0), f64::max)
+        let gain: f64 = self.entries.iter().map(|(_, record)| record.recent_gain).sum();
+        let earned_share = gain / (gain + rule::get_proof_gain());
+        // A search without a base share runs no heuristic beside its nodes.
+        self.base_share * factors.fold(1.0, f64::max)
+            + f64::from(self.base_share > 0.0) * earned_share
     }
 
     pub fn grant_credit(&mut self, work: f64) {
@@ -196,6 +205,7 @@ impl HeuristicSchedule {
     pub fn record_search_work(&mut self, work: f64, frontier: &Frontier) {
         self.entries.iter().for_each(|(heuristic, _)| heuristic.observe_frontier(frontier, work));
         self.credit += work * self.get_share();
+        self.total_work += work;
     }
 
     /// Returns whether a thread should run a heuristic although nodes are queued.
@@ -220,12 +230,23 @@ impl HeuristicSchedule {
             incumbent != Incumbent::ObjectiveOnly
                 || (funding != Funding::IdleThread && heuristic.is_applicable(true))
         };
+        let recent_work = self.entries.iter().map(|(_, record)| record.recent_work).sum::<f64>();
+        let estimate_gain = |(heuristic, record): &(Arc<dyn Heuristic>, Record)| match heuristic
+            .is_applicable(has_solution)
+            && is_allowed(&**heuristic)
+        {
+            true => {
+                rule::estimate_gain(record.recent_gain, record.recent_work / (recent_work + 1.0))
+            }
+            false => 0.0,
+        };
+        let mut shares = Vec::from_iter(self.entries.iter().map(estimate_gain));
+        rule::divide_time(&mut shares);
         let (record_index, (heuristic, record)) = (self.entries.iter_mut().enumerate())
-            .filter(|(_, (heuristic, _))| {
-                heuristic.is_applicable(has_solution) && is_allowed(&**heuristic)
-            })
-            .min_by_key(|(_, (heuristic, record))| {
-                let priority = record.get_priority() / heuristic.get_weight(has_solution);
+            .filter(|&(index, _)| shares[index] > 0.0)
+            .min_by_key(|(index, (heuristic, record))| {
+                let priority =
+                    record.get_priority(shares[*index]) / heuristic.get_weight(has_solution);
                 (!record.is_urgent(&**heuristic), priority as u64)
             })?;
         let call_index = record.call_count;
@@ -235,13 +256,21 @@ impl HeuristicSchedule {
         Some(Attempt { heuristic: heuristic.clone(), call_index, funding, record_index })
     }
 
-    pub fn finish_attempt(&mut self, attempt: &Attempt, work: f64, has_improved: bool) {
-        let success = f64::from(u8::from(has_improved));
+    /// `gain` is the fraction of the gap that the attempt has closed.
+    pub fn finish_attempt(&mut self, attempt: &Attempt, work: f64, gain: f64) {
+        self.total_work += work;
+        let previous_work = std::mem::replace(&mut self.decayed_at_work, self.total_work);
+        let retention =
+            rule::compute_retention(INITIAL_WORK + previous_work, INITIAL_WORK + self.total_work);
+        for (_, record) in &mut self.entries {
+            record.recent_work *= retention;
+            record.recent_gain *= retention;
+        }
         let record = &mut self.entries[attempt.record_index].1;
+        record.recent_work += work;
+        record.recent_gain += gain;
         record.running_count -= 1;
         record.work += work;
-        record.success_weight = 0.9 * record.success_weight + success;
-        self.success_weight = 0.93 * self.success_weight + success;
         if attempt.funding == Funding::Credit {
             self.charged_running_count -= 1;
             self.credit -= work;
@@ -266,6 +295,41 @@ mod tests {
         }
 
         fn run_attempt(&self, _context: &mut ThreadContext, _call_index: u64) {}
+    }
+
+    struct NamedHeuristic(&'static str);
+
+    impl Heuristic for NamedHeuristic {
+        fn get_name(&self) -> &'static str {
+            self.0
+        }
+
+        fn is_applicable(&self, _has_solution: bool) -> bool {
+            true
+        }
+
+        fn run_attempt(&self, _context: &mut ThreadContext, _call_index: u64) {}
+    }
+
+    #[test]
+    fn work_follows_the_size_of_the_gains_and_not_their_number() {
+        for (gain, expected_counts, expected_shares) in
+            [(1e-9, 480..=520, 0.1..0.101), (0.01, 880..=920, 0.8..1.1)]
+        {
+            let mut schedule = HeuristicSchedule::new(0.1);
+            for name in ["gaining", "failing"] {
+                schedule.register_heuristic(Arc::new(NamedHeuristic(name)));
+            }
+            let mut gaining_count = 0;
+            for _ in 0..1000 {
+                let attempt = schedule.start_attempt(Incumbent::Vector, Funding::Job).unwrap();
+                let is_gaining = attempt.heuristic.get_name() == "gaining";
+                gaining_count += usize::from(is_gaining);
+                schedule.finish_attempt(&attempt, 1e4, f64::from(is_gaining) * gain);
+            }
+            assert!(expected_counts.contains(&gaining_count), "{gaining_count} with {gain}");
+            assert!(expected_shares.contains(&schedule.get_share()), "{}", schedule.get_share());
+        }
     }
 
     #[test]

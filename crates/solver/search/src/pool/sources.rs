@@ -62,14 +62,10 @@ impl SourceTable {
         }
     }
 
-    /// A root is serial. A small model depends on it, and a large one first serves the other claims.
+    /// A root is serial.
     fn claim_root_thread(&mut self) {
-        let share = &mut self.shares[TaskKind::Tree];
-        share.claim =
+        self.shares[TaskKind::Tree].claim =
             ROOT_SHARES[usize::from(self.is_large)].min(1.0 / self.job.thread_count as f32);
-        if !self.is_large {
-            share.claim_rank = 0;
-        }
     }
 
     pub fn restart_clock(&mut self) {
@@ -117,7 +113,7 @@ impl SourceTable {
         let describe_kinds = || {
             let describe = |(kind, share): (TaskKind, &Share)| {
                 let Share { reserved, claim, weight, .. } = share;
-                format!("{kind:?} {:.2} s ({reserved:.2}, {claim:.2}, {weight:.2})", seconds[kind])
+                format!("{kind:?} {:.2} s ({reserved:.2}, {claim:.2}, {weight:.3})", seconds[kind])
             };
             let kinds = self
                 .shares
