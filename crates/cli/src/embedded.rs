@@ -280,6 +280,13 @@ async fn submit_or_resume(
     let Some(previous) = service.list_jobs().await?.jobs.pop() else {
         return service.submit_job(submission, None).await;
     };
+    let settings = &submission.options.settings;
+    if !settings.is_empty() && *settings != previous.options.settings {
+        return Err(ApiError::bad_input(format!(
+            "{} holds a solve with other settings than those of --set; omit --set, or pass another --data-dir",
+            directory.display()
+        )));
+    }
     if previous.earlier_result.is_some() {
         inherit_options(&mut submission.options, previous.options.clone());
     }
@@ -319,7 +326,7 @@ async fn submit_or_resume(
                 if has_search_left {
                     output.print_progress(&format!("Resuming after {:.1} s", job.elapsed_seconds));
                 }
-                return result.map(|job| warn_about_ignored_options(job, options));
+                return result.map(|job| warn_about_pool(job, options));
             }
         }
     } else if is_gap_too_large {
@@ -336,17 +343,14 @@ async fn submit_or_resume(
 fn inherit_options(options: &mut JobOptions, stored: JobOptions) {
     options.audit |= stored.audit;
     (options.seed, options.name) = (stored.seed, stored.name);
+    options.settings = stored.settings;
     if options.pool_size.is_none() {
         (options.pool_size, options.min_distance) = (stored.pool_size, stored.min_distance);
     }
 }
 
-/// A job keeps its settings, and one that cannot resume does not take the pool options of `options`.
-fn warn_about_ignored_options(mut job: JobStatus, options: &JobOptions) -> JobStatus {
-    if !options.settings.is_empty() && options.settings != job.options.settings {
-        let warning = "the job keeps the settings of its first run, so --set has no effect; pass another --data-dir";
-        job.warnings.push(warning.to_owned());
-    }
+/// A job that cannot resume does not take the pool options of `options`.
+fn warn_about_pool(mut job: JobStatus, options: &JobOptions) -> JobStatus {
     let get_pool = |options: &JobOptions| (options.pool_size, options.min_distance.unwrap_or(1));
     if options.pool_size.is_some() && get_pool(options) != get_pool(&job.options) {
         let warning = "the search has ended, so --pool-size and --min-distance have no effect; pass another --data-dir";

@@ -67,10 +67,9 @@ fn a_solve_ends_with_the_table_and_a_resumed_one_keeps_its_settings() {
     sandbox.write_file("knapsack.lp", &knapsack.format_lp());
     let outcome = sandbox.run_command("solve knapsack.lp --data-dir data --set tree.restarts=off");
     assert_contains(&outcome.stderr, "THREAD-SECONDS");
-    let outcome =
-        sandbox.run_command("solve knapsack.lp --data-dir data --set tree.restarts=on --json");
-    let job = outcome.expect_json(0);
+    let job = sandbox.run_json("solve knapsack.lp --data-dir data");
     assert_eq!(job["objective"], knapsack.solve_exactly().0);
     assert_eq!(job["options"]["settings"]["tree.restarts"], "off");
-    assert_contains(&outcome.stderr, "--set has no effect");
+    let arguments = "solve knapsack.lp --data-dir data --set tree.restarts=on";
+    assert_contains(&sandbox.expect_error(arguments, 2, "bad_input"), "other settings");
 }

@@ -32,6 +32,7 @@ VALUES = {
     "stall_time": 4000,
     "pool_size": 7,
     "min_distance": 2,
+    "settings": {"heuristic.rins": "off"},
 }
 # These exclude others, or name a job.
 SINGLE_VALUES = {"count": True, "start_job": "1", "replace": True, "after": "1"}
@@ -50,6 +51,8 @@ PREREQUISITES = {"min_distance": {"pool_size": 7}, "replace": {"start_job": "1"}
 def format_options(options):
     arguments = []
     for name, value in options.items():
+        if name == "settings":
+            name, value = "set", [f"{key}={setting}" for key, setting in value.items()]
         flag = "--" + name.replace("_", "-")
         values = value if isinstance(value, list) else [value]
         arguments += [flag] if value is True else [f"{flag}={element}" for element in values]
@@ -140,7 +143,8 @@ def test_local_restart_keeps_each_option_and_the_pool(directory):
     data_options = ["--data-dir", directory / "state"]
     command = ["solve", directory / "model.lp", "--threads", 1, *data_options]
     kept_options = {
-        name: VALUES[name] for name in ("name", "audit", "seed", "pool_size", "min_distance")
+        name: VALUES[name]
+        for name in ("name", "audit", "seed", "pool_size", "min_distance", "settings")
     }
     (directory / "empty.sol").write_text("=obj= 0\n")
     first_options = kept_options | {"gap": 0.008, "start": directory / "empty.sol"}
