@@ -66,14 +66,7 @@ impl NeighbourhoodSearch<'_> {
                     || !self.selector.donors.is_empty())
         };
         let table = lineage.get_strategies();
-        shunter_settings::define_switch!(NEW, "policy.new_improve", true, "TUNE");
-        let objective = lineage.get_objective();
-        let gap = self.selector.guide.objective.map_or(objective.abs(), |bound| objective - bound);
-        let gap = gap.max(1e-9 * objective.abs().max(1.0));
-        let strategy = match NEW.is_on() {
-            true => table.choose_by_rule(table.get_age(), gap, is_allowed, context.get_random()),
-            false => table.choose_strategy(table.get_age(), is_allowed, context.get_random()),
-        };
+        let strategy = table.choose_strategy(table.get_age(), is_allowed, context.get_random());
         let Some(strategy) = strategy else { return };
         if strategy.is_untried {
             lineage.untried_strategies.lock().push(strategy.index);

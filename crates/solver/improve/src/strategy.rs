@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use shunter_clock::Instant;
 use shunter_heuristics::ChoiceMethod;
 use shunter_lns::{ClassSet, RowStructure};
-use shunter_policy::rule;
 
 use crate::{methods::Method, selection::Selection};
 
@@ -195,46 +194,6 @@ impl StrategyTable {
     /// Returns the thread-seconds of all attempts.
     pub fn get_total_seconds(&self) -> f64 {
         self.statistics.total_seconds
-    }
-
-    /// Divides the time by [`rule`]: among the families of methods, and then within one. A `gap` measures the gains.
-    pub fn choose_by_rule(
-        &self,
-        age: Duration,
-        gap: f64,
-        is_allowed: impl Fn(&Strategy) -> bool,
-        random: &mut impl Rng,
-    ) -> Option<Strategy> {
-        let strategies = (0..self.series.len()).flat_map(|index| self.list_open_levels(index, age));
-        let mut families = [const { Vec::new() }; Method::FAMILY_COUNT];
-        for strategy in strategies.filter(is_allowed) {
-            families[strategy.method.get_family_index()].push(strategy);
-        }
-        let estimate_gain = |usage: Usage, total: Usage| {
-            rule::estimate_gain(usage.gain / gap, usage.seconds / total.seconds.max(1e-9))
-        };
-        let family_usages = families.each_ref().map(|strategies| {
-            let mut total = Usage::default();
-            strategies.iter().for_each(|strategy| total.add_usage(self.get_usage(strategy.index)));
-            total
-        });
-        let total = self.sum_usage();
-        let mut family_shares: [f64; Method::FAMILY_COUNT] = std::array::from_fn(|index| {
-            f64::from(!families[index].is_empty()) * estimate_gain(family_usages[index], total)
-        });
-        rule::divide_time(&mut family_shares);
-        let mut candidates = Vec::new();
-        for (index, strategies) in families.iter().enumerate() {
-            let usages = strategies.iter().map(|strategy| self.get_usage(strategy.index));
-            let mut shares =
-                Vec::from_iter(usages.map(|usage| estimate_gain(usage, family_usages[index])));
-            rule::divide_time(&mut shares);
-            let get_probability = |(strategy, share): (&Strategy, f64)| {
-                (*strategy, family_shares[index] * share / strategy.expected_seconds)
-            };
-            candidates.extend(strategies.iter().zip(shares).map(get_probability));
-        }
-        candidates.choose_weighted(random, |entry| entry.1).ok().map(|entry| entry.0)
     }
 
     /// Divides one part of the time by the square of the rate of gain, and the rest among the families.
