@@ -14,7 +14,7 @@ from gmpy2 import mpq
 
 from differential.commands import Reply, run_shunter
 from differential.lp_format import format_lp, format_terms, format_values
-from differential.trials import CPU_SECONDS
+from differential.trials import CPU_SECONDS, VIOLATION_MARGIN
 from generators.levels import Case, generate_case, get_family
 from oracle.feasibility import RELATIVE_ROUNDING_ERROR
 from oracle.levels import Level, LevelOptima, find_reference_optima, needs_allowances, replace_costs
@@ -74,6 +74,18 @@ def compute_tolerance(value: Rational) -> Rational:
     return max(mpq("1e-6"), abs(value) / 10**9)
 
 
+def has_rounded_number(case: Case) -> bool:
+    """Returns whether a number of `case` has over 5 decimal places."""
+    numbers: list[Rational] = []
+    for level in case.levels:
+        numbers += [*level.costs.values(), parse_number(level.absolute_tolerance)]
+    for row in case.model.rows.values():
+        numbers += [*row.terms.values(), row.lower, row.upper]
+    for column in case.model.columns.values():
+        numbers += [column.lower, column.upper]
+    return any(number * 10**5 % 1 for number in numbers)
+
+
 def list_leading_faults(case: Case, expected: Result, job: Reply) -> Iterator[str]:
     """Compares the results of the first searches with the optima of the canonical model."""
     objectives = [mpq(level["objective"]) for level in job.get("levels") or [job]]
@@ -108,7 +120,9 @@ def compare_levels(
         rounding_error = RELATIVE_ROUNDING_ERROR * sum(map(abs, terms or row_terms))
         # Behind a level that allowances have improved, the optimum can be worse than the reference.
         base = optimum if is_tied else max(objective, optimum)
-        limit = base + level.compute_stated_tolerance(base) + compute_tolerance(base) + TIE_MARGIN
+        limit = base + level.compute_stated_tolerance(base) + compute_tolerance(base)
+        if has_rounded_number(case):
+            limit += VIOLATION_MARGIN if level is levels[0] else TIE_MARGIN
         if not reference.is_literal:
             # The reference has gained from every allowance, and the limit only from those it needs.
             limit += MATERIAL_DIFFERENCE * max(1, abs(base))

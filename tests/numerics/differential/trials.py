@@ -5,7 +5,7 @@ import re
 import shutil
 import subprocess
 import sys
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from gmpy2 import mpq
@@ -18,9 +18,11 @@ from oracle.model import Model, Rational, Values, parse_finite_number
 from oracle.mps import parse_values
 from oracle.relaxation import match_penalties
 from oracle.search import Result
-from oracle.solve import Options, build_penalized_model, is_decided_by_check
+from oracle.solve import Options, build_penalized_model, is_decided_by_check, solve_model
 
 CPU_SECONDS = 10
+#: Above the margin of the limit of a violation, 4.9e-10.
+VIOLATION_MARGIN = mpq("5e-10")
 AUDIT_CHECKER = Path(__file__).resolve().parents[2] / "audit/check_audit.py"
 
 
@@ -131,8 +133,12 @@ def check_solution(directory: Path, trial: Trial, expected: Result, job: Reply) 
             rounding_error += RELATIVE_ROUNDING_ERROR * sum(map(abs, terms))
     least = expected.total_violation
     if total_violation > least + max(mpq("2e-6"), 2 * least / 10**9) + rounding_error:
-        description = f"expected {float(least)}; actual {float(total_violation)}"
-        raise Mismatch("avoidable violation", description)
+        # A positive violation is limited to its optimum in the numbers of the file.
+        literal_options = replace(options, feasibility_tolerance=mpq(0))
+        limit = least and solve_model(model, literal_options).total_violation
+        if total_violation > limit + VIOLATION_MARGIN + rounding_error:
+            description = f"expected {float(max(least, limit))}; actual {float(total_violation)}"
+            raise Mismatch("avoidable violation", description)
     violations = find_violations(canonical_model, values)
     if violations and not is_decided_by_check(model, options):
         raise Mismatch("solution violates the canonical model", ", ".join(violations))
