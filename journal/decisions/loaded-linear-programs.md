@@ -51,7 +51,7 @@ A session solves it in 2.7 s without presolve. The support is tried only for a c
 
 In a Benders re-solve, half of the child's time is the simplex method, of which sifting takes a third. Allowances, the bound, the correction and acceptance take 6 to 9% each.
 
-The Pyomo plugin walks the expressions itself, and keeps the column order and labels of the LP writer, so a `data_dir` of 0.4.0 resumes. The exception is a model without any constraint, to which that writer added a row.
+The Pyomo plugin walks the expressions itself, and keeps the column order and labels of the LP writer, so a `data_dir` of 0.4.0 resumes. That includes the row that the writer adds to a model without constraints.
 
 ## Derived jobs and lazy rows
 
@@ -65,5 +65,4 @@ A rejected plan may be an incumbent of the base job, but is never the result of 
 - Try `correct_on_support` for the candidates of a MIP with a large continuous part. The same LP of least changes probably explains why a partly relaxed week gets poor plans.
 - A cold session has no presolve.
 - The rest of the Pyomo plugin's time is spread over names, the walk for fixed integers, and Pyomo's visitor. The plugins build a new model for each solve, so they keep no basis.
-- A job's log still says to resume from a temporary directory that Python then deletes.
 - `conflict --minimize`, for which `LpSession` gives warm deletion tests and rays.

@@ -81,6 +81,11 @@ class MatrixBuilder:
             self._is_maximization, self._costs = self._convert_objective(model)
             for constraint in model.component_data_objects(Constraint, active=True, sort=SORTER):
                 self._add_constraint(constraint)
+        # Pyomo's writer adds a row to a model in which no constraint has a variable.
+        one_index = self._variable_indices.get(id(self._one))
+        self._constant_row: Terms | None = None
+        if all(row.terms.variables == [one_index] for row in self.rows):
+            self._constant_row = self._convert_terms({id(self._one): 1})
         used_indices = list(self._variable_indices.values())
         for constraint in model.component_data_objects(SOSConstraint, active=True, sort=SORTER):
             self._add_set(constraint)
@@ -188,6 +193,9 @@ class MatrixBuilder:
         for row, label in zip(self.rows, row_labels, strict=True):
             sides = convert_sides(row.sense, f"the side of {names[row.component]}", row.side)
             core.add_row(*sides, row.sense, label, map_terms(row.component, row.terms))
+        if terms := self._constant_row:
+            entries = map_terms(terms.variables[0], terms)
+            core.add_row(1.0, 1.0, "=", "c_e_ONE_VAR_CONSTANT", entries)
         for component, order, weights in self._sets:
             if order not in (1, 2):
                 raise ShunterError(

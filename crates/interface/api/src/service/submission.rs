@@ -2,7 +2,7 @@
 
 use shunter_client::{ApiError, JobOptions, Upload};
 use shunter_ledger::{BlobHash, JobId};
-use shunter_model::{MAX_FEASIBILITY_TOLERANCE, ParsedModel};
+use shunter_model::{Logic, MAX_FEASIBILITY_TOLERANCE, ParsedModel};
 
 use super::{
     options::validate_limits,
@@ -30,7 +30,11 @@ impl Submission {
     pub(super) fn hash_model_files(&self) -> BlobHash {
         // The name may come from the file name, which is no part of the model's identity.
         let model_hash = BlobHash(self.model.model.hash_without_name());
-        let logic = format!("{:?}", self.model.logic);
+        // Jobs store the hash, so this text must not change. The model already has the auxiliary columns.
+        let Logic { indicators, sets, semicontinuous, auxiliary_columns: _ } = &self.model.logic;
+        let logic = format!(
+            "Logic {{ indicators: {indicators:?}, sets: {sets:?}, semicontinuous: {semicontinuous:?} }}"
+        );
         let (fix, decomposition) = (get_content(&self.fix), get_content(&self.decomposition));
         let levels = serde_json::to_vec(&self.model.levels).expect("plain data");
         let mut parts = vec![logic.as_bytes(), fix, decomposition];
