@@ -44,6 +44,8 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(120);
 const SUBMIT_STOP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The Python client sets it, because a process that is killed cannot stop its solve.
 const STOP_WITHOUT_READER_VARIABLE: &str = "SHUNTER_STOP_WITHOUT_READER";
+/// The Python client sets it if it removes `--data-dir` after a solve that ends without an error.
+const NO_RESUME_HINT_VARIABLE: &str = "SHUNTER_NO_RESUME_HINT";
 
 pub async fn solve_locally(arguments: SolveArguments, output: Output) -> CommandResult {
     arguments.threads.inspect(|count| shunter_parallel::set_thread_limit(count.get()));
@@ -130,7 +132,8 @@ pub async fn solve_locally(arguments: SolveArguments, output: Output) -> Command
         end_sync_deferral(&disk).await?;
     }
     // The only copy of a temporary directory's name must not depend on `--quiet`.
-    if job.is_resumable && (directory.is_temporary || !output.is_quiet) {
+    let is_hint_enabled = !output.is_quiet && std::env::var_os(NO_RESUME_HINT_VARIABLE).is_none();
+    if job.is_resumable && (directory.is_temporary || is_hint_enabled) {
         print_notice(&format!("Stopped with the status {}. {resume_hint}", job.status));
     }
     let exit_code = match output.print_outcome(&job, arguments.result.require_solution) {

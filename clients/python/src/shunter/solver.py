@@ -295,12 +295,15 @@ def solve_locally(
     monitor: Monitor | None,
 ) -> Result:
     solution_file = directory / SOLUTION_FILE_NAME
+    # A solve without an error removes `directory`, so its log must not name it.
+    variables = {} if options["data_dir"] else {"SHUNTER_NO_RESUME_HINT": "1"}
     options["data_dir"] = options["data_dir"] or directory / "data"
     arguments = [binary, "solve", "--json", f"--solution={solution_file}"]
     arguments += [] if log.streams else ["--quiet"]
     arguments += ["--json-lines"] if monitor else []
     arguments += format_options(options, directory)
-    job = JobStatus.parse_json(run_command([*arguments, "--", os.fspath(model)], log, monitor))
+    arguments += ["--", os.fspath(model)]
+    job = JobStatus.parse_json(run_command(arguments, log, monitor, variables))
     if not job.has_solution:
         return Result(job, None)
 
@@ -337,14 +340,17 @@ def format_options(options: Mapping[str, Any], scratch_directory: Path) -> list[
 
 
 def run_command(
-    arguments: list[str], log: SolverLog, monitor: Monitor | None = None
+    arguments: list[str],
+    log: SolverLog,
+    monitor: Monitor | None = None,
+    variables: Mapping[str, str] | None = None,
 ) -> dict[str, Any]:
-    """Run a `shunter --json` command, and return the object that it prints."""
+    """Run a `shunter --json` command with the environment `variables`, and return its object."""
     # With the inherited stderr, a terminal gets the live line.
     inherits_stderr = log.streams in ([], [sys.__stderr__]) and not log.hidden_warnings
     stderr = None if inherits_stderr else subprocess.PIPE
     # The pipe of stdout closes if this process is killed.
-    environment = {**os.environ, "SHUNTER_STOP_WITHOUT_READER": "1"}
+    environment = {**os.environ, **(variables or {}), "SHUNTER_STOP_WITHOUT_READER": "1"}
     # A file for the output could lose the error of a full disk.
     with subprocess.Popen(
         arguments, stdout=subprocess.PIPE, stderr=stderr, env=environment, encoding="utf-8"
