@@ -19,14 +19,21 @@ def report_estimates(monkeypatch):
     )
 
 
+def select_job_options(directory, is_integer):
+    """Only a job can return estimates. A local linear program is one only with `data_dir`."""
+    return {"duals": "relaxation"} if is_integer else {"data_dir": directory / "data"}
+
+
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
 @pytest.mark.parametrize("relax_rows", [None, "power=100"])
-def test_pulp_gets_only_exact_duals(report_estimates, relax_rows):
+@pytest.mark.parametrize("category", [pulp.LpContinuous, pulp.LpInteger])
+def test_pulp_gets_only_exact_duals(directory, report_estimates, relax_rows, category):
     problem = pulp.LpProblem("week")
-    locos = problem.add_variable("locos", 0, cat=pulp.LpInteger)
+    locos = problem.add_variable("locos", 0, cat=category)
     problem += 40 * locos
     problem += (power := locos >= 3), "power"
-    solver = Shunter(msg=False, threads=1, relax_rows=relax_rows, duals="relaxation")
+    options = select_job_options(directory, category == pulp.LpInteger)
+    solver = Shunter(msg=False, threads=1, relax_rows=relax_rows, **options)
     problem.solve(solver)
     assert (power.pi, locos.dj) == (40, 0)
     report_estimates()
@@ -35,13 +42,15 @@ def test_pulp_gets_only_exact_duals(report_estimates, relax_rows):
     assert (power.pi, locos.dj, solver.result.duals.rows) == (None, None, {"power": 40})
 
 
-def test_pyomo_gets_only_exact_duals(report_estimates):
+@pytest.mark.parametrize("domain", [pyomo.NonNegativeReals, pyomo.NonNegativeIntegers], ids=str)
+def test_pyomo_gets_only_exact_duals(directory, report_estimates, domain):
     model = pyomo.ConcreteModel()
-    model.locos = pyomo.Var(within=pyomo.NonNegativeIntegers)
+    model.locos = pyomo.Var(within=domain)
     model.cost = pyomo.Objective(expr=40 * model.locos)
     model.power = pyomo.Constraint(expr=model.locos >= 3)
     model.dual, model.rc = (pyomo.Suffix(direction=pyomo.Suffix.IMPORT) for _ in range(2))
-    solver = shunter.pyomo.Shunter(threads=1, duals="relaxation")
+    options = select_job_options(directory, model.locos.is_integer())
+    solver = shunter.pyomo.Shunter(threads=1, **options)
     solver.solve(model)
     assert model.dual[model.power] == 40
     report_estimates()
