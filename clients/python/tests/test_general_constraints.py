@@ -262,3 +262,59 @@ def test_convex_cost_needs_no_bound_and_has_duals(tmp_path):
     result = shunter.solve(path, threads=1, duals="fixed")
     assert (result.job.objective, result.values) == (1705, {"hours": 70})
     assert (result.duals.rows, result.duals.reduced_costs) == ({"demand": 30}, {})
+
+
+def draw_feasible_case(kind, first_seed):
+    cases = (Case(kind, seed) for seed in itertools.count(1000 * (first_seed + 1)))
+    return next(case for case in cases if len(list(case.list_solutions())) > 1)
+
+
+def compute_true_cost(solutions, values):
+    """Return the objective of the element of `solutions` that has `values`."""
+    (objective,) = {
+        objective
+        for objective, solution in solutions
+        if all(abs(values.get(name, 0) - value) < 1e-5 for name, value in solution.items())
+    }
+    return pytest.approx(float(objective), abs=1e-5)
+
+
+@pytest.mark.parametrize("seed", range(max(1, MODEL_COUNT // 4)))
+@pytest.mark.parametrize("kind", KINDS)
+def test_job_options_agree_with_enumeration(shared_cluster, tmp_path, kind, seed):
+    case, path, client = draw_feasible_case(kind, seed), tmp_path / "g.lp", shared_cluster.client
+    solutions = sorted(case.list_solutions(), key=lambda entry: case.sense * entry[0])
+    (optimum, _), (_, worst) = solutions[0], solutions[-1]
+    expected = case.select_optimum([optimum])
+    path.write_text(case.format_lp())
+
+    def solve_job(**options):
+        return client.wait_for_job(client.submit_job(path, max_threads=1, **options).job_id)
+
+    result = solve_job(start=worst, pool_size=5, cutoff=float(solutions[-1][0]) + case.sense)
+    assert result.job.objective == expected
+    pool = client.get_pool(result.job.job_id)
+    assert all(objective == compute_true_cost(solutions, values) for objective, values in pool)
+    points = {tuple(values.get(name, 0) for name in INTEGERS + BINARIES) for _, values in pool}
+    assert len(points) == len(pool)
+    duals = client.get_duals(result.job.job_id)
+    assert duals.objective == expected and set(duals.reduced_costs) <= set(case.costs)
+    assert solve_job(cutoff=float(optimum) + case.sense * 1e-4).job.objective == expected
+    assert solve_job(cutoff=float(optimum) - case.sense * 1e-4).job.status == "cutoff"
+
+    fixings = {name: worst[name] for name in INTEGERS}
+    fixed_job = solve_job(fix=fixings, start_job=result.job.job_id).job
+    matching = (cost for cost, values in solutions if fixings.items() <= values.items())
+    assert fixed_job.objective == case.select_optimum(matching)
+    (comparison,) = client.compare_jobs(result.job.job_id, fixed_job.job_id)["jobs"]
+    assert {entry["name"] for entry in comparison["changed_variables"]} <= set(case.costs)
+
+    # The least violation of an infeasible row is the first level.
+    side, case.side = -1000, math.inf
+    points = [(case.sum_terms(case.row, False, x), cost) for cost, x in case.list_solutions()]
+    least_activity, case.side = min(points)[0], side
+    path.write_text(case.format_lp())
+    job = solve_job(relax_rows="row", start=worst).job
+    assert job.levels[0]["objective"] == pytest.approx(float(least_activity - side))
+    tied = (cost for activity, cost in points if activity == least_activity)
+    assert job.objective == pytest.approx(case.select_optimum(tied).expected, abs=1e-4)

@@ -239,6 +239,34 @@ pub fn decode_attachment<T: DeserializeOwned>(bytes: Array<u8>) -> Result<Option
     has_attachment.then(|| BlobReader::new(bytes, ATTACHMENT_TAG)?.read_value()).transpose()
 }
 
+/// The name of a column or row, if it is auxiliary.
+#[derive(serde::Deserialize)]
+#[serde(from = "String")]
+struct AuxiliaryName(Option<Box<str>>);
+
+impl From<String> for AuxiliaryName {
+    fn from(name: String) -> Self {
+        Self(crate::is_auxiliary_name(&name).then(|| name.into()))
+    }
+}
+
+/// The index and the name of each auxiliary column, or of each auxiliary row.
+type AuxiliaryNames = Vec<(usize, Box<str>)>;
+
+/// Returns the problem of a model blob, and its auxiliary columns and rows. Keeps no other name in memory.
+pub(crate) fn decode_auxiliary_names(
+    bytes: Array<u8>,
+) -> Result<(Problem, [AuxiliaryNames; 2]), DecodeError> {
+    let mut reader = open_model(bytes)?;
+    let problem = reader.read_problem()?;
+    let (_, _, columns, rows): (String, Sense, Vec<AuxiliaryName>, Vec<AuxiliaryName>) =
+        reader.read_value()?;
+    let select_names = |names: Vec<AuxiliaryName>| {
+        names.into_iter().enumerate().filter_map(|(index, name)| Some((index, name.0?))).collect()
+    };
+    Ok((problem, [columns, rows].map(select_names)))
+}
+
 impl Problem {
     pub fn encode_blob(&self) -> Vec<u8> {
         let mut writer = BlobWriter::new(PROBLEM_TAG);

@@ -18,6 +18,7 @@ mod matrix;
 mod named_solution;
 mod objective;
 mod objective_level;
+mod piecewise_costs;
 mod problem;
 mod read;
 mod solution_encoding;
@@ -52,6 +53,7 @@ pub use logic::{Condition, Indicator, Logic, OrderedSet, Semicontinuous};
 pub use matrix::{SparseMatrix, SparseVector};
 pub use named_solution::{MatchedSolution, NamedSolution};
 pub use objective_level::ObjectiveLevel;
+pub use piecewise_costs::PiecewiseCost;
 pub use problem::{Model, Problem, ProblemBuilder, Sense};
 pub use read::{
     Format, ModelSize, ParsedModel, ReadError, SizeCheck,

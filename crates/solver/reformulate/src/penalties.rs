@@ -4,32 +4,38 @@
 use std::sync::Arc;
 
 use shunter_acceptance::accept_solution;
-use shunter_model::{Array, DecimalSum, DecodeError, MAX_ALLOWANCE, Problem, decode_attachment};
+use shunter_model::{
+    Array, DecimalSum, DecodeError, MAX_ALLOWANCE, PiecewiseCost, Problem, decode_attachment,
+};
 use shunter_propagate::get_rounding_error_factor;
 
 use crate::job_model::{Definition, JobModel, Mapping, RelaxedSide, RowViolation};
 
-/// The penalty columns of a job's model. The default is that of a model without any.
+/// The penalty columns and the piecewise-linear costs of a job's model. The default is that of a model without any.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Penalties(Option<Arc<Mapping>>);
+pub struct Penalties(Option<Arc<(Mapping, Vec<PiecewiseCost>)>>);
 
 impl Penalties {
     pub fn decode_blob(model_blob: Array<u8>) -> Result<Self, DecodeError> {
-        let mapping: Option<Mapping> = decode_attachment(model_blob)?;
-        let has_penalties =
-            |mapping: &Mapping| !mapping.relaxed_sides.is_empty() || !mapping.reference.is_empty();
-        Ok(Self(mapping.filter(has_penalties).map(Arc::new)))
+        let Some(mapping) = decode_attachment::<Mapping>(model_blob.clone())? else {
+            return Ok(Self(None));
+        };
+        let functions = PiecewiseCost::decode_blob(model_blob, &mapping.objective)?;
+        let has_charges = !mapping.relaxed_sides.is_empty()
+            || !mapping.reference.is_empty()
+            || !functions.is_empty();
+        Ok(Self(has_charges.then(|| Arc::new((mapping, functions)))))
     }
 
-    /// Lowers each penalty column of a verified solution of `problem` to what the user's columns
-    /// need, and returns the objective and the values. Heuristics leave those columns higher.
+    /// Lowers each penalty column and piecewise-linear cost of a verified solution of `problem` to what the
+    /// user's columns need, and returns the objective and the values. Heuristics leave them higher.
     pub fn remove_excess_charges(
         &self,
         problem: &Problem,
         objective: f64,
         values: Vec<f64>,
     ) -> (f64, Vec<f64>) {
-        let Some(mapping) = &self.0 else { return (objective, values) };
+        let Some((mapping, functions)) = self.0.as_deref() else { return (objective, values) };
         let (user_values, mut lowered) = (&values[..mapping.objective.len()], values.clone());
         for (column, definition) in mapping.iterate_definitions() {
             // A penalty would magnify a change within the rounding error, past the bound.
@@ -39,10 +45,29 @@ impl Penalties {
                 lowered[column] = amount;
             }
         }
-        match (lowered != values).then(|| accept_solution(problem, &mut lowered)) {
-            Some(Ok(objective)) => (objective, lowered),
-            _ => (objective, values),
+        let (objective, values) = select_accepted(problem, lowered, (objective, values));
+        if functions.is_empty() {
+            return (objective, values);
         }
+        let mut lowered = values.clone();
+        for function in functions {
+            function.remove_excess_cost(&mapping.objective, &mut lowered);
+        }
+        let (lowered_objective, values) = select_accepted(problem, lowered, (objective, values));
+        // The objective of an earlier level has no such cost, and can be that of an unrounded point.
+        (lowered_objective.min(objective), values)
+    }
+}
+
+/// Returns `lowered` with its objective if it differs from `verified` and is feasible, and otherwise `verified`.
+fn select_accepted(
+    problem: &Problem,
+    mut lowered: Vec<f64>,
+    verified: (f64, Vec<f64>),
+) -> (f64, Vec<f64>) {
+    match (lowered != verified.1).then(|| accept_solution(problem, &mut lowered)) {
+        Some(Ok(objective)) => (objective, lowered),
+        _ => verified,
     }
 }
 

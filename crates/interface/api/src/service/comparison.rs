@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use shunter_client::{ApiError, ChangedVariable, JobComparison, JobStatus};
 use shunter_ledger::{JobRecord, Ledger, LedgerError};
-use shunter_model::{MAX_ALLOWANCE, NamedSolution, VariableKeys};
+use shunter_model::{MAX_ALLOWANCE, NamedSolution, VariableKeys, is_auxiliary_name};
 use shunter_reformulate::JobModel;
 use shunter_transport::run_blocking;
 
@@ -30,7 +30,7 @@ struct Plan {
 impl Plan {
     fn iter_variables(&self) -> impl Iterator<Item = (&String, f64)> {
         let names = &self.model.linear.column_names[..self.model.get_user_column_count()];
-        names.iter().zip(self.values.iter().copied())
+        names.iter().zip(self.values.iter().copied()).filter(|(name, _)| !is_auxiliary_name(name))
     }
 }
 

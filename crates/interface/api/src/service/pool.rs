@@ -5,6 +5,7 @@ use std::time::Duration;
 use shunter_client::{ApiError, ErrorCode, JobPool, PooledSolution};
 use shunter_coordinator::count_integer_differences;
 use shunter_ledger::{CheckedStart, Incumbent, JobRecord, JobSpec, PoolOptions};
+use shunter_model::is_auxiliary_name;
 use shunter_transport::run_blocking;
 use tokio::time::{Instant, timeout_at};
 
@@ -71,10 +72,11 @@ impl Service {
         };
         self.reserve_memory(self.estimate_demand(&record, JobPart::Names).await).await?;
         let (model, mut solutions) = (self.load_model(&record).await?, Vec::new());
-        let (is_integer, mut points) = (
-            &model.linear.problem.is_integer[..model.get_user_column_count()],
-            Vec::<Vec<f64>>::new(),
-        );
+        let is_integer = &Vec::from_iter((0..model.get_user_column_count()).map(|column| {
+            model.linear.problem.is_integer[column]
+                && !is_auxiliary_name(&model.linear.column_names[column])
+        }));
+        let mut points = Vec::<Vec<f64>>::new();
         for incumbent in record.incumbent.clone().into_iter().chain(pool) {
             let values = self.load_incumbent(&incumbent).await?;
             let distances = Vec::from_iter(

@@ -150,8 +150,9 @@ impl Service {
         let model = self.load_model(record).await?;
         let start_blob = self.get_blob(start_hash).await?;
         let start_values = decode_solution(&start_blob, values.len()).map_err(ApiError::failed)?;
-        let decided =
-            (0..model.get_user_column_count()).filter(|&column| !start_values[column].is_nan());
+        let decided = (0..model.get_user_column_count()).filter(|&column| {
+            !start_values[column].is_nan() && !is_auxiliary_name(&model.linear.column_names[column])
+        });
         let changed = (decided.clone())
             .filter(|&column| (start_values[column] - values[column]).abs() > MAX_ALLOWANCE);
         let describe_change = |column: usize| {

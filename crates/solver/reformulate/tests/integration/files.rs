@@ -1,9 +1,9 @@
 //! Models with continuous columns, as other programs write them, and the refusals.
 
-use shunter_acceptance::check_solution;
+use shunter_acceptance::{accept_solution, check_solution};
 use shunter_generate::random::solve_by_enumeration;
 use shunter_model::{ParsedModel, parse_model, parse_solution, read_solution};
-use shunter_reformulate::{JobModel, LevelSolution, Options, reformulate_model};
+use shunter_reformulate::{JobModel, LevelSolution, Options, Penalties, reformulate_model};
 
 const DIRECTORY: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../shared/model/tests/data/writers");
@@ -129,4 +129,25 @@ fn violation_ranks_before_a_small_cost_on_a_large_value() {
     assert_eq!(compute_optimum(&first_level), 0.0);
     let solution = LevelSolution { objective: 0.0, values: &[2e5, 1.0, 0.0], completion: None };
     assert_eq!(compute_optimum(&first_level.build_next_level(0, solution)), 1e5);
+}
+
+#[test]
+fn piecewise_cost_of_any_solution_is_that_of_its_argument() {
+    // Each function has the value 4 at x = 4. The values are those of x and the auxiliary columns.
+    let cases: [(&str, &[f64], f64); 3] = [
+        ("(0, 0) (4, 4) (8, 24)", &[4.0, 0.0, 1.0], 20.0),
+        ("(2, 3) (3, 3) (5, 5) (6, 9)", &[4.0, -1.0, 0.5, 2.0], 12.0),
+        ("(0, 0) (4, 4) (4, 9) (8, 24)", &[4.0, 0.0, 0.0, 1.0, 0.0], 9.0),
+    ];
+    for (points, values, charged) in cases {
+        let text = format!(
+            "Minimize\n __pwl(x)\nSubject To\n c: x >= 1\nBounds\n x <= 8\nPWLObj\n x: {points}\nEnd\n"
+        );
+        let job = reformulate_text(&text, &[]).unwrap();
+        let (problem, mut values) = (&job.linear.problem, values.to_vec());
+        assert_eq!(accept_solution(problem, &mut values).ok(), Some(charged), "{points}");
+        let penalties = Penalties::decode_blob(job.encode_blob().into()).unwrap();
+        let (objective, values) = penalties.remove_excess_charges(problem, charged, values);
+        assert_eq!((objective, values[0]), (4.0, 4.0), "{points}");
+    }
 }

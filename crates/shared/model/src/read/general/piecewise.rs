@@ -1,5 +1,7 @@
 //! Piecewise-linear functions, as Gurobi defines them: the outer pieces extend without limit, and at a jump the
 //! function has each of the listed values, but none between them.
+//!
+//! [`crate::PiecewiseCost`] relies on the order of the added columns, and on the name of the row `argument`.
 
 use super::linearization::Linearizer;
 use crate::{
