@@ -5,15 +5,17 @@ but they read the order of the rows, or knew one family, and nothing confirmed t
 
 ## Results
 
-Shuffled and renamed models with half of the rows negated, parsing included, on 4 threads of a shared machine with a load of 40 to 60. One run each.
+Three shuffles of each model, which rename everything and negate half of the rows, each with its own seed. Wall time of the whole command, on 4 threads of a shared machine with a load of about 60.
+`check` accepts each solution on the shuffled model.
 
 | Model | Steps | Nonzeros | Stage | Proof |
-|---|---|---|---:|---:|
-| rail01 | projection, paths | 392,086 to 90,095 | 0.3 s | 1.0 s |
-| rail03 | projection, paths | 1,728,451 to 180,932 | 1.0 to 1.6 s | 4.1 s |
-| bab5 | diagrams | 155,520 to 44,241 | 0.03 s | 2.2 s |
-| bab6 | diagrams | 1,283,181 to 171,729 | 0.3 s | 3.3 to 5.2 s (3 seeds) |
+|---|---|---|---:|---|
+| rail01 | projection, paths | 392,086 to 90,095 | 0.3 s | 1.1, 1.3 and 1.5 s |
+| rail03 | projection, paths | 1,728,451 to 180,932 | 1.0 to 1.6 s | 4.2, 4.8 and 5.2 s |
+| bab5 | diagrams | 155,520 to 44,241 | 0.03 s | 3.5, 4.0 and 5.4 s |
+| bab6 | diagrams | 1,283,181 to 171,729 | 0.3 s | 6.9, 7.7 and 11.9 s |
 
+Of rail03's time, the search of the reformulated model is 0.5 s. The rest is reading, storing and the stage, whose detection is serial.
 The Python checker confirms the steps of rail03 in 50 s, and those of bab6 in 39 s.
 
 ## Three steps instead of one
@@ -35,7 +37,7 @@ A coupling row `x - y = 0` is locally symmetric to a node. Each rule below repai
 | Drop a candidate that overlaps a chosen one, or grow it again later | One person of bab6 lost arcs to a packing row across its duties, which is a valid source of a tree. Truncating the candidate at once is simpler, and trees now rank last |
 | All of these | Tracks with few slots have no large component. A first search among cost-free columns finds them |
 
-rail01 still has one train in seven pieces, which does not matter for its time.
+In rail01, some shuffles still split or shorten one train, which does not matter for its time.
 
 ## Diagrams
 
@@ -64,6 +66,6 @@ and `projection` removed 8 columns of traininstance6. Failed compilations took 0
 ## What remains
 
 - A node without incoming arcs ends a network early. So do a supply above 1 and a return arc from the sink.
-- `--penalize-changes` gives each arc of a track a cost, so the projection does not apply.
+- `--change-penalty` gives each arc of a track a cost, so the projection does not apply, and rail01 then has a gap of 10% after 15 s. bab6 is still proven in 7 s.
 - `paths` needs an exact sum for each coefficient, so the limit row of an objective level with 15-digit costs stops it.
 - The five flow detectors of the heuristics, the cuts and presolve read flows of many units after presolve. They do not use this one.

@@ -9,8 +9,8 @@ Shuffled models, parsing included, on 4 threads of a shared machine with a load 
 
 | Model | Result |
 |---|---|
-| timtab2 | Optimal, 1,096,557, in 208 s and 533 CPU seconds, with 9,101 nodes. One run |
-| ic97_potential | Optimal in 1.1 and 1.6 s |
+| timtab2 | Optimal, 1,096,557, in 117, 146 and 208 s (three shuffles), with 430 to 580 CPU seconds and under 10,000 nodes |
+| ic97_potential | Optimal in 1.0, 1.1 and 1.2 s (three shuffles) |
 | nh97_tension | Optimal in 0.6 and 0.8 s; 0.6 s without the steps |
 | icir97_tension | No gain after 40 s on one thread: bounds of 6,362 and 6,364 against 6,363, and objectives of 6,439 and 6,382 against 6,385 |
 
