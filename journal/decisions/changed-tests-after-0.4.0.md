@@ -36,4 +36,3 @@ The solutions and duals are equal. A local linear program has an empty `job_id`,
 
 - Give the audit checker the user's file, so that it derives the allowances itself.
 - Draw the quotas of the allocation test in only half of its cases.
-- No test enumerates general constraints in a file with several objectives. One such job is audited, and the others have a violation as their first level.

@@ -318,3 +318,21 @@ def test_job_options_agree_with_enumeration(shared_cluster, tmp_path, kind, seed
     assert job.levels[0]["objective"] == pytest.approx(float(least_activity - side))
     tied = (cost for activity, cost in points if activity == least_activity)
     assert job.objective == pytest.approx(case.select_optimum(tied).expected, abs=1e-4)
+
+
+@pytest.mark.parametrize("seed", range(max(1, MODEL_COUNT // 4)))
+@pytest.mark.parametrize("kind", ["MAX", "MIN", "ABS", "AND", "OR", "PWL"])
+def test_levels_agree_with_enumeration(tmp_path, kind, seed):
+    case, path = draw_feasible_case(kind, seed), tmp_path / "g.lp"
+    solutions, sign = list(case.list_solutions()), case.random.choice([1, -1])
+    sense, costs, *rest = case.format_lp().splitlines()
+    levels = [" first: Priority=1", f"  {sign} {case.result}", " cost: Priority=0", f" {costs}"]
+    path.write_text("\n".join([f"{sense} multi-objectives", *levels, *rest, ""]))
+    best = min(case.sense * sign * values[case.result] for _, values in solutions)
+    expected = case.select_optimum(
+        cost for cost, values in solutions if case.sense * sign * values[case.result] == best
+    )
+    for start in None, case.random.choice(solutions)[1]:
+        job = shunter.solve(path, threads=1, start=start).job
+        assert job.levels[0]["objective"] == pytest.approx(float(case.sense * best), abs=1e-6)
+        assert (job.status, job.objective) == ("optimal", expected)
