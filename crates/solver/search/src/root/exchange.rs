@@ -330,8 +330,12 @@ impl ExchangeState {
         let Some(published) = &self.published else { return };
         let root_objective =
             published.lp_objective.min(tree_root.relaxation.lp.get_objective_value());
-        let progress =
-            Progress { root_objective, job_bound, threshold: shared.signals.threshold.load() };
+        let progress = Progress {
+            root_objective,
+            root_size: published.size,
+            job_bound,
+            threshold: shared.signals.threshold.load(),
+        };
         // An inherited tree may have been built on the published root, which is stronger than the first
         // roots of the new processes.
         let policy = self.restart_policy.get_or_insert_with(|| {

@@ -9,6 +9,10 @@ use super::{exchange::estimate_gap, tree_size::TreeSizeEstimator};
 /// The tree restarts if the root has closed these fractions of the gap of the tree's own root, and of
 /// what the tree has closed.
 const MIN_ROOT_GAINS: (f64, f64) = (0.15, 0.6);
+/// The root has outgrown a tree that leads it by no more than at this fraction of its age, because a new tree
+/// would catch up in that time. It must also have closed the given fraction of the gap, or lost that of its size.
+const CATCH_UP_AGE_FRACTION: f64 = 0.25;
+const MIN_OUTGROWN_CHANGES: (f64, f64) = (0.05, 0.5);
 /// A tree that has closed this fraction of its gap is kept.
 const MAX_CLOSED_FRACTION: f64 = 0.8;
 /// A tree that needs less than this multiple of its age is kept.
@@ -25,6 +29,8 @@ const STALLED_TREE_CLOSED_FRACTION: f64 = 0.4;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Progress {
     pub root_objective: f64,
+    /// The matrix entries of the unfixed columns of that root.
+    pub root_size: usize,
     pub job_bound: f64,
     pub threshold: f64,
 }
@@ -39,7 +45,11 @@ pub(super) struct RestartPolicy {
     /// The LP objective of the root that the tree began with.
     root_objective: f64,
     first_threshold: f64,
+    /// The largest root of this tree.
+    root_size: usize,
     size: TreeSizeEstimator,
+    /// The history of the distance from the root to the bound of the job.
+    leads: TreeSizeEstimator,
 }
 
 impl RestartPolicy {
@@ -51,7 +61,9 @@ impl RestartPolicy {
             previous_age: Duration::ZERO,
             root_objective,
             first_threshold: threshold,
+            root_size: 0,
             size,
+            leads: TreeSizeEstimator::default(),
         }
     }
 
@@ -62,7 +74,7 @@ impl RestartPolicy {
 
     /// Returns whether to restart, and then begins the history of the new tree.
     pub fn poll_restart(&mut self, progress: Progress, now: Instant) -> bool {
-        let Progress { root_objective, job_bound, threshold } = progress;
+        let Progress { root_objective, root_size, job_bound, threshold } = progress;
         let age = self.inherited_age + (now - self.started_at);
         self.size.record_bound(age.as_secs_f64(), job_bound);
         let remaining_factor = self.size.estimate_remaining_factor(threshold);
@@ -73,19 +85,31 @@ impl RestartPolicy {
             && root_gain >= MIN_ROOT_GAINS.1 * tree_gain
             && tree_gain <= root_gain.max(MAX_CLOSED_FRACTION * gap)
             && remaining_factor.is_none_or(|factor| factor > SMALL_TREE_FACTOR);
+        let lead = (job_bound - root_objective).max(0.0);
+        // Until then, the job may have the bound of the previous tree.
+        if age >= self.previous_age.mul_f64(CATCH_UP_AGE_FRACTION) {
+            self.leads.record_bound(age.as_secs_f64(), lead);
+        }
+        self.root_size = self.root_size.max(root_size);
+        let is_outgrown = (self.leads.find_earlier_bound(CATCH_UP_AGE_FRACTION))
+            .is_some_and(|earlier_lead| lead <= earlier_lead)
+            && (root_gain >= MIN_OUTGROWN_CHANGES.0 * gap
+                || root_size as f64 <= (1.0 - MIN_OUTGROWN_CHANGES.1) * self.root_size as f64)
+            && remaining_factor.is_none_or(|factor| factor > SMALL_TREE_FACTOR);
         let is_tree_large = remaining_factor.is_some_and(|factor| factor >= LARGE_TREE_FACTOR)
             && threshold - root_objective
                 < LARGE_TREE_GAP_FRACTION * (self.first_threshold - self.root_objective);
         let is_stalled = remaining_factor.is_some_and(|factor| factor >= STALLED_TREE_FACTOR)
             && age >= 4 * self.previous_age
             && tree_gain >= STALLED_TREE_CLOSED_FRACTION * gap;
-        let is_due =
-            age >= 2 * self.inherited_age && (is_root_stronger || is_tree_large || is_stalled);
+        let is_due = age >= 2 * self.inherited_age
+            && (is_root_stronger || is_outgrown || is_tree_large || is_stalled);
         if is_due {
             tracing::debug!(
                 ?progress,
                 remaining_factor,
                 is_root_stronger,
+                is_outgrown,
                 "requesting a restart of the tree"
             );
             *self = Self { previous_age: age, ..Self::new(root_objective, threshold, now) };
@@ -108,7 +132,8 @@ mod tests {
             let (root_objective, threshold) =
                 if seconds < 32 { (0.0, 100.0) } else { (root_objective, threshold) };
             let now = start + Duration::from_secs(seconds.into());
-            policy.poll_restart(Progress { root_objective, job_bound, threshold }, now)
+            policy
+                .poll_restart(Progress { root_objective, root_size: 1, job_bound, threshold }, now)
         };
         (1..64).filter(poll_restart).count()
     }
@@ -117,6 +142,34 @@ mod tests {
     fn root_that_approaches_the_bound_of_the_tree_restarts_it_once() {
         assert_eq!(count_restarts(12.0, 40.0, 100.0), 1);
         assert_eq!(count_restarts(12.0, 20.0, 100.0), 0);
+    }
+
+    /// The root changes after 32 s, by less than the other rules need.
+    #[test]
+    fn tree_restarts_once_if_a_younger_one_had_as_large_a_lead() {
+        for (step, root_objective, root_size, expected) in [
+            (0.0, 0.0, 100, 0),
+            (0.0, 0.0, 40, 1),
+            (0.0, 8.0, 100, 1),
+            (3.0, 8.0, 100, 1),
+            (5.0, 8.0, 100, 0),
+            (3.0, 0.0, 40, 0),
+        ] {
+            let start = Instant::now();
+            let mut policy = RestartPolicy::new(0.0, 100.0, start);
+            let poll_restart = |&seconds: &u32| {
+                let (root_objective, root_size) =
+                    if seconds < 32 { (0.0, 100) } else { (root_objective, root_size) };
+                let job_bound = (step * f64::from(seconds).log2()).max(root_objective);
+                let progress = Progress { root_objective, root_size, job_bound, threshold: 100.0 };
+                policy.poll_restart(progress, start + Duration::from_secs(seconds.into()))
+            };
+            assert_eq!(
+                (1..500).filter(poll_restart).count(),
+                expected,
+                "{step} {root_objective} {root_size}"
+            );
+        }
     }
 
     #[test]
@@ -135,7 +188,8 @@ mod tests {
             let mut policy = RestartPolicy::new(0.0, 76.0, start).with_inherited_age(inherited_age);
             (1..10 * inherited_seconds).any(|seconds| {
                 let job_bound = 3.6 * ((inherited_seconds + seconds) as f64).log2();
-                let progress = Progress { root_objective: 0.0, job_bound, threshold: 76.0 };
+                let progress =
+                    Progress { root_objective: 0.0, root_size: 1, job_bound, threshold: 76.0 };
                 policy.poll_restart(progress, start + Duration::from_secs(seconds))
             })
         };
@@ -151,7 +205,8 @@ mod tests {
         let mut restart_count = 0;
         for seconds in 1..1000 {
             job_bound += if seconds <= 6 { 10.0 } else { 0.01 * f64::from(restart_count == 0) };
-            let progress = Progress { root_objective: 0.0, job_bound, threshold: 100.0 };
+            let progress =
+                Progress { root_objective: 0.0, root_size: 1, job_bound, threshold: 100.0 };
             restart_count +=
                 u32::from(policy.poll_restart(progress, start + Duration::from_secs(seconds)));
         }

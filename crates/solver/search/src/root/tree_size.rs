@@ -23,6 +23,12 @@ impl TreeSizeEstimator {
         }
     }
 
+    /// Returns the bound at `fraction` of the age of the tree, unless that was within its ramp-up.
+    pub fn find_earlier_bound(&self, fraction: f64) -> Option<f64> {
+        let ages = MIN_AGE_SECONDS..=fraction * self.samples.last()?.0;
+        Some(self.samples.iter().rfind(|(age, _)| ages.contains(age))?.1)
+    }
+
     /// Returns the time until the bound reaches `target`, as a multiple of the age of the tree. A
     /// constant bound gives `None`, because such a tree can be near its end or far from it.
     pub fn estimate_remaining_factor(&self, target: f64) -> Option<f64> {
