@@ -57,6 +57,8 @@ pub(crate) struct NodeHint {
     pub(super) point: Option<BranchingPoint>,
     /// Whether `basis` is the node's own optimal one, because the node was deferred after its LP.
     pub(super) is_solved: bool,
+    /// The pivots that have led to `basis`, if the node was deferred within its LP.
+    pub(super) iteration_count: u64,
 }
 
 impl NodeHint {

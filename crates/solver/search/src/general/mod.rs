@@ -208,14 +208,16 @@ impl GeneralEngine {
         NodeResult::postpone_node(self.entry.bound, hint)
     }
 
-    /// Leaves the solved first node of the task open, with its own basis.
-    fn defer_node(&mut self) -> NodeResult {
+    /// Leaves the first node of the task open, with the basis that its LP has reached.
+    fn defer_node(&mut self, is_solved: bool) -> NodeResult {
         self.has_ended_plunge = true;
-        let hint = self.create_hint(self.relaxation.lp.get_basis(), self.stack.get_task_changes());
-        NodeResult::postpone_node(
-            self.entry.bound,
-            Some(Arc::new(NodeHint { is_solved: true, ..hint })),
-        )
+        let hint = NodeHint {
+            is_solved,
+            iteration_count: self.advance.iteration_count,
+            point: self.entry.origin.take().map(|(point, _)| point).filter(|_| !is_solved),
+            ..self.create_hint(self.relaxation.lp.get_basis(), self.stack.get_task_changes())
+        };
+        NodeResult::postpone_node(self.entry.bound, Some(Arc::new(hint)))
     }
 
     fn export_child_hint(&mut self, parent_depth: usize, side: Option<Side>) -> Hint {
@@ -237,6 +239,7 @@ impl GeneralEngine {
             changes,
             point: None,
             is_solved: false,
+            iteration_count: 0,
         }
     }
 }
@@ -301,6 +304,7 @@ impl NodeEngine for GeneralEngine {
                 && witness.append_sums(&self.relaxation.problem).is_inside(&self.relaxation.domain)
         });
         let result = self.process_node(context).unwrap_or(NodeResult::PRUNED);
+        self.advance.deferral = None;
         self.learner.collect_conflicts(&mut self.relaxation.domain);
         if holds_witness {
             self.check_witness(&result, context.get_threshold());

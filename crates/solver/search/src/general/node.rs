@@ -6,7 +6,10 @@ use shunter_engine::{Branching, NodeResult, SearchContext};
 use shunter_relax::{CertifiedBound, Limits, LpStatus, State};
 use shunter_tree::{Branch, Side};
 
-use super::{GeneralEngine, branching::Choice, hint::BranchingPoint, kernel::schedule_kernel};
+use super::{
+    GeneralEngine, branching::Choice, hint::BranchingPoint, kernel::schedule_kernel,
+    preparation::Deferral,
+};
 use crate::{
     domain::Infeasible,
     relaxation::{Fractional, INTEGRALITY_TOLERANCE},
@@ -34,6 +37,11 @@ impl GeneralEngine {
         if let Some(proofs) = &mut self.relaxation.proofs {
             proofs.propagate(&mut self.relaxation.domain, context.get_threshold())?;
         }
+        if let Some(Deferral::Interrupted(bound)) = self.advance.deferral {
+            self.entry.bound = self.entry.bound.max(bound);
+            self.prune_by_bound(context)?;
+            return Ok(self.defer_node(false));
+        }
         let mut origin = self.entry.origin;
         loop {
             let status = self.solve_node_lp(context, origin.take())?;
@@ -42,8 +50,8 @@ impl GeneralEngine {
                 LpStatus::Interrupted => return Ok(self.postpone_node()),
                 _ => return self.decide_accurately(context),
             }
-            if std::mem::take(&mut self.advance.is_deferred) {
-                return Ok(self.defer_node());
+            if self.advance.deferral.is_some() {
+                return Ok(self.defer_node(true));
             }
             let trail_length = self.relaxation.domain.get_trail_length();
             self.relaxation.fix_by_reduced_costs(context.get_threshold())?;

@@ -1,14 +1,16 @@
 //! Gives the relaxation the sums and cuts for a task, and changes both for its first node when that is due.
 
 use shunter_engine::{NodeEngine, SearchContext};
-use shunter_relax::{Basis, LpStatus};
+use shunter_relax::{Basis, CertifiedBound, Limits, LpStatus};
 use shunter_tree::{Decision, Hint};
 
 use super::{GeneralEngine, NodeHint, node_cuts::CutSchedule, sums::SumSchedule};
 use crate::{NodeCuts, domain::Infeasible, pool::ThreadContext};
 
-/// In mean gains of a branch.
+/// A node is deferred this far above the best queued bound, in mean gains of a branch: after its LP, and
+/// within it.
 const MIN_DEFERRAL_LEAD: f64 = 0.1;
+const MIN_INTERRUPTION_LEAD: f64 = 0.5;
 
 /// Shared by the threads of a formulation.
 #[derive(Default)]
@@ -24,10 +26,17 @@ pub(super) struct Advance {
     pub iteration_count: u64,
     /// That of the LP before its new cuts, which the pseudocosts must not count.
     pub objective: Option<f64>,
-    /// Whether the node returns to the queue after its LP.
-    pub is_deferred: bool,
-    /// Whether it has done so before. Its LP then says nothing about the cost of a node.
+    /// Set if the node returns to the queue with its basis.
+    pub deferral: Option<Deferral>,
+    /// Whether it has done so after its LP. That LP then says nothing about the cost of a node.
     pub is_resumed: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Deferral {
+    Solved,
+    /// The LP has passed this bound, and is unfinished.
+    Interrupted(CertifiedBound),
 }
 
 impl GeneralEngine {
@@ -53,10 +62,26 @@ impl GeneralEngine {
         if !selects_sums && !changes_cuts && !is_expensive {
             return Ok(self.import_path(path));
         }
-        let mut status = self.solve_in_advance(context, path, hint);
-        self.advance.is_deferred =
-            is_expensive && status == Some(LpStatus::Optimal) && self.is_deferral_due();
-        if status == Some(LpStatus::Optimal) && !self.advance.is_deferred {
+        let [solved_limit, objective_limit] =
+            [MIN_DEFERRAL_LEAD, MIN_INTERRUPTION_LEAD].map(|lead| {
+                let gain = self.shared.pseudocosts.get_mean_gain();
+                match is_expensive && !self.advance.is_resumed && gain > 0.0 {
+                    true => self.shared.signals.queued_bound.load() + lead * gain,
+                    false => f64::INFINITY,
+                }
+            });
+        let mut status = self.solve_in_advance(context, (path, hint), objective_limit);
+        self.advance.iteration_count += node_hint.map_or(0, |hint| hint.iteration_count);
+        self.advance.deferral = match status {
+            Some(LpStatus::ObjectiveLimit) if objective_limit < context.get_threshold() => {
+                Some(Deferral::Interrupted(self.relaxation.lp.certify(objective_limit).bound))
+            }
+            Some(LpStatus::Optimal) if self.relaxation.lp.get_objective_value() > solved_limit => {
+                Some(Deferral::Solved)
+            }
+            _ => None,
+        };
+        if status == Some(LpStatus::Optimal) && self.advance.deferral.is_none() {
             // Without a queued node, the threads that would share the budget for sums have no use for it.
             selects_sums |= may_select_sums
                 && is_expensive
@@ -83,15 +108,6 @@ impl GeneralEngine {
         })
     }
 
-    /// Returns whether the solved first node is so far above the best queued one that the search may end
-    /// without its cuts and probes.
-    fn is_deferral_due(&self) -> bool {
-        let lead =
-            self.relaxation.lp.get_objective_value() - self.shared.signals.queued_bound.load();
-        !self.advance.is_resumed
-            && lead > MIN_DEFERRAL_LEAD * self.shared.pseudocosts.get_mean_gain()
-    }
-
     fn are_node_cuts_due(&self) -> bool {
         match self.shared.settings.node_cuts {
             NodeCuts::Never => false,
@@ -100,19 +116,22 @@ impl GeneralEngine {
         }
     }
 
-    /// Loads the task and solves its first node. Returns `None` if propagation prunes it.
+    /// Loads the task and solves its first node up to `objective_limit`. Returns `None` if propagation prunes it.
     fn solve_in_advance(
         &mut self,
         context: &mut dyn SearchContext,
-        path: &[Decision],
-        hint: Option<&Hint>,
+        (path, hint): (&[Decision], Option<&Hint>),
+        objective_limit: f64,
     ) -> Option<LpStatus> {
         self.load_task(&self.import_path(path), hint);
         if self.entry.is_infeasible || self.relaxation.domain.propagate().is_err() {
             return None;
         }
         let first_iteration = self.relaxation.lp.get_iteration_count();
-        let status = self.relaxation.solve_lp(context);
+        let objective_limit = objective_limit.min(context.get_threshold().next_up());
+        let status = self
+            .relaxation
+            .solve_with_limits(context, Limits { objective_limit, ..Limits::default() });
         let lp = &self.relaxation.lp;
         self.advance.iteration_count = lp.get_iteration_count() - first_iteration;
         self.advance.objective = (status == LpStatus::Optimal).then(|| lp.get_objective_value());
