@@ -36,7 +36,21 @@ fn generate_problem(seed: u64) -> Problem {
 }
 
 #[test]
-fn local_roots_node_cuts_probes_deferral_and_conflicts_keep_the_optimum() {
+fn local_roots_node_cuts_and_conflicts_keep_the_optimum() {
+    let node_count = compare_optima(|_| (None, FirstOrderProbes::Never));
+    assert!(node_count > 1000, "node_count={node_count} is too low to build local roots");
+}
+
+#[test]
+fn deferral_and_first_order_probes_keep_the_optimum() {
+    let probes = [FirstOrderProbes::Always, FirstOrderProbes::WhereAccurate];
+    let node_count =
+        compare_optima(|seed| ((seed / 4 % 3 > 0).then_some(0.0), probes[seed as usize / 12 % 2]));
+    assert!(node_count > 200, "node_count={node_count} is too low to defer nodes");
+}
+
+/// `select_features` gives the expensive node work and the probes of a seed. Returns the nodes of all searches.
+fn compare_optima(select_features: impl Fn(u64) -> (Option<f64>, FirstOrderProbes)) -> u64 {
     let stop = AtomicBool::new(false);
     let mut node_count = 0;
     for seed in 0..std::env::var("SHUNTER_SEED_COUNT").map_or(48, |count| count.parse().unwrap()) {
@@ -51,14 +65,12 @@ fn local_roots_node_cuts_probes_deferral_and_conflicts_keep_the_optimum() {
         let expected = solve(&problem, &SolveOptions { settings, ..SolveOptions::default() });
         let prepared = prepare(&problem, &PrepareOptions::default(), &stop);
         let values = prepared.reduce_solution(&expected.values.expect("the model is feasible"));
+        let (expensive_node_work, first_order_probes) = select_features(seed);
         let settings = Settings {
             local_root_work_factor: Some(0.001),
             node_cuts: if seed / 2 % 2 == 0 { NodeCuts::Always } else { NodeCuts::Never },
-            expensive_node_work: (seed / 4 % 2 == 0).then_some(0.0),
-            first_order_probes: match seed / 8 % 2 {
-                0 => FirstOrderProbes::Always,
-                _ => FirstOrderProbes::WhereAccurate,
-            },
+            expensive_node_work,
+            first_order_probes,
             heuristic_share: [0.0, 0.06, 3.0][seed as usize % 3],
             searches_neighbourhoods: false,
             uses_special_engines: false,
@@ -79,5 +91,6 @@ fn local_roots_node_cuts_probes_deferral_and_conflicts_keep_the_optimum() {
         assert!(difference.abs() < 1e-3, "seed {seed}: difference={difference}");
         node_count += result.statistics.node_count;
     }
-    assert!(node_count > 1000, "node_count={node_count} is too low to build local roots");
+    println!("node_count={node_count}");
+    node_count
 }
