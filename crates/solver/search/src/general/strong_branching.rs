@@ -29,7 +29,7 @@ const REFINEMENT: Stage = Stage { iteration_limit: 96, own_count: 8, max_count: 
 /// A child counts as solved after this stage. The children of the best candidate are solved anyway.
 const SOLUTION: Stage = Stage { iteration_limit: 1000, own_count: 1, max_count: 16 };
 /// The same for a comparison of the probes.
-const TRIAL: Stage = Stage { own_count: 6, max_count: 6, ..SOLUTION };
+const TRIAL: Stage = Stage { own_count: 4, max_count: 8, ..SOLUTION };
 
 #[derive(Clone, Copy)]
 struct Stage {
@@ -156,7 +156,7 @@ impl StrongBranching<'_> {
                 .calibration
                 .lock()
                 .finish_trial(work / self.relaxation.get_iteration_work());
-        } else if has_free_threads(self.shared) {
+        } else if self.shared.signals.idle_count.load(Relaxed) > 0 {
             self.run_stage(&exact, SOLUTION, iter_fractionals(&ranking));
         }
         self.findings.exact_work = self.relaxation.get_work() - start_work;
@@ -197,7 +197,8 @@ impl StrongBranching<'_> {
             self.create_first_order_prober(truncated, scales)
         };
         let best = self.findings.best.take();
-        let stage = Stage { iteration_limit: prober.iteration_limit, ..TRIAL };
+        let stage =
+            Stage { iteration_limit: prober.iteration_limit, own_count: TRIAL.max_count, ..TRIAL };
         let other = self.run_stage(&prober, stage, iter_fractionals(solved));
         self.findings.best = self.findings.best.take().filter(|_| other.is_none()).or(best);
         let mut estimates = [list_gains(ranking)?, list_gains(&other?)?];

@@ -23,7 +23,10 @@ use super::{
     shared::{Activity, Job, SharedStep, State},
     slots::{CHECK_INTERVAL, LongWork},
 };
-use crate::formulation::{Formulation, TaskEngine};
+use crate::{
+    formulation::{Formulation, TaskEngine},
+    sources::is_unraced,
+};
 
 /// Nested sub-MIPs and the factorization of large bases need more than the default.
 pub(crate) const THREAD_STACK_BYTES: usize = 16 << 20;
@@ -33,6 +36,8 @@ const SPIN_DURATION: Duration = Duration::from_micros(100);
 const IDLE_HEURISTIC_DELAY: Duration = Duration::from_millis(2);
 /// The estimated microseconds for loading one decision of a task. The limits of sub-MIPs omit it.
 const DECISION_WORK: f64 = 0.02;
+/// With fewer threads, one that is kept for the nodes would be too large a share.
+const MIN_URGENT_NODE_THREAD_COUNT: usize = 3;
 
 enum Work {
     Job(Job),
@@ -232,6 +237,9 @@ impl<'a> PoolThread<'a> {
             return None;
         }
         state.jobs.extend(state.heuristics.take_root_leaf_jobs(&state.frontier));
+        if !state.is_parked(index) && is_node_urgent(shared, state) {
+            return self.take_node(state);
+        }
         if let Some(job) = state.jobs.pop_front() {
             state.start_tree_work(index, Activity::Search);
             return Some(Work::Job(job));
@@ -244,7 +252,7 @@ impl<'a> PoolThread<'a> {
         if let Some(slot) = state.take_source_slot(index, |_| true) {
             return Some(Work::Source(slot));
         }
-        let formulation = state.formulation.clone()?;
+        state.formulation.as_ref()?;
         let queued_count = state.frontier.queued_count();
         // The first node has precedence, because all other nodes wait for it.
         let has_started =
@@ -255,6 +263,13 @@ impl<'a> PoolThread<'a> {
         {
             return Some(work);
         }
+        self.take_node(state)
+    }
+
+    fn take_node(&mut self, state: &mut State) -> Option<Work> {
+        let (shared, index) = (self.context.shared, self.context.thread_index);
+        let (formulation, queued_count) =
+            (state.formulation.clone()?, state.frontier.queued_count());
         let is_full = queued_count >= state.max_open_node_count;
         let pass_cutoff = ((is_full || queued_count > shared.thread_count)
             && !state.cutoff_rule.is_counting
@@ -355,6 +370,22 @@ impl<'a> PoolThread<'a> {
         (thread.task, thread.must_yield) = (None, false);
         state
     }
+}
+
+/// Returns whether a queued node precedes all other work. The bound of the job waits for the best node of each
+/// process, and a small tree for each of its levels, so a node must not wait for the end of a cut loop or for
+/// the tree's next turn. The tree of a large model gains too little for that.
+fn is_node_urgent(shared: &Shared, state: &State) -> bool {
+    let (queued_count, running_count) =
+        (state.frontier.queued_count(), state.frontier.running_count());
+    let thread_count = state.memory.get_usable_thread_count();
+    let divisor = if queued_count + running_count <= 2 * thread_count { 2 } else { 4 };
+    thread_count >= MIN_URGENT_NODE_THREAD_COUNT
+        && queued_count > 0
+        && running_count < thread_count.div_ceil(divisor)
+        && state.has_final_formulation()
+        && !state.frontier.is_provisional()
+        && !is_unraced(shared.prepared.get_problem())
 }
 
 /// Searches `task` for one time slice. Returns the result with the id of the task that it replaces,
