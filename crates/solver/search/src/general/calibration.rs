@@ -5,6 +5,8 @@
 
 /// The iterations of comparisons for each iteration of a long node LP.
 const TRIAL_ITERATION_RATIO: f64 = 0.1;
+/// Until one trial has compared the probes, this many are free of charge.
+const MAX_FREE_TRIAL_COUNT: u32 = 8;
 /// What a comparison leaves of the errors of the earlier ones.
 const ERROR_DECAY: f64 = 0.8;
 /// A gain below this share of the typical one counts as that share.
@@ -47,7 +49,12 @@ impl Calibration {
 
     pub(super) fn finish_trial(&mut self, iteration_count: f64) {
         (self.is_trial_running, self.trial_count) = (false, self.trial_count + 1);
-        self.trial_credit = self.trial_credit.min(0.0) - iteration_count;
+        // A pruned child or a stop ends a trial without a comparison.
+        let has_compared = self.simplex_error + self.first_order_error > 0.0;
+        if has_compared || self.trial_count > MAX_FREE_TRIAL_COUNT {
+            self.trial_credit = self.trial_credit.min(0.0) - iteration_count;
+        }
+        tracing::debug!(iteration_count, has_compared, self.trial_credit, "finished a trial");
     }
 
     /// Returns the scales of first-order probes, if those are the better ones.
@@ -89,4 +96,30 @@ fn compare_logarithms(estimates: &[f64], gains: &[f64], floor: f64) -> (f64, f64
         .map(|(estimate, gain)| ((estimate + floor) / (gain + floor)).ln());
     let mean = errors.clone().sum::<f64>() / gains.len().max(1) as f64;
     (mean, errors.map(|error| (error - mean).powi(2)).sum())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_trial_without_a_comparison_is_repeated_a_limited_number_of_times() {
+        let mut calibration = Calibration::default();
+        for _ in 0..=MAX_FREE_TRIAL_COUNT {
+            assert!(calibration.claim_trial());
+            calibration.finish_trial(1000.0);
+        }
+        assert!(!calibration.claim_trial());
+    }
+
+    #[test]
+    fn a_comparison_is_charged() {
+        let mut calibration = Calibration::default();
+        assert!(calibration.claim_trial());
+        calibration.record_gains(&[1.0, 4.0]);
+        calibration.record_errors(&[1.0, 4.0], &[1.0, 1.0], &[1.0, 3.0]);
+        calibration.finish_trial(1000.0);
+        assert!(!calibration.claim_trial());
+        assert!(calibration.select_first_order(false).is_some());
+    }
 }
