@@ -75,3 +75,42 @@ Other models for 30 s, with their own one-thread roots. The seconds of the proof
 | blp-ar98; bab5 | 0.183%; 0.655% | 0.174%; 0.645% |
 | Held out: dolom1 | 0.643%, 0.629% | 0.588%, 0.562%; the former after 12 and 7 s |
 | Held out: biella1; sp98ir | 5 s, 6 s; 6 s, 8 s | 4 s, 6 s; 6 s, 7 s |
+
+**Interrupted LPs.** The LP of such a node now also ends once it passes the level of deferral, and continues from its basis if the node returns. Gaps by seed: dc1c after 45 s 0.289% and 0.295% became 0.285% and 0.291%,
+germanrr 0.298% became 0.294%, and dolom1 after 30 s 0.588% and 0.562% became 0.579% and 0.555%. Each difference is within the noise, and all five have the same sign.
+
+## Whole jobs
+
+The gains above did not appear in the first measurement of whole jobs: 8 workers with 4 threads on an idle machine with 32 cores, 36 s, final bounds of three seeds. It includes [the balancing](global-best-first.md).
+
+| Model | Before | After |
+|---|---|---|
+| dc1c | 1,762,190; 1,761,535; 1,762,200 | 1,761,645; 1,761,658; 1,761,965 |
+| germanrr | 46,828,707; 46,771,433; 46,853,151 | 46,842,715; 46,849,916; 46,809,833 |
+| dolom1 | 6,570,757; 6,569,382; 6,567,486 | 6,573,507; 6,567,022; 6,574,047 |
+
+The trees had 230 to 460 nodes on dc1c and 9 to 25 on germanrr, so this measures the top alone. Traces then showed two faults that a search from a saved root cannot have. The table has not been repeated since their fixes.
+
+- The only open node waited for seconds behind separation jobs and heuristics. A queued node now goes first.
+- The first trial of the probes ended without a comparison and was still charged, so first-order probes were never selected. It is now repeated: dc1c on 4 loaded cores has 1,762,401 after 40 s, instead of 1,761,433 after 45 s (one seed).
+
+## The simplex method
+
+| | dc1c | germanrr |
+|---|--:|--:|
+| Microseconds for a pivot | 125 | 405 |
+| Entries of L; of U | 7,800; 10,800 | 81,000; 31,000 |
+| Pricing; BTRAN; FTRAN | 30%; 21%; 21% | 25%; 23%; 32% |
+
+A pivot of germanrr prices 395,000 entries and reads about 4.4 MB, which exceeds the second-level cache. So its time is that of its memory traffic, and only a smaller LP can reduce it much.
+A node of dc1c spends 45% in its LP, 30% in cuts, 10% in probes, 6% in sums and 2% in certification. None of these changes was kept (time relative to the unchanged code, in interleaved runs):
+
+| Change | Time |
+|---|--:|
+| Sparse or dense solves by the count of entries | 0.95 to 1.03 |
+| Sifting with two columns for each basic one | 0.79 on dc1c, 1.11 on rmatr100-p10 |
+| A lower ratio for the reset of pricing weights | 0.95 to 1.07 |
+| A tenth of the perturbation; 10 or 100 times as much | 0.90 to 1.02; up to 1.2 |
+| Earlier refactorization | 0.92 to 1.06 |
+
+3,000 of germanrr's 5,700 basic columns are degenerate. An LP without the variable bound rows of its inactive columns should take half the time, and was not built.

@@ -69,3 +69,8 @@ quarter of the remaining gap, so the rule never applied. A run whose root reache
 
 icir97_tension stays slower than in 0.1.0, which takes about 4 times as many nodes per second. Its bound after a fixed time varies widely
 with the seed, and varied little without the conflict score ([node-selection.md](node-selection.md)). The cause is not established.
+
+## A root that has outgrown its tree
+
+bab6 searched 890,000 nodes under an outdated root, and ended 3 s after a restart. In a job of several processes, a root that had only shrunk, or closed under 15% of the gap, never restarted the tree.
+Now it does once the tree leads it by no more than at a quarter of its age, because a new tree would catch up in that time. The rule has unit tests, and has not been measured on whole jobs.
