@@ -54,8 +54,11 @@ Count columns without a diagram are the same code without local rows.
 
 ## Rounded costs
 
-A path's cost is rounded down where no `f64` stands for the sum, which keeps each bound valid. The comparison with the oracle showed that it does not keep a count: with `--cutoff` just below
-a point's objective, that point was counted. A job that counts now takes `paths` only with exact costs.
+A path's cost is rounded down where no `f64` stands for the sum, which keeps each bound valid. It could admit a point just above a cutoff, so a job that counts takes `paths` only with exact costs.
+
+That rule came from a wrong guess. Six seeds of the comparison with the oracle counted a point at `--cutoff` where the oracle counted none, and they still do with the rule. A seventh does so without any step, and in 0.4.0.
+Its cutoff is the 17-digit number nearest to an objective of 18 digits. The solver admits a solution at its reported objective, as documented, and the oracle compares exactly.
+So the trial `count_with_cutoff` needs a cutoff that is unambiguous for costs such as 3.33333333333333. Until then, about one seed in 100 of `train_paths` reports this mismatch.
 
 ## Where the steps do not apply
 
