@@ -40,7 +40,7 @@ A failed attempt on `depots 600` takes 0.05 s.
 It never replaced the model in 17 other runs of up to 12 s (MIPLIB models with many columns, and `crew`), in four runs of `rail` with 4,000 and 7,000 variables, or in five of those models with their optimum as `--cutoff`.
 The deleted restart did not occur in them either. So the rule is not yet measured where reduced costs drive it, which on record is bab6 without its reformulation, after 39 s on many cores.
 
-Small jobs, as medians of 9 runs on 2 threads with `structure.*` off and on: 27 and 28 ms for `examples/small.lp`, 46 and 44 ms for p0201, and **103 and 225 ms** for `rail` with 1,000 variables, which is reformulated and did not need it.
+Small jobs, as medians of 9 runs on 2 threads with `structure.*` off and on: 27 and 28 ms for `examples/small.lp`, 46 and 44 ms for p0201, and **103 and 225 ms** for `rail` with 1,000 variables, which the hulls of that commit (9f9ca677) reformulated without need. They now take `structure.enabling_sums=on`.
 On one thread that model takes 116 and 176 ms. Six one-thread solves of a reformulated `rail` model to a gap of 1% gave the same plan, bound and node count.
 
 rail03, shuffled, on three replicas and four one-thread workers that shared 2 cores: the leader was killed while the reformulation was uploaded, 4.5 s after the submit.

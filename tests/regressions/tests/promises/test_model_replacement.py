@@ -17,7 +17,7 @@ COMMIT = "is_replacement=true"
 
 
 def generate_model(directory):
-    """Returns a model with lifted hulls, and its optimum without them."""
+    """Returns a model whose hulls need `structure.enabling_sums`, and its optimum without them."""
     path = directory / "week.mps"
     options = ["--variables", 1000, "--seed", 4, "--output", path]
     require_success(run_shunter("generate", "rail", *options))
@@ -39,7 +39,7 @@ def test_replacement_survives_a_killed_node(directory, moment):
             cluster.start_worker(name, "--isolated", thread_count=2)
         wait_until(lambda: cluster.run_command("status")["worker_count"] == 2, 60, "the workers")
         leader_id = cluster.wait_until_healthy()["leader_id"]
-        job_id = cluster.submit_job(path, "--audit")
+        job_id = cluster.submit_job(path, "--audit", "--set", "structure.enabling_sums=on")
 
         def find_node(candidates, text):
             logs = {name: cluster.get_log_path(name).read_text() for name in candidates}
