@@ -46,6 +46,10 @@ On one thread that model takes 116 and 176 ms. Six one-thread solves of a reform
 rail03, shuffled, on three replicas and four one-thread workers that shared 2 cores: the leader was killed while the reformulation was uploaded, 4.5 s after the submit.
 The next leader committed it, and the job was optimal after 7.9 s. The audit checker confirmed both steps and the tree, with `--skip-original`.
 
+Under load, two clients ran 159 jobs on three replicas and two workers, through 106 kills of the leader and kills and pauses of workers. The workers submitted 31 reformulations and 85 further presolves.
+Each status that the clients polled had a valid bound that never fell, and each job ended with the right answer. The author of the code wrote that script, and it is not in the repository.
+The simulation had 2,628 proposed reformulations and 1,113 further presolves in 3,000 seeds of `solve` and `jobs`, with [one violation](../bugs/stale_poll_restarts_admitted_replica.md) elsewhere.
+
 ## What remains
 
 1. Carry the cuts, the pseudocosts and the first-order iterate into the new model. A replacement now repeats the root, which is why it needs half of the columns.
@@ -55,4 +59,5 @@ The next leader committed it, and the job was optimal after 7.9 s. The audit che
 5. All tasks move to the new model. If a reformulation is found to hurt the plans, give `construct` and `improve` the columns and rows of the first model. For a step that only appends, those are a prefix.
 6. The tree is discarded whatever its progress, up to an age of 10 minutes. A race of both models on a large cluster would decide by measurement.
 7. A job that ends within tenths of a second can lose as much by its reformulation. Holding the commit back would only move that loss to slightly longer jobs.
-8. A worker's solution that it has not yet offered is lost at the replacement.
+8. The models of the fault harness have no structure, and the differential test's are too small for a further presolve. Give each a family that has.
+9. A worker's solution that it has not yet offered is lost at the replacement.
