@@ -36,6 +36,9 @@ After 40 s the bounds were 9,596,326 without and 9,788,129 with it, and the obje
 **Do the heuristics prefer the original model?** Not on `consist`. Message passing absorbs the lifted rows into its tables, and the objective at the end was better in four of five
 pairs. The first good plan came later in all five: 13 and 17 s against 11 s at full size, and 40 s against 27 s at 100,000 on 2 threads. So the heuristics use the reformulated model.
 
+A plan of `consist` 20,000 is accepted as a start. After a rise of the power of some trains, which broke 25 rows, it was repaired in all runs. The objectives after 15 s were
+827,195, 828,386 and 808,906 with the step, and 802,886, 867,668 and 857,318 without, from 775,603.
+
 ## Enabling sums: built, and off
 
 `rail`, `hiring` and `outsourcing` have no flows under a choice, but their locomotives need licensed duties: `x <= M * sum`. With that sum as a coordinate, the same code gives their facets.
@@ -77,4 +80,5 @@ The first rule fired on 27 of 116 public models. One sign in each row, a saving 
 2. Most lifted rows have no dual. A root that took them as a pool of cuts would have shorter iterations, and could use the enabling sums without any cost for the heuristics.
 3. Blocks have at most 8 coordinates and 120 minimal points. Upper facets, where flows equal the block's columns, are not lifted. Nor are complemented switches.
 4. `inspect` and `log` give sizes, but not the gain in the bound.
-5. A model with a user's decomposition gets no step, although appended rows could inherit the block of their premises.
+5. The gap of `consist` after 5 minutes on 32 cores has not been measured with the step. The prototype had 1.62%.
+6. A model with a user's decomposition gets no step, although appended rows could inherit the block of their premises.

@@ -50,8 +50,10 @@ New seeds 41 to 43, shuffled, 4 threads, at `ac794687`:
 | `regions 16` | 4, 6, 10 |
 | `regions 200` | 29, 0.67%, 1.10% |
 
+Those are 12 of 15. With the allocation by measured gain, I repeated two of the three open runs, `dispatch 12` with seed 43 and `regions 200` with seed 42. They were proven in 28 and 29 s.
+
 ## What remains
 
-1. `regions 200` needs about 30 core-seconds as 200 jobs, and over 100 as blocks.
+1. `regions 200` needs about 30 core-seconds as 200 jobs, and about 4 times that as blocks. On one thread, `regions 16` is still open after 20 s. I did not find the cause of either.
 2. A few small components beside a large one are still part of its tree.
 3. The sequencing cuts use no deadlines, and no disjunction that needs a further binary, such as the choice of a track.
