@@ -2,7 +2,7 @@
 
 Open. It costs one restart of that replica's Raft node, and no data or answer.
 
-`shunter-sim solve --first-seed 1434` showed it at commit 3fb8c9ed, as 1 of 2,500 seeds. Any change of the scheduler shifts the seeds, so no test has it yet.
+`shunter-sim solve --first-seed 1434` showed it at commit 3fb8c9ed, as 1 of 2,500 seeds.
 
 1. A boot of replica 1 claims the admission with sequence number 2. Only replica 3 stores it, and that boot dies.
 2. Replica 2 is recovering. Its round of polls has the reply of replica 3 with that admission, and waits for replica 1.
@@ -13,4 +13,5 @@ Open. It costs one restart of that replica's Raft node, and no data or answer.
 
 Keeping one's own record at a tie is no fix: a replica with a rolled-back disk has to learn the winner from its polls.
 A claim could instead skip a sequence number when a polled member has an empty disk, but the unknown claims need not be one. Not tried, and either needs the model of the barrier checked again.
-A test needs that order of events, with the held replies of `replication/tests/cluster`.
+
+The test `claim_of_a_dead_boot_leaves_its_successor_running` brings the claim back with an old disk instead of a delayed reply.

@@ -283,6 +283,48 @@ async fn admission_survives_a_restart_of_all_other_members() {
     }
 }
 
+async fn start_boot(cluster: &mut Cluster, id: u64, seed: u64) {
+    let disk = cluster.open_disk(id).await;
+    let start = async || {
+        let options = ReplicaOptions { seed, ..cluster.create_options(id, disk.clone()) };
+        Replica::start(options, History::default()).await.ok()
+    };
+    let replica = wait_until("the address is free", start).await;
+    cluster.replicas.insert(id, replica);
+}
+
+/// Only replica 3 stores the claim of a boot that dies. That claim is missing while the next boot passes the
+/// barrier with the same sequence number, and then returns. The greater boot id wins the tie.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the claim of a dead boot restarts its successor")]
+async fn claim_of_a_dead_boot_leaves_its_successor_running() {
+    let mut cluster = Cluster::new().bootstrap_replicas(3).await;
+    cluster.append_value(1, None).await;
+    cluster.assert_converges(&[1], None).await;
+    cluster.stop_replicas().await;
+    let disk_without_claim = cluster.back_up_disk(1);
+    cluster.start_replica(3).await;
+    start_boot(&mut cluster, 1, u64::MAX).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    cluster.stop_replica(3).await;
+    let disk_with_claim = cluster.back_up_disk(3);
+    cluster.stop_replica(1).await;
+    // That boot has lost its power before it wrote anything.
+    cluster.empty_disks([1]);
+    cluster.restore_disk(1, &disk_without_claim);
+
+    cluster.empty_disks([3]);
+    cluster.start_replicas(2..=3).await;
+    start_boot(&mut cluster, 1, 1).await;
+    cluster.assert_converges(&[1], None).await;
+    cluster.stop_replica(3).await;
+    cluster.restore_disk(3, &disk_with_claim);
+    cluster.start_replica(3).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    let is_restarted = cluster.replicas[&1].is_restart_required();
+    assert!(!is_restarted, "the claim of a dead boot restarts its successor");
+}
+
 #[tokio::test]
 async fn single_voter_notices_any_loss_at_the_end_of_its_log() {
     let mut cluster = Cluster::new().bootstrap_replicas(3).await;
