@@ -200,7 +200,7 @@ fn short_lived_processes_either_improve_a_trivial_schedule_or_run_one_dive() {
         }
         fixture.run_steps(2, &[(9, combiner), (10, diver), (11, diver), (12, diver)]);
         let is_improvement_first =
-            |(_, Assignment { shares, .. }): &&(u32, Assignment)| shares[Improve].claim > 0.5;
+            |(_, Assignment { shares, .. }): &&(u32, Assignment)| shares[Improve].claim == 0.7;
         let improving_count = fixture.assignments.iter().filter(is_improvement_first).count();
         assert_eq!(improving_count, if is_dive_finished { 0 } else { 2 });
         for assignment @ (_, Assignment { shares, is_short_lived, .. }) in &fixture.assignments {
@@ -249,4 +249,42 @@ fn the_relaxation_avoids_the_short_lived_process_that_dives() {
     let combiner = fixture.run_steps(1, &[(3, report), (4, report)]);
     let (_, Assignment { shares, .. }) = fixture.assignments[combiner as usize - 3];
     assert!(!shares[Construct].is_claim_allowed);
+}
+
+#[test]
+fn the_relaxation_loses_its_minimum_share_once_it_lags_behind_the_bound() {
+    for (relaxation_bound, expected) in [(898.0, 0.4), (896.0, 0.0)] {
+        let (mut fixture, mut report) = (Fixture::new(), create_report(8, 1.0));
+        report.usage[Relax].bound = relaxation_bound;
+        fixture.run_steps(3, &[(0, report)]);
+        assert_eq!(fixture.assignments[0].1.shares[Relax].guaranteed, expected);
+    }
+}
+
+#[test]
+fn a_gain_in_the_first_second_outlasts_the_next_report() {
+    let (mut fixture, idle) = (Fixture::new(), create_report(8, 1.0));
+    let mut report = idle;
+    report.usage[Improve].gain = 100.0;
+    fixture.run_steps(1, &[(0, idle)]);
+    fixture.run_steps(1, &[(0, report)]);
+    let first_weight = fixture.get_weight(Improve);
+    fixture.run_steps(1, &[(0, idle)]);
+    let retention = fixture.get_weight(Improve) / first_weight;
+    assert!((0.48..0.54).contains(&retention), "{retention}");
+}
+
+#[test]
+fn only_a_kind_that_uses_threads_lowers_the_share_of_the_regions() {
+    for (time_share, is_lowered) in [(0.003, false), (0.007, true)] {
+        let (mut fixture, mut report) = (Fixture::new(), create_report(8, 1.0));
+        report.usage[Construct].thread_seconds = time_share * report.usage[Improve].thread_seconds;
+        report.usage[Construct].gain = 10.0;
+        for step in 0..10 {
+            report.usage[Relax].bound = 900.0 + f64::from(step);
+            fixture.run_steps(1, &[(0, report), (1, report)]);
+        }
+        let share = fixture.assignments[1].1.shares[Separate].reserved;
+        assert_eq!(share < 0.5, is_lowered, "{share}");
+    }
 }
