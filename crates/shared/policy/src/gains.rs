@@ -14,6 +14,9 @@ const SLOW_NODE_RATE: f64 = 1.0;
 const NEAR_PROOF_GAP: f64 = 0.03;
 /// The relaxation leads while it is within this fraction of the gap of the best bound.
 const MAX_RELAXATION_LAG: f64 = 0.03;
+/// The first seconds of the neighbourhood search on another kind's plan have the best rate of all. So it is credited
+/// with this share of that plan's gain.
+const POLISHING_SHARE: f64 = 0.5;
 /// A kind with less than this share of the recent thread time has no use for more.
 const MIN_ACTIVE_SHARE: f64 = 0.005;
 /// A thread is needed if it closes this fraction of the gap in a window.
@@ -59,6 +62,9 @@ impl GainTracker {
         for (kind, usage) in report.usage {
             self.thread_seconds[kind] += f64::from(usage.thread_seconds);
             self.record_gain(kind, usage.gain);
+            if kind != TaskKind::Improve {
+                self.record_gain(TaskKind::Improve, POLISHING_SHARE * usage.gain);
+            }
             if kind == TaskKind::Relax {
                 self.record_relaxation_bound(usage.bound);
             }

@@ -288,3 +288,13 @@ fn only_a_kind_that_uses_threads_lowers_the_share_of_the_regions() {
         assert_eq!(share < 0.5, is_lowered, "{share}");
     }
 }
+
+#[test]
+fn the_improvement_is_expected_to_gain_on_the_plan_of_another_kind() {
+    let (mut fixture, mut report) = (Fixture::new(), create_report(8, 1.0));
+    report.usage[PassMessages] = report.usage[Improve];
+    report.usage[PassMessages].gain = 2.0;
+    fixture.run_steps(10, &[(0, report)]);
+    let ratio = fixture.get_weight(Improve) / fixture.get_weight(PassMessages);
+    assert!((0.48..0.56).contains(&ratio), "{ratio}");
+}
