@@ -30,7 +30,7 @@ The `.nl` reader is not a `Format`, because the line reader of the others cannot
 ## What remains
 
 - `Model` has no `addGenConstrMax` and its relatives. It only has to write `GENCONS` and `PWLOBJ`, and `read` has to send the stated constraints instead of their linear form.
-- A submit knows the `AuxiliaryColumns`, so it could complete a start at once. The coordinator's pool still counts auxiliary columns in a distance, so a solution that `pool` later omits can take a slot.
+- A submit knows the `AuxiliaryColumns`, so it could complete a start at once. The coordinator's pool still counts auxiliary columns in a distance, so a solution that `pool` later omits [can take a slot](../bugs/pool_slot_of_omitted_solution.md).
 - A job's own solution is never a complete `--fix`, because the auxiliary columns stay free. With rounded values that can be infeasible where a complete one is accepted; no case is known.
 - The piecewise-linear sections of CPLEX and Xpress, `QSECTION`, and the linear defined variables and logical constraints of `.nl` are refused.
 - Run the driver under a real AMPL, JuMP and GAMS.
