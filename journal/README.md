@@ -10,8 +10,10 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Text that could be a name or an expression](decisions/ambiguous-text.md)
 - [The barrier after membership changes](decisions/barrier-witnesses.md)
 - [The baseline commit](decisions/baseline.md)
+- [Build profiles](decisions/build-profiles.md)
 - [One canonical model](decisions/canonical-model.md)
 - [Certifying LP bounds](decisions/certification.md)
+- [The checks that changed after 0.4.0](decisions/changed-tests-after-0.4.0.md)
 - [Refinements against other checkpoints](decisions/checkpoint-schemes.md)
 - [Rounding the classes of a quota row](decisions/class-cuts.md)
 - [How clients find the leader, and what `no_quorum` may claim](decisions/client-failover.md)
@@ -52,15 +54,19 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Tiny violations decided answers](decisions/exact-completion.md)
 - [Checking the promises from outside](decisions/fault-checks.md)
 - [Scenarios for restores, requests and progress](decisions/fault-scenarios.md)
+- [First-order probes, and what else an expensive node spends](decisions/first-order-probes.md)
 - [The first-order LP engine](decisions/first-order.md)
 - [The time to the first schedule](decisions/first-schedule.md)
 - [Commands that changed files that were not theirs](decisions/foreign-files.md)
 - [A tree at full size](decisions/full-size-tree.md)
 - [What a gap target may prune](decisions/gap-target.md)
+- [General constraints and the AMPL driver](decisions/general-constraints.md)
 - [The general engine and its heuristics](decisions/general-search.md)
+- [Best-first order across workers](decisions/global-best-first.md)
 - [Who confirms the bound of a job with one worker](decisions/guest-confirmation.md)
 - [Histories](decisions/histories.md)
 - [One meaning for integer bounds and all-integer rows](decisions/integer-normalization.md)
+- [A job as a file](decisions/job-export.md)
 - [One-row knapsacks](decisions/knapsack.md)
 - [The bound of the full-size model](decisions/large-bound.md)
 - [Schedules for the full-size model](decisions/large-models.md)
@@ -69,6 +75,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Leaders that cannot write, and elections that cannot finish](decisions/leader-that-cannot-write.md)
 - [One command selects the ledger's rules](decisions/ledger-rules.md)
 - [The limit of an objective level](decisions/level-limit.md)
+- [A model in memory, and linear programs that stay loaded](decisions/loaded-linear-programs.md)
 - [Leaving local optima](decisions/local-optima.md)
 - [Cuts below the root, restarts, and node LPs](decisions/local-roots.md)
 - [Strong branching in lockstep](decisions/lockstep-probing.md)
@@ -76,6 +83,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Merging on 1,000 cores, and what the surplus threads gain](decisions/merging-at-scale.md)
 - [Message passing over patterns and stocks](decisions/message-passing.md)
 - [Model readers](decisions/model-readers.md)
+- [Replacing the searched model](decisions/model-replacement.md)
 - [Uploading a model](decisions/model-upload.md)
 - [Dives as a neighbourhood method](decisions/neighbourhood-dives.md)
 - [Cuts at expensive nodes](decisions/node-cuts.md)
@@ -86,13 +94,16 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [One refinement operation at every level](decisions/one-refinement-operation.md)
 - [Tasks on one thread](decisions/one-thread-tasks.md)
 - [The ledger's open tree: speed, snapshots and stalls](decisions/open-tree.md)
+- [A first outside check of the mechanisms after 0.4.0](decisions/outside-check-of-reformulations.md)
 - [More bound in each round of cuts](decisions/overlapping-divisions.md)
 - [A job's own solution was refused as a cutoff, as fixings or as a start](decisions/own-solution-round-trip.md)
 - [Rows that exclude two binaries](decisions/pair-rows.md)
 - [Presolve on several threads](decisions/parallel-presolve.md)
 - [Parallel test stages](decisions/parallel-test-stages.md)
 - [A local search for partitionings with a weak relaxation](decisions/partition-search.md)
+- [Path networks: projection, paths and decision diagrams](decisions/path-networks.md)
 - [Task data from worker to worker](decisions/peer-links.md)
+- [Periodic timetables: cycles with their own offsets, and flip inequalities at the nodes](decisions/periodic-timetables.md)
 - [One order for the plans of a job with levels](decisions/plan-order.md)
 - [A repair that keeps a plan's quality](decisions/plan-repair.md)
 - [Models and starts that the Python package changed or misreported](decisions/plugin-conversions.md)
@@ -102,6 +113,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Presolve, cuts and certificates on exact data](decisions/presolve-on-exact-data.md)
 - [Presolve](decisions/presolve.md)
 - [Cuts from probing](decisions/probing-cuts.md)
+- [The leader's linear programs](decisions/programs-on-workers.md)
 - [Suspected stalls and lost trees](decisions/progress-leads.md)
 - [The wheel and the plugins](decisions/python-packaging.md)
 - [Raft log, snapshots and blobs](decisions/raft-storage.md)
@@ -110,6 +122,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A verified solution waited for two LPs, and was lost at the time limit](decisions/re-solve-withholds-solution.md)
 - [Recovery barrier](decisions/recovery-barrier.md)
 - [Cores on the reduced costs](decisions/reduced-cost-cores.md)
+- [The reformulation stage, and lifted hulls](decisions/reformulation-stage.md)
 - [Logical constraints, relaxed rows and change penalties](decisions/reformulation.md)
 - [Strict models that ended as `failed`](decisions/refused-leaves.md)
 - [Dives on regions of stations](decisions/region-dives.md)
@@ -129,9 +142,13 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Seeded defects](decisions/seeded-defects.md)
 - [From a model file to the first task](decisions/serial-path.md)
 - [Bounding and heuristics for set cover](decisions/set-cover.md)
+- [A switch and statistics for every method](decisions/settings-and-ablation.md)
 - [Several jobs at once](decisions/several-jobs.md)
 - [Each worker process held its own copy of the model](decisions/shared-model-memory.md)
 - [One root for all workers](decisions/shared-root.md)
+- [Trains that share a track, and independent blocks](decisions/shared-tracks.md)
+- [Short jobs beside a long one](decisions/short-jobs.md)
+- [Short rounds on one LP, against regions that keep their cuts](decisions/short-rounds.md)
 - [The simplex method can miss a ray](decisions/simplex-misses-ray.md)
 - [The simulator accepted every restart of a tree](decisions/simulated-restarts.md)
 - [Simulator](decisions/simulator.md)
@@ -152,6 +169,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The run on 1,000 machines](decisions/thousand-machines.md)
 - [Many small workers on one machine](decisions/thread-lending.md)
 - [Reservations, ordered claims and turns](decisions/thread-placement.md)
+- [Threads follow gain](decisions/threads-follow-gain.md)
 - [`--time-limit` omitted the preparation and counted a stalled disk; a factorization ignored the stop](decisions/time-limit-accounting.md)
 - [Tolerances in presolve, propagation and cuts](decisions/tolerances.md)
 - [The tree of a large model waits for its memory](decisions/tree-memory.md)
@@ -187,6 +205,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A slow audit export never arrived](bugs/audit_export_times_out_before_first_byte.md)
 - [`--audit` grew the coordinator's memory with the running time](bugs/audit_grows_coordinator_memory.md)
 - [With `--audit`, an early clause proof was dropped, and the job never ended](bugs/audit_loses_first_clause_proof.md)
+- [The audit checker refutes a true result with a change penalty of 1e12](bugs/audit_misses_rounded_constant_of_change_penalty.md)
 - [The audit checker passes a false claim if a row has a tiny coefficient](bugs/audit_passes_false_claim_with_tiny_coefficient.md)
 - [The audit checker passes a solution that is worse than its reported objective](bugs/audit_passes_worse_solution_at_epoch_times.md)
 - [The audit refutes a true `cutoff` with a point that violates a row by 1e-17](bugs/audit_refutes_cutoff_beside_fixed_column.md)
@@ -345,7 +364,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [One pass could take a worker's only thread without end](bugs/endless_pass_takes_only_thread.md)
 - [Branching on unbounded integers that cancel did not end](bugs/endless_search_on_integer_ray.md)
 - [One leaf with epoch times repeats the search without presolve, and fails the job](bugs/epoch_leaf_repeats_search_without_presolve.md)
-- [Levels with equal tolerances lose a tie, and pay a fixed charge (open)](bugs/equal_tolerances_lose_tie.md)
+- [Levels with equal tolerances lose a tie, and pay a fixed charge](bugs/equal_tolerances_lose_tie.md)
 - [An error after a submit names no job](bugs/error_after_submit_names_no_job.md)
 - [A stated tolerance that is used in full counted as a spent margin](bugs/exhausted_tolerance_counts_as_spent_margin.md)
 - [A process of root voids the space reserve on ext4 (open)](bugs/ext4_root_writer_voids_space_reserve.md)
@@ -501,7 +520,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Eight wagon types made message passing panic](bugs/many_vehicle_types_panic_message_passing.md)
 - [Many workers hid that presolve fits into none of them](bugs/many_workers_hide_memory_shortage.md)
 - [Hundreds of workers on one machine starved the coordinators](bugs/many_workers_starve_coordinators.md)
-- [After a stated tolerance, a margin forces an empty train (open)](bugs/margin_above_stated_tolerance_forces_empty_train.md)
+- [After a stated tolerance, a margin forces an empty train](bugs/margin_above_stated_tolerance_forces_empty_train.md)
 - [The optimum of a Markov model exceeds a point that `check` accepts](bugs/markov_optimum_exceeds_checked_solution.md)
 - [`--memory-limit` was exceeded without an error](bugs/memory_limit_below_minimum_gives_no_error.md)
 - [A job that waited for memory preempted the next job every minute](bugs/memory_retries_preempt_other_job_every_minute.md)
@@ -710,10 +729,11 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A rehearsed restore erases the commit mark of the real cluster](bugs/restore_rehearsal_erases_commit_mark.md)
 - [A power loss after a restore destroys the restored cluster](bugs/restored_blobs_are_never_synced.md)
 - [A restored decomposition stayed idle](bugs/restored_decomposition_stays_idle.md)
-- [A restored replica stays without a leader, and logs no refusal (open)](bugs/restored_replica_stays_without_leader.md)
+- [A restored replica stays without a leader, and logs no refusal](bugs/restored_replica_stays_without_leader.md)
 - [`resume` of a retired job changed an unrelated job](bugs/resume_changes_job_with_reused_request_id.md)
 - [`resume` or a worker restart discarded the whole tree](bugs/resume_discards_tree.md)
 - [A local solve offered its directory before it was synced](bugs/resume_hint_before_sync.md)
+- [The log of a Python solve named a removed directory](bugs/resume_hint_names_deleted_directory.md)
 - [No `resume` returned to an unproven level after `gap_limit`](bugs/resume_never_returns_to_unproven_level.md)
 - [`resume` of a retired job ignored three options](bugs/resume_of_retired_job_drops_options.md)
 - [`resume` turned a refuted proof into `optimal`](bugs/resume_turns_refuted_proof_into_optimal.md)
@@ -763,7 +783,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A fixed 0.5 was violated and amplified beside a long fixing](bugs/short_fixing_is_amplified.md)
 - [Short-lived workers kept a trivial schedule for good](bugs/short_lived_workers_keep_trivial_schedule.md)
 - [Workers that lived less than 90 s never searched a large job](bugs/short_lived_workers_never_start_window_tree.md)
-- [A side above 2^53 is rounded, which makes a feasible model `infeasible` (open)](bugs/side_above_exact_integers_is_rounded.md)
+- [A side above 2^53 is rounded, which makes a feasible model `infeasible`](bugs/side_above_exact_integers_is_rounded.md)
 - [A signed number in a name changed the optimum of SCIP's LP file](bugs/signed_number_in_scip_name_changes_optimum.md)
 - [SIGTERM lost up to 40 s of the decomposition](bugs/sigterm_loses_decomposition_results.md)
 - [The bound of a slack excluded the largest activity](bugs/slack_bound_excludes_largest_activity.md)
@@ -804,6 +824,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The search of a speed profile quarantined leaves](bugs/speed_profile_quarantines_leaves.md)
 - [The admission of a dead process restarted a healthy voter](bugs/stale_admission_restarts_needed_voter.md)
 - [One outdated credential file blocked the clients](bugs/stale_credential_on_one_replica_blocks_clients.md)
+- [A stale poll reply restarts a replica that has passed the barrier](bugs/stale_poll_restarts_admitted_replica.md)
 - [A leader with an outdated token refused all clients](bugs/stale_token_on_the_leader_refuses_clients.md)
 - [A worker carried the state of a lost job into another one](bugs/stale_worker_ends_reused_job_id_as_optimal.md)
 - [The notice of a stall hid that of an unproven level](bugs/stall_detail_hides_unproven_level.md)
@@ -817,13 +838,13 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [With `--relax-rows`, a start changes the optimum of a feasible model](bugs/start_changes_optimum_of_relaxed_feasible_model.md)
 - [A start decides the status of a model that is infeasible by 1e-30 (open)](bugs/start_decides_status_of_barely_infeasible_model.md)
 - [A start for an earlier level failed a stopped job](bugs/start_fails_stopped_job_with_levels.md)
-- [A start gets a stated tolerance again, which gives a false cutoff (open)](bugs/start_gets_stated_tolerance_again.md)
+- [A start gets a stated tolerance again, which gives a false cutoff](bugs/start_gets_stated_tolerance_again.md)
 - [A start improves the optimum of a model with share limits](bugs/start_improves_optimum_of_share_limits.md)
 - [A start kept a gain of up to one optimality tolerance](bugs/start_keeps_small_gain.md)
 - [With a tolerance of 0, `--relax-rows` keeps a violation of 1e-16 in a feasible model (open)](bugs/start_keeps_tiny_violation_of_feasible_model.md)
 - [A start turned a violation of 1e-16 into 0](bugs/start_rounds_violation_to_zero.md)
 - [A start that committed beside a worker's solution skipped the pool](bugs/start_skips_pool_during_commit.md)
-- [A start that has spent the margin of a costly level forces an empty train (open)](bugs/start_spends_margin_of_costly_level.md)
+- [A start that has spent the margin of a costly level forces an empty train](bugs/start_spends_margin_of_costly_level.md)
 - [A start that improved a large integral level by 1 counted as a tie](bugs/start_that_improves_large_level_counts_as_tie.md)
 - [A start that has spent a margin forces an empty train](bugs/start_with_spent_margin_forces_empty_train.md)
 - [A start with a suboptimal continuous value stalled the job](bugs/start_with_suboptimal_continuous_value_stalls.md)
@@ -876,7 +897,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [A start that cannot be repaired delayed each later one](bugs/unrepairable_start_delays_later_start.md)
 - [A worker whose threads did not stop went on as healthy](bugs/unstoppable_thread_keeps_worker_core.md)
 - [Three ordinary files were refused](bugs/unused_column_named_like_keyword_refused.md)
-- [Unused overtime removes the margin for a tie (open)](bugs/unused_overtime_removes_tie_margin.md)
+- [Unused overtime removes the margin for a tie](bugs/unused_overtime_removes_tie_margin.md)
 - [`up` on a copy announces the original cluster](bugs/up_announces_nodes_that_exit.md)
 - [`up` deleted the process ids of running nodes](bugs/up_deletes_ids_of_running_nodes.md)
 - [`up` cannot start after a submit has filled its disk](bugs/up_exits_if_replica_lacks_space.md)
@@ -905,6 +926,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [The upgrade of a local solve runs out of memory despite its guard](bugs/upgrade_of_local_solve_exhausts_data_limit.md)
 - [After an upgrade on full disks, an active job cannot be read, cancelled or deleted](bugs/upgrade_on_full_disks_blocks_delete.md)
 - [The unchanged command of a fully fixed job of 0.2.0 was refused](bugs/upgrade_refuses_fully_fixed_plan.md)
+- [A new field made every stored job a different model](bugs/upgrade_refuses_repeated_solve.md)
 - [A stored job of 0.2.0 with a change penalty refuses its own command](bugs/upgrade_refuses_solve_with_change_penalty.md)
 - [An upgrade refuses the unchanged model of a `--data-dir`](bugs/upgrade_refuses_unchanged_model.md)
 - [The upgrade replaced an acknowledged plan by that of the first level](bugs/upgrade_replaces_plan_within_tolerance.md)

@@ -18,6 +18,15 @@ There were three causes. A job claimed all threads after half a second. One prio
 | When that state is valid | While the leader's process and history are the same. That ledger never loses a commit, so no comparison is needed, and no new message. | Sending each suspended state in the handshake: it would only save the state across a failover during a preemption. |
 | When it fits | Until the later work has taken half of the memory that was spare. A model whose loading would not fit is held back at its length field until the suspended search is gone. | A fixed fraction of the limit: a full-size search alone takes 60% of a 2 GB worker, and a short job needs a few MB. |
 
+## Measurements
+
+One run each, on a machine that other work shared.
+
+- `rail` of 400,000 variables on two one-thread workers, with an urgent misc07 every 15 s: each of the six short jobs that were read ran for 0.2 to 0.6 s on one worker, which then resumed its suspended search. The job of equal priority had ended at the first reading.
+- An LP beside a job that retries without enough memory now ends, after 194 s. Its search began twice, where it began eight times in 480 s and never ended.
+- 600 jobs of 30 ms on four cores, with three replicas: 63 jobs a second instead of 49, against 97 to 106 for a process pool. The leader spends 15 ms of CPU on each, in a flat profile of context switches, file creation and syncs.
+  The workers compute for a fifth of the time, and otherwise wait for commits. So 80% of the pool's rate needs jobs that take fewer log entries, not tuning.
+
 ## Costs
 
 - An urgent job that is large gets 1,000 workers after about 15 s instead of 0.5 s. Its presolve uses one worker for most of that time anyway.

@@ -263,7 +263,7 @@ pub enum LedgerError {
     #[error("job {0} of an earlier version does not change; `shunter resume` starts a successor")]
     ConvertedJob(JobId),
     #[error(
-        "this operation needs cluster version {required}, and the cluster has {current}; upgrade all coordinators"
+        "this operation needs cluster version {required}, and the cluster has {current}; upgrade all coordinators and workers"
     )]
     ClusterVersionTooLow { required: u32, current: u32 },
     #[error(

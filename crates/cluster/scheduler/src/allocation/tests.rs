@@ -97,12 +97,12 @@ fn cheapest_worker_of_the_last_claim_moves() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(20_000))]
+    #![proptest_config(ProptestConfig::with_cases(40_000))]
 
     #[test]
     fn allocation_meets_the_limits_wastes_no_worker_and_is_stable(
         job_fields in vec((0..3, any::<bool>(), 1..20u64, 1..30u64, 0..4usize), 1..6),
-        quotas in [1..20u64, 1..20u64],
+        quotas in prop_oneof![Just(Vec::new()), vec(1..20u64, 2)],
         worker_fields in vec((1..6u32, 0..8usize, any::<bool>(), 0..3u32, 0..20usize), 0..10),
     ) {
         let user_count = quotas.len().min(job_fields.len());
