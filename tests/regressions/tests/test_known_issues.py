@@ -6,7 +6,7 @@ import tomllib
 from support.base import SOURCE_DIRECTORY
 
 PYTHON_TEST = re.compile(r"pytest\.mark\.xfail\(.*?^def (test_\w+)", re.DOTALL | re.MULTILINE)
-RUST_TEST = re.compile(r"#\[should_panic\(.*\)\]\s+fn (\w+)")
+RUST_TEST = re.compile(r"#\[should_panic\(.*\)\]\s+(?:async )?fn (\w+)")
 
 
 def list_expected_failures():
