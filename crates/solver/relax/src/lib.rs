@@ -18,7 +18,7 @@ mod zero_cost_rays;
 pub use bound::CertifiedBound;
 pub use certifier::{Certifier, Precision, RayDuals, dual_certificate::DualCertificate};
 pub use exact::{ExactResult, solve_exactly};
-pub use factor::set_factorization_stop;
+pub use factor::{run_with_factorization_stop, set_factorization_stop};
 pub use reduced_costs::{ReducedCosts, Tightening};
 pub use shunter_propagate::{ImpliedBounds, get_representation_error, get_rounding_error_factor};
 pub use simplex::{

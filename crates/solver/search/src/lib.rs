@@ -55,6 +55,7 @@ pub use root::FurtherPresolve;
 pub use search_pool::SearchPool;
 pub use settings::{FirstOrderProbes, NodeCuts, Settings};
 use shunter_propagate as domain;
+pub use shunter_relax::run_with_factorization_stop;
 pub use solve::{SolveOptions, SolveResult, SolveStatus, solve};
 pub use stored_result::{
     derive_stored_lattice, may_gain_from_rounding, may_have_hidden_rounding_error,

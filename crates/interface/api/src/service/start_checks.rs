@@ -3,6 +3,7 @@
 use std::{
     cell::Cell,
     collections::VecDeque,
+    rc::Rc,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -63,11 +64,17 @@ impl StartChecks {
         complete_start: impl FnOnce(&dyn Fn() -> bool) -> Option<CompletedStart> + Send + 'static,
     ) -> CheckResult {
         let check = run_with_timeout(key.2, move |stop| {
-            let is_exhausted = Cell::new(false);
-            let completed = complete_start(&|| {
-                is_exhausted.set(is_exhausted.get() || is_out_of_memory());
-                is_exhausted.get() || stop.load(Relaxed)
+            let is_exhausted = Rc::new(Cell::new(false));
+            let flag = is_exhausted.clone();
+            let poll_memory = Rc::new(move || {
+                flag.set(flag.get() || is_out_of_memory());
+                flag.get()
             });
+            // The fill of one factorization can exceed the memory between two polls of the LP.
+            let completed =
+                shunter_search::run_with_factorization_stop(poll_memory.clone(), || {
+                    complete_start(&|| poll_memory() || stop.load(Relaxed))
+                });
             match () {
                 () if is_exhausted.get() => Err(CheckStop::OutOfMemory),
                 () if stop.load(Relaxed) => Err(CheckStop::Timeout),

@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock};
 
 use self::elimination::{Elimination, Factors};
 pub(crate) use self::interruption::is_factorization_stopped;
-pub use self::interruption::set_factorization_stop;
+pub use self::interruption::{run_with_factorization_stop, set_factorization_stop};
 use self::solves::{
     solve_column_at, solve_column_batch, solve_columns, solve_dense_column, solve_row,
     solve_unit_row,
