@@ -582,6 +582,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [`count` refused fixed continuous columns](bugs/plugins_refuse_count_of_integer_model.md)
 - [A better start removed the best solution of the search from the pool](bugs/pool_loses_incumbent_replaced_by_start.md)
 - [One `pool` request aborted two coordinators](bugs/pool_request_aborts_coordinators.md)
+- [A solution that `pool` omits takes the slot of another (open)](bugs/pool_slot_of_omitted_solution.md)
 - [A job with a postponed restart is shown as retired, and cannot be exported](bugs/postponed_job_is_shown_as_retired.md)
 - [A client's power loss erases its commit mark](bugs/power_loss_erases_commit_mark.md)
 - [A capacity with 11 or 12 digits failed a facility job](bugs/precise_capacity_fails_facility_job.md)
