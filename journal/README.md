@@ -54,6 +54,7 @@ The entry of a bug has the name of its test, with underscores. `scripts/index-jo
 - [Tiny violations decided answers](decisions/exact-completion.md)
 - [Checking the promises from outside](decisions/fault-checks.md)
 - [Scenarios for restores, requests and progress](decisions/fault-scenarios.md)
+- [The reformulations, the new allocation and the short rounds together, against 0.4.0](decisions/first-comparison-with-0.4.0.md)
 - [First-order probes, and what else an expensive node spends](decisions/first-order-probes.md)
 - [The first-order LP engine](decisions/first-order.md)
 - [The time to the first schedule](decisions/first-schedule.md)
